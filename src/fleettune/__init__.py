@@ -1,0 +1,1 @@
+"""Fleettune: overnight split fine-tuning across a fleet of edge devices."""

@@ -1,0 +1,1 @@
+"""Intake of updates, their merge, and the publishing of versions."""

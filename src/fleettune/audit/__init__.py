@@ -1,0 +1,1 @@
+"""Checks of a finished run: the promises, the scores, the leakage."""

@@ -1,0 +1,1 @@
+"""Clustering, planning, pacing and the round's clock."""

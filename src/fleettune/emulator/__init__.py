@@ -1,0 +1,1 @@
+"""Workloads, and real device processes behind emulated links and faults."""

@@ -1,0 +1,1 @@
+"""The split server: seats, batching and the server half of every step."""

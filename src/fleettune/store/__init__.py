@@ -1,0 +1,1 @@
+"""All durable server state: the ledger and the blobs, on NATS JetStream."""

@@ -1,0 +1,1 @@
+"""The contract between processes: messages, stamps, refusals and identities."""
