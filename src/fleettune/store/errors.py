@@ -1,0 +1,13 @@
+"""How the store says no. Every case means "try again later", so all share one base."""
+
+
+class StoreUnavailable(Exception):
+    """No answer in time. A write may or may not have been saved."""
+
+
+class StoreFull(StoreUnavailable):
+    """The write was refused for lack of space."""
+
+
+class BlobMissing(StoreUnavailable):
+    """No replica that answered holds a sound copy of the blob."""
