@@ -1,0 +1,1 @@
+"""Seeded workloads: a fleet of devices, and the examples that each of them gathers."""
