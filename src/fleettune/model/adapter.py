@@ -1,0 +1,66 @@
+"""LoRA adapters: a pair of thin factors for each projection of each layer, and their form as bytes."""
+
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.model.arrays import Floats
+from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
+from fleettune.model.config import PROJECTIONS, ModelConfig
+
+VERSION_CODEC = Codec.HALF
+
+
+class Factors(NamedTuple):
+    """The matrix changes by `b_RO.T @ a_RI`. The scale is folded in, and the strongest direction comes first."""
+
+    a_RI: Floats
+    b_RO: Floats
+
+
+Adapter = dict[tuple[int, str], Factors]  # by (layer, projection)
+
+
+def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
+    """Changes nothing yet, and is the same on every machine."""
+    adapter = {}
+    for layer, projection in product(range(config.layers), PROJECTIONS):
+        outputs, inputs = config.shape(projection)
+        random = np.random.default_rng([layer, PROJECTIONS.index(projection)])
+        a_RI = random.uniform(-1, 1, (rank, inputs)) / np.sqrt(inputs)
+        adapter[layer, projection] = Factors(a_RI.astype(np.float32), np.zeros((rank, outputs), np.float32))
+    return adapter
+
+
+def of_layers(adapter: Adapter, layers: range) -> Adapter:
+    return {key: factors for key, factors in adapter.items() if key[0] in layers}
+
+
+def pack(adapter: Adapter, codec: Codec) -> bytes:
+    """Layer after layer, each the same size, so a slice of the bytes is the pack of those layers."""
+    keys = product(sorted({layer for layer, _ in adapter}), PROJECTIONS)
+    return b"".join(encode(factor, codec) for key in keys for factor in adapter[key])
+
+
+def packed_size(config: ModelConfig, layers: range, rank: int, codec: Codec) -> int:
+    widths = (width for projection in PROJECTIONS for width in config.shape(projection))
+    return len(layers) * sum(encoded_size((rank, width), codec) for width in widths)
+
+
+def unpack(data: bytes, config: ModelConfig, layers: range, rank: int, codec: Codec) -> Adapter:
+    if len(data) != packed_size(config, layers, rank, codec):
+        raise BadTensor(f"{len(data)} bytes are not {len(layers)} layers of rank {rank} in {Codec(codec).name}")
+    rest = memoryview(data)
+
+    def take(width: int) -> Floats:
+        nonlocal rest
+        size = encoded_size((rank, width), codec)
+        taken, rest = rest[:size], rest[size:]
+        return decode(taken, (rank, width), codec)
+
+    adapter = {}
+    for layer, projection in product(layers, PROJECTIONS):
+        outputs, inputs = config.shape(projection)
+        adapter[layer, projection] = Factors(take(inputs), take(outputs))
+    return adapter

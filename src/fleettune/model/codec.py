@@ -1,0 +1,101 @@
+"""Tensors as bytes. Each row (a token, or an adapter's direction) is scaled by itself.
+
+EXACT        float32
+HALF         int16 under one float32 scale a row: finer than float16, and neither underflows nor overflows
+INT8, INT4   blocks of 64 under one bfloat16 scale each, rotated first so that an outlier spreads over its block
+
+A vector holds one value a token, so it has nothing to share a scale with and always travels exact.
+"""
+
+import math
+from enum import IntEnum
+from functools import reduce
+
+import numpy as np
+
+from fleettune.model.arrays import Floats
+
+BLOCK = 64
+
+
+class Codec(IntEnum):
+    EXACT = 0
+    HALF = 1
+    INT8 = 2
+    INT4 = 3
+
+
+class BadTensor(ValueError):
+    """Bytes that are not a finite tensor of the expected shape."""
+
+
+_LEVELS = {Codec.HALF: 32767, Codec.INT8: 127, Codec.INT4: 7}
+_SIGNS = np.array([1 - 2 * (0x9E3779B97F4A7C15 >> bit & 1) for bit in range(BLOCK)])
+_ROTATION = (_SIGNS[:, None] * reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 6) / 8).astype(np.float32)
+
+
+def encoded_size(shape: tuple[int, ...], codec: Codec) -> int:
+    if codec == Codec.EXACT or len(shape) < 2:
+        return 4 * math.prod(shape)
+    rows, width = math.prod(shape[:-1]), shape[-1]
+    if codec == Codec.HALF:
+        return rows * (4 + 2 * width)
+    return rows * math.ceil(width / BLOCK) * (2 + (BLOCK if codec == Codec.INT8 else BLOCK // 2))
+
+
+def encode(array: Floats, codec: Codec) -> bytes:
+    """A value that is not finite gives bytes that `decode` refuses."""
+    if codec == Codec.EXACT or array.ndim < 2:
+        return array.astype("<f4", copy=False).tobytes()
+    rows = array.astype(np.float32, copy=False).reshape(-1, array.shape[-1])
+    with np.errstate(all="ignore"):
+        return _encode_half(rows) if codec == Codec.HALF else _encode_blocks(rows, codec)
+
+
+def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Floats:
+    if len(data) != encoded_size(shape, codec):
+        raise BadTensor(f"{len(data)} bytes are not a tensor of shape {shape} in {Codec(codec).name}")
+    with np.errstate(all="ignore"):
+        if codec == Codec.EXACT or len(shape) < 2 or not data:
+            array = np.frombuffer(data, "<f4").astype(np.float32)
+        elif codec == Codec.HALF:
+            array = _decode_half(data, math.prod(shape[:-1]))
+        else:
+            array = _decode_blocks(data, math.prod(shape[:-1]), shape[-1], codec)
+    if not np.isfinite(array).all():
+        raise BadTensor("a value is not finite")
+    return array.reshape(shape)
+
+
+def _scales(rows: Floats, codec: Codec) -> Floats:
+    return np.maximum(np.abs(rows).max(axis=1, keepdims=True) / _LEVELS[codec], np.float32(1e-30))
+
+
+def _encode_half(rows: Floats) -> bytes:
+    scales = _scales(rows, Codec.HALF)
+    return scales.astype("<f4").tobytes() + np.rint(rows / scales).astype("<i2").tobytes()
+
+
+def _decode_half(data: bytes | memoryview, rows: int) -> Floats:
+    scales = np.frombuffer(data, "<f4", rows)
+    return np.frombuffer(data, "<i2", offset=scales.nbytes).reshape(rows, -1) * scales[:, None]
+
+
+def _encode_blocks(rows: Floats, codec: Codec) -> bytes:
+    if rows.shape[1] % BLOCK:
+        rows = np.pad(rows, ((0, 0), (0, -rows.shape[1] % BLOCK)))
+    blocks = rows.reshape(-1, BLOCK) @ _ROTATION
+    upper_bits = (_scales(blocks, codec).view(np.uint32) + 0xFFFF) >> 16  # rounded up, so that no level overflows
+    levels = np.rint(blocks / (upper_bits << 16).view(np.float32)).astype(np.int8)
+    if codec == Codec.INT4:
+        levels = levels[:, : BLOCK // 2] & 15 | levels[:, BLOCK // 2 :] << 4
+    return upper_bits.astype("<u2").tobytes() + levels.tobytes()
+
+
+def _decode_blocks(data: bytes | memoryview, rows: int, width: int, codec: Codec) -> Floats:
+    upper_bits = np.frombuffer(data, "<u2", rows * math.ceil(width / BLOCK))
+    levels = np.frombuffer(data, np.int8, offset=upper_bits.nbytes).reshape(len(upper_bits), -1)
+    if codec == Codec.INT4:
+        levels = np.concatenate([levels << 4 >> 4, levels >> 4], axis=1)
+    blocks = levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None]
+    return np.ascontiguousarray((blocks @ _ROTATION.T).reshape(rows, -1)[:, :width])

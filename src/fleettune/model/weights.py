@@ -1,0 +1,96 @@
+"""Frozen tensors in safetensors files.
+
+A small tensor is widened to float32 once and kept. A large one stays on disk and passes through memory a tile at a
+time, so a process holds megabytes of a model of gigabytes, and processes share the rest through the page cache.
+"""
+
+import json
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+
+from fleettune.errors import UserError
+from fleettune.model.arrays import Floats, Indices
+
+TILE = 1 << 20  # values
+_STORED_AS = {"F32": np.dtype("<f4"), "F16": np.dtype("<f2"), "BF16": np.dtype("<u2")}
+
+
+def is_kept(shape: tuple[int, ...]) -> bool:
+    """Whether a tensor of this shape stays in memory once it has been read."""
+    return math.prod(shape) < TILE
+
+
+@dataclass(frozen=True)
+class Weight:
+    path: Path
+    offset: int
+    dtype: str
+    shape: tuple[int, ...]
+
+    @cached_property
+    def values(self) -> Floats:
+        """The whole tensor, kept from now on."""
+        values = self.read(0, self.shape[0])
+        values.flags.writeable = False
+        return values
+
+    def tiles(self) -> Iterator[tuple[slice, Floats]]:
+        """Runs of rows that together cover the tensor."""
+        if is_kept(self.shape):
+            yield slice(None), self.values
+            return
+        height = max(1, TILE // self.shape[1])
+        for first in range(0, self.shape[0], height):
+            last = min(first + height, self.shape[0])
+            yield slice(first, last), self.read(first, last)
+
+    def rows(self, ids: Indices) -> Floats:
+        if is_kept(self.shape):
+            return self.values[ids]
+        distinct, places = np.unique(ids, return_inverse=True)
+        return self._gather([(int(row), 1) for row in distinct])[places]
+
+    def read(self, first: int, last: int) -> Floats:
+        """A fresh copy of these rows."""
+        return self._gather([(first, last - first)])
+
+    def _gather(self, runs: list[tuple[int, int]]) -> Floats:
+        if self.dtype not in _STORED_AS:
+            raise UserError(f"{self.path} holds {self.dtype} weights: use a float32, float16 or bfloat16 model.")
+        stored = np.empty((sum(count for _, count in runs), *self.shape[1:]), _STORED_AS[self.dtype])
+        row_bytes, filled = stored[:1].nbytes, 0
+        with self.path.open("rb") as file:
+            for first, count in runs:
+                if not 0 <= first <= self.shape[0] - count:
+                    raise IndexError(f"row {first} of {self.shape[0]}")
+                file.seek(self.offset + first * row_bytes)
+                if file.readinto(stored[filled : filled + count].data) != count * row_bytes:
+                    raise UserError(f"{self.path} is cut short: download it again.")
+                filled += count
+        if self.dtype == "BF16":
+            return np.left_shift(stored, 16, dtype=np.uint32).view(np.float32)
+        return stored.astype(np.float32, copy=False)
+
+
+def read_index(path: Path) -> dict[str, Weight]:
+    """Every tensor that one safetensors file holds. (The safetensors library cannot give numpy a bfloat16.)"""
+    try:
+        size = path.stat().st_size
+        with path.open("rb") as file:
+            header_size = int.from_bytes(file.read(8), "little")
+            header = json.loads(file.read(header_size if header_size < size else 0))
+        header.pop("__metadata__", None)
+        start = 8 + header_size
+        if any(start + entry["data_offsets"][1] > size for entry in header.values()):
+            raise UserError(f"{path} is cut short: download it again.")
+        return {
+            name: Weight(path, start + entry["data_offsets"][0], entry["dtype"], tuple(entry["shape"]))
+            for name, entry in header.items()
+        }
+    except (OSError, ValueError, KeyError, TypeError, AttributeError) as error:
+        raise UserError(f"{path} is not a readable safetensors file: download it again.") from error
