@@ -1,0 +1,33 @@
+"""An adapter as a folder that `PeftModel.from_pretrained` loads."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+from safetensors.numpy import save
+
+from fleettune.model.adapter import Adapter
+from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
+
+
+def export_peft(adapter: Adapter, config: ModelConfig, folder: Path | str) -> None:
+    tensors = {}
+    for layer in range(config.layers):
+        for projection in PROJECTIONS:
+            a_RI, b_RO = adapter[layer, projection]
+            name = f"base_model.model.{module_name(layer, projection)}"
+            tensors[f"{name}.lora_A.weight"] = np.ascontiguousarray(a_RI, np.float32)
+            tensors[f"{name}.lora_B.weight"] = np.ascontiguousarray(b_RO.T, np.float32)
+    settings = {
+        "peft_type": "LORA",
+        "task_type": "CAUSAL_LM",
+        "r": len(a_RI),
+        "lora_alpha": len(a_RI),  # a scale of one: ours is already in the factors
+        "lora_dropout": 0.0,
+        "bias": "none",
+        "target_modules": [f"{projection}_proj" for projection in PROJECTIONS],
+    }
+    folder = Path(folder)
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "adapter_model.safetensors").write_bytes(save(tensors, metadata={"format": "pt"}))
+    (folder / "adapter_config.json").write_text(json.dumps(settings, indent=2) + "\n")

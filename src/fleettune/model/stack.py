@@ -1,0 +1,70 @@
+"""A run of layers in training: one leg's copy of a version's top directions, and its optimizer."""
+
+import numpy as np
+
+from fleettune.model.adapter import Adapter, Factors
+from fleettune.model.arrays import Floats
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Layout
+from fleettune.model.config import PROJECTIONS
+from fleettune.model.layer import Graph, Layer, Projection
+from fleettune.model.optimizer import Optimizer
+
+
+class Stack:
+    def __init__(self, base: BaseModel, version: Adapter, layers: range, rank: int, rate: float) -> None:
+        keys = [(layer, projection) for layer in layers for projection in PROJECTIONS]
+        if not 1 <= rank <= len(version[keys[0]].a_RI):
+            raise ValueError(f"cannot train {rank} directions of a version of rank {len(version[keys[0]].a_RI)}")
+        self._start = {key: Factors(*(factor[:rank] for factor in version[key])) for key in keys}
+        self._parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
+        self._trained = self._as_factors(self._parameters)
+        self._optimizer = Optimizer(self._parameters, rate)
+
+        def projection(layer: int, name: str) -> Projection:
+            frozen = Factors(*(factor[rank:] for factor in version[layer, name]))
+            return Projection(base.matrix(layer, name), base.bias(layer, name), frozen, self._trained[layer, name])
+
+        self._layers = {
+            layer: Layer(
+                base.config,
+                base.attention_norm(layer),
+                base.mlp_norm(layer),
+                {name: projection(layer, name) for name in PROJECTIONS},
+            )
+            for layer in layers
+        }
+
+    def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
+        graphs = []
+        for layer in self._layers.values():
+            hidden_TD, graph = layer.forward(hidden_TD, layout)
+            if keep_graph:
+                graphs.append(graph)
+        return hidden_TD, graphs
+
+    def backward(self, graphs: list[Graph], layout: Layout, gradient_TD: Floats) -> Floats:
+        """Uses up the graphs, takes one optimizer step, and returns the gradient of the input."""
+        gradient = np.empty_like(self._parameters)
+        gradients = self._as_factors(gradient)
+        for index, layer in reversed(self._layers.items()):
+            into = {name: gradients[index, name] for name in PROJECTIONS}
+            gradient_TD = layer.backward(graphs.pop(), layout, gradient_TD, into)
+        self._optimizer.step(gradient)
+        return gradient_TD
+
+    def change(self) -> Adapter:
+        """Trained minus start, as Δb·a + b₀·Δa: no two large terms cancel, so a codec's rounding stays small."""
+        change = {}
+        for key, (a_RI, b_RO) in self._trained.items():
+            start = self._start[key]
+            change[key] = Factors(np.vstack([a_RI, a_RI - start.a_RI]), np.vstack([b_RO - start.b_RO, start.b_RO]))
+        return change
+
+    def _as_factors(self, flat: Floats) -> Adapter:
+        adapter, offset = {}, 0
+        for key, (a_RI, b_RO) in self._start.items():
+            middle, end = offset + a_RI.size, offset + a_RI.size + b_RO.size
+            adapter[key] = Factors(flat[offset:middle].reshape(a_RI.shape), flat[middle:end].reshape(b_RO.shape))
+            offset = end
+        return adapter

@@ -1,0 +1,53 @@
+"""Random Llama-family models, adapters and examples."""
+
+from pathlib import Path
+
+import numpy as np
+import torch
+from transformers import AutoConfig, AutoModelForCausalLM
+
+from fleettune.model.adapter import Adapter, Factors, initial_adapter
+from fleettune.model.config import ModelConfig
+
+TINY = {
+    "num_hidden_layers": 3,
+    "hidden_size": 64,
+    "intermediate_size": 96,
+    "num_attention_heads": 4,
+    "num_key_value_heads": 2,
+    "vocab_size": 256,
+    "bos_token_id": None,
+    "eos_token_id": 0,
+    "tie_word_embeddings": True,
+}
+
+
+def random_model(
+    folder: Path, model_type: str = "llama", dtype: str = "float32", shard_size: str = "1GB", **settings
+) -> Path:
+    """Saves a model as transformers would. Gains and biases are random too, so that ignoring one shows."""
+    torch.manual_seed(0)
+    model = AutoModelForCausalLM.from_config(AutoConfig.for_model(model_type, **(TINY | settings)))
+    with torch.no_grad():
+        for name, parameter in model.named_parameters():
+            spread = 0.2 if parameter.ndim == 1 else parameter.shape[1] ** -0.5
+            parameter.normal_(1.0 if "norm" in name else 0.0, spread)
+    model.to(getattr(torch, dtype)).save_pretrained(folder, max_shard_size=shard_size)
+    return folder
+
+
+def random_adapter(config: ModelConfig, rank: int, seed: int = 0) -> Adapter:
+    """A version in which every direction matters."""
+    random = np.random.default_rng(seed)
+    return {
+        key: Factors(a_RI, random.normal(0, 0.05, b_RO.shape).astype(np.float32))
+        for key, (a_RI, b_RO) in initial_adapter(config, rank).items()
+    }
+
+
+def random_examples(
+    config: ModelConfig, count: int, seed: int = 0, lengths: tuple[int, int] = (2, 40)
+) -> list[tuple[np.ndarray, int]]:
+    random = np.random.default_rng(seed)
+    sizes = random.integers(*lengths, count, endpoint=True)
+    return [(random.integers(0, config.vocab, size), int(random.integers(1, size))) for size in sizes]
