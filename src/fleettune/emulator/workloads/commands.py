@@ -7,7 +7,7 @@ from typing import Any
 
 import click
 
-from fleettune.emulator.workloads import kestrel
+from fleettune.emulator.workloads import kestrel, text
 from fleettune.emulator.workloads.fleet import BEHAVIOURS, Scenario
 from fleettune.emulator.workloads.writer import write_workload
 from fleettune.errors import UserError
@@ -22,6 +22,7 @@ _COUNT, _SHARE = click.IntRange(min=1), click.FloatRange(0, 1)
 @click.option("--nights", type=_COUNT, default=Scenario.nights)
 @click.option("--seed", default=Scenario.seed)
 @click.option("--window", "window_s", type=_COUNT, default=Scenario.window_s, help="A round's length in seconds.")
+@click.option("--text", "real_text", is_flag=True, help="Tasks of real text in place of Kestrel's.")
 @click.option("--tasks", metavar="NAME=SHARE,...", help="The tasks, and their shares of the devices.")
 @click.option("--depots", type=_COUNT, default=Scenario.depots, help="Each has its own habits and topics.")
 @click.option("--links/--no-links", default=Scenario.links, help="Delays and caps on the devices' links.")
@@ -38,13 +39,20 @@ _COUNT, _SHARE = click.IntRange(min=1), click.FloatRange(0, 1)
 @click.option("--broken", type=_SHARE, default=Scenario.broken, help="Share of devices with broken lines.")
 @click.option("--heldout", type=_COUNT, default=Scenario.heldout, help="Examples of each task kept for scoring.")
 @click.option("--shard", metavar="I/N", default="0/1", help="Write the data only of rows I, I + N, I + 2N, ...")
-def workload(out: Path, tasks: str | None, behaviours: str | None, shard: str, **settings: Any) -> None:
+def workload(
+    out: Path, real_text: bool, tasks: str | None, behaviours: str | None, shard: str, **settings: Any
+) -> None:
     """Write a seeded workload for the emulator into the folder OUT.
 
     The tasks are damage, chat and route unless --tasks names others. There are also repair, booking, and damage-twin,
-    which has damage's prompts and other answers. A device's data depends only on the options, the seed and its id.
+    which has damage's prompts and other answers.
+
+    With --text they are genus, category and define (from the Debian package wordnet-base) and subject (dict-foldoc).
+    There is also ending (fortunes).
+
+    A device's data depends only on the options, the seed and its id.
     """
-    source = kestrel
+    source = text if real_text else kestrel
     scenario = Scenario(
         tasks=_shares("--tasks", tasks) if tasks else source.SHARES,
         behaviours=_shares("--behaviours", behaviours) if behaviours else {},
@@ -64,11 +72,11 @@ def workload(out: Path, tasks: str | None, behaviours: str | None, shard: str, *
     click.echo(f"{out}: {scenario.devices:,} devices, about {scenario.examples:,} examples each a night")
 
 
-def _shares(option: str, text: str) -> dict[str, float]:
+def _shares(option: str, value: str) -> dict[str, float]:
     """A name with no share has the share 1."""
-    problem = UserError(f"cannot read {option} {text}: write NAME=SHARE,NAME=SHARE with shares above 0")
+    problem = UserError(f"cannot read {option} {value}: write NAME=SHARE,NAME=SHARE with shares above 0")
     try:
-        pairs = (item.partition("=") for item in text.split(","))
+        pairs = (item.partition("=") for item in value.split(","))
         shares = {name.strip(): float(share or 1) for name, _, share in pairs}
     except ValueError:
         raise problem from None
@@ -77,10 +85,10 @@ def _shares(option: str, text: str) -> dict[str, float]:
     return shares
 
 
-def _shard(text: str) -> tuple[int, int]:
-    index, _, count = text.partition("/")
+def _shard(value: str) -> tuple[int, int]:
+    index, _, count = value.partition("/")
     if not (index.isdecimal() and count.isdecimal() and int(index) < int(count)):
-        raise UserError(f"cannot read --shard {text}: write I/N with I from 0 to N - 1, like 0/4")
+        raise UserError(f"cannot read --shard {value}: write I/N with I from 0 to N - 1, like 0/4")
     return int(index), int(count)
 
 
