@@ -1,0 +1,36 @@
+"""What every server is given at its start, whatever its role."""
+
+import asyncio
+import secrets
+from dataclasses import dataclass, field
+from typing import Any
+
+from fleettune.model.base import BaseModel
+from fleettune.model.recipe import Recipe
+from fleettune.store.client import Store
+from fleettune.store.presence import Member
+from fleettune.wire.identity import Credentials
+from fleettune.wire.seal import Seal
+
+
+@dataclass(frozen=True)
+class Context:
+    credentials: Credentials
+    seal: Seal
+    address: str
+    """Where devices reach this server."""
+    listen: str
+    store: Store
+    base: BaseModel
+    recipe: Recipe
+    token_limit: int
+    stopping: asyncio.Event
+    """Once it is set, the server finishes the work in hand and returns."""
+    boot: int = field(default_factory=lambda: secrets.randbits(63))
+
+    @property
+    def name(self) -> str:
+        return self.credentials.name
+
+    def member(self, **details: Any) -> Member:
+        return Member(self.credentials.role, self.name, self.address, self.boot, self.stopping.is_set(), **details)

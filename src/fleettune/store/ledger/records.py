@@ -1,0 +1,199 @@
+"""What can be written to the ledger. A record is only a proposal: the rules decide, from its place in the log."""
+
+import msgspec
+
+from fleettune.wire.refusals import Reason
+
+
+class Record(msgspec.Struct, tag=True, frozen=True, array_like=True):
+    """Stored by position: add new fields only at the end, with defaults."""
+
+
+class Tick(Record, frozen=True):
+    """Changes nothing. Whoever sees their own tick has seen everything that was written before it."""
+
+
+class Enroll(Record, frozen=True):
+    devices: list[str]
+
+
+class Revoke(Record, frozen=True):
+    device: str
+
+
+class OpenRound(Record, frozen=True):
+    number: int
+    window_s: float
+    at_least_s: float = 0.0
+    """Before this, a device that has not called yet is not counted as unheard."""
+
+
+class CloseRound(Record, frozen=True):
+    number: int
+    why: str
+
+
+class Sighting(Record, frozen=True):
+    """What a device has to train: written at its first check-in of a round, and when that changes."""
+
+    device: str
+    round: int
+    kind: str
+    source: int
+    total: int
+    later: int
+    fingerprint: bytes
+    cluster: str | None
+    excuse: Reason | None = None
+    """Why it cannot train at all."""
+
+
+class Founding(msgspec.Struct, frozen=True, array_like=True):
+    centre: bytes
+    parent: str | None
+
+
+class Regroup(Record, frozen=True):
+    grouping: int
+    """The grouping that this one replaces."""
+    kept: dict[str, bytes]
+    founded: list[Founding]
+    ended: list[str]
+    why: str
+
+
+class Plan(msgspec.Struct, frozen=True, array_like=True):
+    cut: int
+    rank: int
+    batch: int
+    max_positions: int
+    codec: int
+    why: str
+
+
+class Seating(Record, frozen=True):
+    """Starts a leg. The rules, not the proposer, say which version it gets."""
+
+    device: str
+    round: int
+    cluster: str
+    source: int
+    position: int
+    floor: int
+    """The highest version that the device says it has trained on."""
+    plan: Plan
+    server: str
+    server_boot: int
+    duty: float
+    """The share of that server's time which the leg is expected to take."""
+    cycle_s: float
+    """The length of the cycle, if this leg opens one."""
+    at_least_s: float
+    """The shortest leg that is worth its update, at this device's pace."""
+    patience_s: float
+    coordinator: str
+    seen: int
+    """The last sequence that the coordinator had read when it chose the server."""
+
+
+class Work(msgspec.Struct, frozen=True, array_like=True):
+    steps: int
+    examples: int
+    tokens: int
+    answer_tokens: int
+    seconds: float
+
+
+class Update(Record, frozen=True):
+    """Both halves of a leg are in the store."""
+
+    leg: int
+    device_half: str
+    server_half: str
+    work: Work
+    loss: float
+    probe: bytes
+    """Little-endian float32."""
+
+
+class Refusal(Record, frozen=True):
+    leg: int
+    reason: Reason
+    why: str
+
+
+class Takeover(Record, frozen=True):
+    cluster: str
+    aggregator: str
+    term: int
+
+
+class Arithmetic(msgspec.Struct, frozen=True, array_like=True):
+    """What an audit needs to check a merge's sums. The identities are in `aggregator/merge.py`."""
+
+    sum: list[float]
+    momentum: list[float]
+    residual: list[float]
+    version: list[float]
+    momentum_decay: float
+    residual_decay: float
+    momentum_gain: float
+    sum_gain: float
+    sum_tolerance: float
+    state_tolerance: float
+
+
+class Publish(Record, frozen=True):
+    """A cluster's next version, and exactly which updates are in it."""
+
+    cluster: str
+    term: int
+    parent: int
+    """The generation that it was merged into."""
+    weights: str
+    carry: str
+    rank: int
+    updates: dict[int, float]
+    """Each leg, with the weight that it had in the sum."""
+    through: float
+    """The deadline of the cycle that this version ends."""
+    arithmetic: Arithmetic
+    dropped: float
+
+
+class Republish(Record, frozen=True):
+    """Gives a cluster's head a new number: for a device that has been further elsewhere."""
+
+    cluster: str
+    version: int
+
+
+class Rollback(Record, frozen=True):
+    """Publishes the weights of a kept version under a new number."""
+
+    cluster: str
+    version: int
+
+
+class Restored(Record, frozen=True):
+    """The log was put back from a backup, so the numbers that followed it may have been used already."""
+
+    epoch: int
+
+
+AnyRecord = (
+    Tick | Enroll | Revoke | OpenRound | CloseRound | Sighting | Regroup | Seating
+    | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored
+)  # fmt: skip
+
+
+class Envelope(msgspec.Struct, frozen=True, array_like=True):
+    record: AnyRecord
+    nonce: int
+    """Lets the proposer recognise its record."""
+    at: float | None
+    """The ledger's time by the proposer's monotonic clock; None from one that has only just started."""
+
+
+encode = msgspec.msgpack.Encoder().encode
+decode = msgspec.msgpack.Decoder(Envelope).decode

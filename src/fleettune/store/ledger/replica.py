@@ -1,0 +1,100 @@
+"""One process's copy of the ledger's state, and its way to propose a record and learn the verdict."""
+
+import asyncio
+import logging
+import math
+import secrets
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+import msgspec
+
+from fleettune.store.client import Store
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger import records, rules
+from fleettune.store.ledger.state import State
+
+log = logging.getLogger(__name__)
+
+VERDICT_TIMEOUT_S = 30
+SNAPSHOT = "snapshot"
+
+
+class Ledger:
+    """`state` may lag. That is safe, because a decision made on it takes effect only through `propose`."""
+
+    def __init__(self, store: Store, state: State) -> None:
+        self.state = state
+        self._store = store
+        self._verdicts: dict[int, asyncio.Future[rules.Verdict]] = {}
+        self._changed = asyncio.Event()
+        self._clock_offset = -math.inf
+        self._caught_up = False
+
+    @classmethod
+    @asynccontextmanager
+    async def following(cls, store: Store) -> AsyncIterator["Ledger"]:
+        """A ledger that has read everything written before this call, and keeps reading."""
+        ledger = cls(store, await _newest_snapshot(store))
+        async with asyncio.TaskGroup() as tasks:
+            follower = tasks.create_task(ledger._follow())
+            while not ledger._caught_up:
+                with suppress(StoreUnavailable):
+                    await ledger.propose(records.Tick())
+                    ledger._caught_up = True
+            yield ledger
+            follower.cancel()
+
+    def now(self) -> float:
+        """The ledger's time, which no wall clock's error can move."""
+        return time.monotonic() + self._clock_offset
+
+    async def propose(self, record: records.AnyRecord) -> rules.Verdict:
+        """Returns once the record is durable and `state` includes it. After `StoreUnavailable` it may still land."""
+        envelope = records.Envelope(record, secrets.randbits(63), self.now() if self._caught_up else None)
+        verdict = self._verdicts[envelope.nonce] = asyncio.get_running_loop().create_future()
+        try:
+            await self._store.log.append(records.encode(envelope))
+            return await asyncio.wait_for(verdict, VERDICT_TIMEOUT_S)
+        except TimeoutError:
+            raise StoreUnavailable("the record was written but could not be read back") from None
+        finally:
+            del self._verdicts[envelope.nonce]
+
+    async def changed(self, since: int, timeout_s: float) -> None:
+        """Waits until the state is past that sequence, or the time is up."""
+        if self.state.sequence <= since:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._changed.wait(), timeout_s)
+
+    async def save_snapshot(self) -> None:
+        """Spares those who start later from reading the log up to here."""
+        await self._store.blobs.put(f"{SNAPSHOT}.{self.state.number}", msgspec.msgpack.encode(self.state))
+
+    async def _follow(self) -> None:
+        async for entry in self._store.log.follow(self.state.sequence):
+            envelope = records.decode(entry.data)
+            verdict = rules.apply(self.state, entry.sequence, entry.time, envelope)
+            self._clock_offset = max(self._clock_offset, self.state.time - time.monotonic())
+            if (waiting := self._verdicts.get(envelope.nonce)) and not waiting.done():
+                waiting.set_result(verdict)
+            self._changed.set()
+            self._changed.clear()
+
+
+def label_of(key: str) -> tuple[str, int]:
+    """A blob's kind, and the number of the leg, version or record that it belongs to."""
+    kind, number, _ = key.split(".")
+    return kind, int(number)
+
+
+async def _newest_snapshot(store: Store) -> State:
+    try:
+        async with asyncio.timeout(10):
+            snapshots = [key for key in await store.blobs.keys() if key.startswith(SNAPSHOT)]
+            if snapshots:
+                return msgspec.msgpack.decode(await store.blobs.get(max(snapshots, key=label_of)), type=State)
+    except (StoreUnavailable, TimeoutError, msgspec.DecodeError) as error:
+        log.warning("no usable snapshot (%r): reading the whole ledger", error)
+    return State()

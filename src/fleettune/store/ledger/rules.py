@@ -1,0 +1,267 @@
+"""The ledger's rules: a pure function from a state and the next record to a verdict.
+
+Every reader runs them over the same log and so reaches the same verdicts. A record from a paused, deposed or
+ill-informed server is simply rejected where it lands. Promises 1, 2 and 4 are kept here and nowhere else.
+"""
+
+from typing import assert_never
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from fleettune.store.ledger import records as r
+from fleettune.store.ledger.state import Answer, Cluster, Device, Leg, Round, Saved, State, Version
+from fleettune.wire.refusals import Reason
+
+ANSWER_ROUNDS = 7
+KEPT_ROUNDS = 14
+MAX_STRIKES = 3
+
+
+class Rejected(Struct, frozen=True):
+    why: str
+
+
+BEHIND = Rejected("the cluster's head is older than a version that the device has trained on")
+
+Verdict = Rejected | Leg | Answer | None
+"""A seating yields its leg, an update or a refusal the update's one answer, and any other accepted record None."""
+
+
+def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) -> Verdict:
+    _advance_clock(state, store_time, envelope.at)
+    state.sequence = sequence
+    match record := envelope.record:
+        case r.Tick():
+            return None
+        case r.Enroll():
+            state.devices.update({name: Device() for name in record.devices if name not in state.devices})
+            return None
+        case r.Revoke():
+            return _revoke(state, record)
+        case r.OpenRound():
+            return _open_round(state, record)
+        case r.CloseRound():
+            return _close_round(state, record)
+        case r.Sighting():
+            return _sight(state, record)
+        case r.Regroup():
+            return _regroup(state, record)
+        case r.Seating():
+            return _seat(state, record)
+        case r.Update() | r.Refusal():
+            return _answer(state, record)
+        case r.Takeover():
+            return _take_over(state, record)
+        case r.Publish():
+            return _publish(state, record)
+        case r.Republish() | r.Rollback():
+            return _renumber(state, record)
+        case r.Restored():
+            return _restore(state, record)
+        case _:
+            assert_never(record)
+
+
+def _advance_clock(state: State, store_time: float, proposed_at: float | None) -> None:
+    """Running servers carry the time on monotonic clocks. The store's wall clock only bridges a gap with none."""
+    bridged = state.time + store_time - state.store_time
+    state.time = max(state.time, bridged if proposed_at is None else proposed_at)
+    state.store_time = store_time
+
+
+def _revoke(state: State, record: r.Revoke) -> Verdict:
+    if (device := state.devices.get(record.device)) is None:
+        return Rejected("no such device")
+    device.revoked = True
+    _void_leg(state, device)
+    return None
+
+
+def _open_round(state: State, record: r.OpenRound) -> Verdict:
+    if state.round.open or record.number != state.round.number + 1:
+        return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
+    state.round = Round(record.number, True, state.time, record.window_s, record.at_least_s, heard_at=state.time)
+    for device in state.devices.values():
+        device.sighting, device.excuse, device.strikes = None, None, 0
+    for cluster in state.clusters.values():
+        cluster.earlier_nights += cluster.trained > 0
+        cluster.trained, cluster.cycle_ends = 0, 0.0
+    return None
+
+
+def _close_round(state: State, record: r.CloseRound) -> Verdict:
+    now = state.round
+    if not now.open or record.number != now.number:
+        return Rejected(f"round {record.number} is not open")
+    now.open, now.closed_at, now.why_closed = False, state.time, record.why
+    for leg in [leg for leg in state.legs.values() if leg.seating.round < now.number]:
+        _void_leg(state, state.devices[leg.seating.device])
+    state.answers = {leg: answer for leg, answer in state.answers.items() if answer.round > now.number - ANSWER_ROUNDS}
+    for cluster in state.clusters.values():
+        cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
+        if not cluster.ended:
+            cluster.kept[now.number] = cluster.head
+    return None
+
+
+def _sight(state: State, record: r.Sighting) -> Verdict:
+    if not state.round.open or record.round != state.round.number:
+        return Rejected(f"round {record.round} is not open")
+    if (device := state.devices.get(record.device)) is None or device.revoked:
+        return Rejected("the device is not enrolled")
+    device.sighting = record
+    device.excuse = device.excuse or record.excuse
+    if record.fingerprint:
+        device.fingerprint = record.fingerprint
+        state.fingerprints_seen += 1
+    if record.cluster in state.clusters:
+        device.cluster = record.cluster
+    state.round.heard_at = state.time
+    return None
+
+
+def _regroup(state: State, record: r.Regroup) -> Verdict:
+    named = {*record.kept, *record.ended, *(new.parent for new in record.founded if new.parent)}
+    if record.grouping != state.grouping or not named <= state.centres.keys():
+        return Rejected("the clusters have changed since")
+    state.grouping += 1
+    for name, centre in record.kept.items():
+        state.clusters[name].centre = centre
+    for new in record.founded:
+        start = state.clusters[new.parent].head if new.parent else Version(0, 0)
+        head = Version(state.number, 0, start.weights, rank=start.rank)
+        state.clusters[f"c{len(state.clusters) + 1}"] = Cluster(new.centre, head, new.parent)
+    for name in record.ended:
+        state.clusters[name].ended = True
+    return None
+
+
+def _seat(state: State, record: r.Seating) -> Verdict:
+    device, cluster = state.devices.get(record.device), state.clusters.get(record.cluster)
+    if not state.round.open or record.round != state.round.number:
+        return Rejected(f"round {record.round} is not open")
+    if device is None or device.revoked or device.excuse:
+        return Rejected("the device may not train")
+    if cluster is None or cluster.ended:
+        return Rejected("the cluster has ended")
+    if record.position != device.positions.get(record.source, 0):
+        return Rejected("those examples are already acknowledged")
+    if device.leg is not None and state.legs[device.leg].seating.seen > record.seen:
+        return Rejected("the device has been seated since")
+    seated_at, by = state.last_seating.get(record.server, (0, record.coordinator))
+    if seated_at > record.seen and by != record.coordinator:
+        return Rejected("another coordinator has filled that server since")
+    if cluster.head.number < max(device.highest_version, record.floor):
+        return BEHIND
+
+    if state.time >= cluster.cycle_ends:
+        cluster.cycle_ends, cluster.cycle_s = min(state.time + record.cycle_s, state.round.ends_at), record.cycle_s
+    ends = max(cluster.cycle_ends, min(state.time + record.at_least_s, state.round.ends_at))
+    leg = Leg(state.number, record, cluster.head, state.time, cluster.cycle_ends, ends)
+    # One leg at a time, and only its update moves the position: so no example can be counted twice.
+    _void_leg(state, device)
+    state.legs[leg.number] = leg
+    device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
+    state.last_seating[record.server] = state.sequence, record.coordinator
+    state.round.heard_at = state.time
+    return leg
+
+
+def _void_leg(state: State, device: Device) -> None:
+    if device.leg is not None:
+        del state.legs[device.leg]
+        device.leg = None
+
+
+def _answer(state: State, record: r.Update | r.Refusal) -> Answer:
+    """The first record about a leg decides, and every later one gets the same answer."""
+    if record.leg not in state.answers:
+        state.answers[record.leg] = _first_answer(state, record)
+    return state.answers[record.leg]
+
+
+def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
+    now = state.round
+    if (leg := state.legs.get(record.leg)) is None:
+        return Answer(now.number, reason=Reason.LEG_VOID, why="the leg has expired, or a later one has replaced it")
+    device, cluster = state.devices[leg.seating.device], state.clusters[leg.seating.cluster]
+    _void_leg(state, device)
+    now.heard_at = state.time
+    if isinstance(record, r.Refusal):
+        device.strikes += 1
+        if device.strikes >= MAX_STRIKES:
+            device.excuse = record.reason
+        return Answer(now.number, reason=record.reason, why=record.why)
+    if cluster.ended:
+        return Answer(now.number, reason=Reason.CLUSTER_ENDED, why=f"cluster {leg.seating.cluster} has ended")
+
+    merge_in = now.number if now.open else now.number + 1
+    cluster.pending[leg.number] = Saved(leg, record, merge_in, state.time)
+    cluster.trained += record.work.examples
+    device.positions[leg.seating.source] = leg.seating.position + record.work.examples
+    device.strikes = 0
+    return Answer(now.number, carried=merge_in != leg.seating.round)
+
+
+def _take_over(state: State, record: r.Takeover) -> Verdict:
+    cluster = state.clusters.get(record.cluster)
+    if cluster is None or record.term != cluster.term + 1:
+        return Rejected("another aggregator took the cluster first")
+    cluster.owner, cluster.term = record.aggregator, record.term
+    return None
+
+
+def _publish(state: State, record: r.Publish) -> Verdict:
+    cluster = state.clusters.get(record.cluster)
+    if cluster is None or record.term != cluster.term:
+        return Rejected("the aggregator has been deposed")
+    if record.parent != cluster.head.generation:
+        return Rejected("the cluster has a newer version")
+    if not record.updates or not record.updates.keys() <= {saved.leg.number for saved in state.mergeable(cluster)}:
+        return Rejected("an update is not waiting to be merged")
+    merged = [cluster.pending.pop(leg).update.work for leg in record.updates]
+    cluster.step_s = _typical_step_s(merged)
+    cluster.merged_through = max(cluster.merged_through, record.through)
+    if cluster.cycle_ends <= record.through:
+        cluster.cycle_ends = 0.0
+    cluster.head = Version(state.number, record.parent + 1, record.weights, record.carry, record.rank)
+    cluster.kept[state.round.number] = cluster.head
+    return None
+
+
+def _typical_step_s(works: list[r.Work]) -> float:
+    """The median over steps, not over legs, so that many slow devices doing little do not set the pace."""
+    works = sorted(works, key=lambda work: work.seconds / work.steps)
+    steps_to_median = sum(work.steps for work in works) / 2
+    for work in works:
+        steps_to_median -= work.steps
+        if steps_to_median <= 0:
+            break
+    return work.seconds / work.steps
+
+
+def _renumber(state: State, record: r.Republish | r.Rollback) -> Verdict:
+    if (cluster := state.clusters.get(record.cluster)) is None or cluster.ended:
+        return Rejected("there is no such cluster")
+    if isinstance(record, r.Republish):
+        if record.version != cluster.head.number:
+            return Rejected("the cluster has a newer version")
+        head = replace(cluster.head, number=state.number)
+    else:
+        if (old := next((kept for kept in cluster.kept.values() if kept.number == record.version), None)) is None:
+            return Rejected(f"version {record.version} of {record.cluster} is not kept")
+        head = Version(state.number, cluster.head.generation + 1, old.weights, rank=old.rank)
+    cluster.head = head
+    return None
+
+
+def _restore(state: State, record: r.Restored) -> Verdict:
+    if record.epoch <= state.epoch:
+        return Rejected(f"the ledger is already in epoch {state.epoch}")
+    state.epoch = record.epoch
+    for device in state.devices.values():
+        _void_leg(state, device)
+    for cluster in state.clusters.values():
+        cluster.head = replace(cluster.head, number=state.number)
+    return None

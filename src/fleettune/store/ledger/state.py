@@ -1,0 +1,150 @@
+"""What the ledger adds up to. Only `rules.apply` changes it."""
+
+from msgspec import Struct, field
+
+from fleettune.store.ledger.records import Seating, Sighting, Update
+from fleettune.wire.refusals import Reason
+
+EPOCH = 10**10
+"""Version and leg numbers are `epoch * EPOCH + sequence`."""
+
+
+class Round(Struct):
+    number: int = 0
+    open: bool = False
+    opened_at: float = 0.0
+    window_s: float = 0.0
+    at_least_s: float = 0.0
+    heard_at: float = 0.0
+    """When a device last caused a record."""
+    closed_at: float = 0.0
+    why_closed: str = ""
+
+    @property
+    def ends_at(self) -> float:
+        return self.opened_at + self.window_s
+
+
+class Version(Struct, frozen=True):
+    number: int
+    generation: int
+    """Counts changes of the weights. A version that is only renumbered keeps it."""
+    weights: str = ""
+    """A blob; empty for the initial adapter."""
+    carry: str = ""
+    """A blob with the merge's momentum and residual; empty when there are none."""
+    rank: int = 0
+
+
+class Leg(Struct, frozen=True):
+    number: int
+    seating: Seating
+    version: Version
+    seated_at: float
+    due: float
+    """The deadline of its cycle."""
+    ends: float
+    """Later than `due` for a slow device, for which the cycle does not wait."""
+
+    @property
+    def update_id(self) -> str:
+        return f"u{self.number}"
+
+
+class Saved(Struct, frozen=True):
+    """An acknowledged update that is in no version yet."""
+
+    leg: Leg
+    update: Update
+    round: int
+    saved_at: float
+
+
+class Answer(Struct, frozen=True, array_like=True):
+    """What became of an update. Without a reason it was acknowledged."""
+
+    round: int
+    carried: bool = False
+    reason: Reason | None = None
+    why: str = ""
+
+
+class Cluster(Struct):
+    centre: bytes
+    head: Version
+    parent: str | None = None
+    ended: bool = False
+    owner: str | None = None
+    term: int = 0
+    pending: dict[int, Saved] = {}
+    cycle_ends: float = 0.0
+    cycle_s: float = 0.0
+    merged_through: float = 0.0
+    step_s: float = 0.0
+    """How long a typical step took in the last version."""
+    trained: int = 0
+    """Examples acknowledged in this round."""
+    earlier_nights: int = 0
+    """Rounds before this one in which it trained."""
+    kept: dict[int, Version] = {}
+    """The last version of each recent round."""
+
+
+class Device(Struct):
+    revoked: bool = False
+    positions: dict[int, int] = {}
+    highest_version: int = 0
+    cluster: str | None = None
+    fingerprint: bytes = b""
+    sighting: Sighting | None = None
+    """From this round."""
+    leg: int | None = None
+    strikes: int = 0
+    """Refused updates in a row."""
+    excuse: Reason | None = None
+    """Why it sits out the rest of this round."""
+
+    @property
+    def remaining(self) -> int:
+        if (seen := self.sighting) is None or self.excuse or self.revoked:
+            return 0
+        return max(0, seen.total - self.positions.get(seen.source, 0)) + seen.later
+
+    @property
+    def done(self) -> bool:
+        return self.revoked or (self.sighting is not None and self.remaining == 0)
+
+
+class State(Struct):
+    sequence: int = 0
+    epoch: int = 0
+    time: float = 0.0
+    store_time: float = 0.0
+    round: Round = field(default_factory=Round)
+    devices: dict[str, Device] = {}
+    clusters: dict[str, Cluster] = {}
+    grouping: int = 0
+    fingerprints_seen: int = 0
+    legs: dict[int, Leg] = {}
+    """Seated and not yet answered: at most one for each device."""
+    answers: dict[int, Answer] = {}
+    last_seating: dict[str, tuple[int, str]] = {}
+    """For each split server: the sequence of its latest seating, and the coordinator that made it."""
+
+    @property
+    def number(self) -> int:
+        """What a leg or a version made by the latest record is called."""
+        return self.epoch * EPOCH + self.sequence
+
+    @property
+    def centres(self) -> dict[str, bytes]:
+        return {name: cluster.centre for name, cluster in self.clusters.items() if not cluster.ended}
+
+    def mergeable(self, cluster: Cluster) -> list[Saved]:
+        """Its pending updates, less those that are carried into a round which has not opened."""
+        return [saved for saved in cluster.pending.values() if saved.round <= self.round.number]
+
+    @property
+    def settled(self) -> bool:
+        """The round is closed and has its last versions."""
+        return not self.round.open and not any(self.mergeable(cluster) for cluster in self.clusters.values())

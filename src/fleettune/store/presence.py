@@ -1,0 +1,79 @@
+"""Who is alive, by heartbeats. Only a hint: a wrong belief here costs time, never a right answer."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import NoReturn
+
+import msgspec
+
+from fleettune.store.client import Store
+
+BEAT_S = 1.0
+LOST_AFTER_S = 4.0
+
+
+class Member(msgspec.Struct, frozen=True, omit_defaults=True):
+    role: str
+    name: str
+    address: str
+    boot: int
+    draining: bool = False
+
+    ledger_time: float = 0.0
+    """From a coordinator, for split servers, which do not read the ledger."""
+    waiting: int = 0
+    expecting_until: float = 0.0
+    """From a coordinator: the latest time at which a device that it sent away will call again."""
+
+    seats: int = 0
+    seated: int = 0
+    overdue: int = 0
+    """Seats still held after their leg should have ended."""
+    budget_bytes: int = 0
+    used_bytes: int = 0
+    flops_per_s: float = 0.0
+    busy_s: float = 0.0
+
+
+_decode = msgspec.msgpack.Decoder(Member).decode
+
+
+async def announce(store: Store, describe: Callable[[], Member]) -> NoReturn:
+    while True:
+        await beat(store, describe())
+        await asyncio.sleep(BEAT_S)
+
+
+async def beat(store: Store, member: Member) -> None:
+    await store.bus.publish(f"presence.{member.role}", msgspec.msgpack.encode(member))
+
+
+class Roster:
+    """The members of one role that have been heard lately."""
+
+    def __init__(self) -> None:
+        self._heard: dict[str, tuple[float, Member]] = {}
+
+    @classmethod
+    async def of(cls, store: Store, role: str) -> "Roster":
+        roster = cls()
+        await store.bus.subscribe(f"presence.{role}", roster._hear)
+        return roster
+
+    def alive(self) -> list[Member]:
+        """By name, so that all who hear the same members agree on their order."""
+        since = time.monotonic() - LOST_AFTER_S
+        self._heard = {name: heard for name, heard in self._heard.items() if heard[0] > since}
+        return [self._heard[name][1] for name in sorted(self._heard)]
+
+    def serving(self) -> list[Member]:
+        return [member for member in self.alive() if not member.draining]
+
+    def ledger_time(self) -> float | None:
+        now = time.monotonic()
+        return max((member.ledger_time + now - heard_at for heard_at, member in self._heard.values()), default=None)
+
+    def _hear(self, data: bytes) -> None:
+        member = _decode(data)
+        self._heard[member.name] = time.monotonic(), member

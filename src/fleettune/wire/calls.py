@@ -1,0 +1,39 @@
+"""The calls of fleet.proto as typed values, so that clients, servers and anything between them share one list."""
+
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from google.protobuf.message import Message
+
+from fleettune.wire import fleet_pb2 as pb
+
+Request = TypeVar("Request", bound=Message)
+Reply = TypeVar("Reply", bound=Message)
+
+
+@dataclass(frozen=True)
+class Call(Generic[Request, Reply]):
+    role: str
+    name: str
+    request: type[Request]
+    reply: type[Reply]
+
+    @property
+    def service(self) -> str:
+        return f"fleettune.{self.role.capitalize()}"
+
+    @property
+    def path(self) -> str:
+        return f"/{self.service}/{self.name}"
+
+
+HELLO = Call("coordinator", "Hello", pb.HelloRequest, pb.HelloReply)
+CHECK_IN = Call("coordinator", "CheckIn", pb.CheckInRequest, pb.CheckInReply)
+OPEN = Call("split", "Open", pb.OpenRequest, pb.OpenReply)
+FORWARD = Call("split", "Forward", pb.ForwardRequest, pb.ForwardReply)
+BACKWARD = Call("split", "Backward", pb.BackwardRequest, pb.BackwardReply)
+CLOSE = Call("split", "Close", pb.CloseRequest, pb.CloseReply)
+HAND_IN = Call("aggregator", "HandIn", pb.HandInRequest, pb.HandInReply)
+
+CHECK_IN_HOLD_S = 10.0
+"""The longest that a coordinator holds a check-in while it looks for a seat."""

@@ -1,0 +1,39 @@
+"""The two ways in which a call can fail: for good, with a reason, or for now."""
+
+from enum import StrEnum
+
+
+class Reason(StrEnum):
+    MALFORMED = "malformed"
+    NOT_FINITE = "not_finite"
+    NOT_ENROLLED = "not_enrolled"
+    FORGED = "forged"
+    NOT_YOURS = "not_yours"
+    EXPIRED = "expired"
+    TOO_SMALL = "too_small"
+    NO_SEAT = "no_seat"
+    STALE_STAMP = "stale_stamp"
+    OVER_TICKET = "over_ticket"
+    STEP_MISMATCH = "step_mismatch"
+    LEG_VOID = "leg_void"
+    CLUSTER_ENDED = "cluster_ended"
+    OLDER_VERSION = "older_version"
+    FAULTY = "faulty"
+
+
+class Refused(Exception):
+    """A final answer: the same request will be refused again."""
+
+    def __init__(self, reason: Reason, why: str) -> None:
+        super().__init__(f"{reason}: {why}")
+        self.reason = reason
+        self.why = why
+
+    @classmethod
+    def parse(cls, text: str) -> "Refused":
+        reason, _, why = text.partition(": ")
+        return cls(Reason(reason), why)
+
+
+class TryAgain(Exception):
+    """No answer: the server is busy or out of reach, and the request may or may not have taken effect."""

@@ -1,0 +1,30 @@
+"""The checks that both ends make on a tensor before they use it: its stamp, its shape and its finiteness."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from fleettune.model.codec import BadTensor, Codec
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused
+
+
+def check_stamp(got: pb.Stamp, due: pb.Stamp) -> None:
+    if (got.leg, got.version, got.step) != (due.leg, due.version, due.step):
+        raise Refused(Reason.STALE_STAMP, f"got {_describe(got)}, but {_describe(due)} is due")
+
+
+@contextmanager
+def refusing_bad_tensors() -> Iterator[None]:
+    try:
+        yield
+    except BadTensor as error:
+        raise Refused(Reason.NOT_FINITE if "finite" in str(error) else Reason.MALFORMED, str(error)) from error
+
+
+def update_codec(step_codec: int) -> Codec:
+    """Four bits are enough for one step's tensors, whose errors average out, but not for a whole leg's change."""
+    return Codec.EXACT if step_codec == Codec.EXACT else Codec.INT8
+
+
+def _describe(stamp: pb.Stamp) -> str:
+    return f"step {stamp.step} of leg {stamp.leg} on version {stamp.version}"
