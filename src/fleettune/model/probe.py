@@ -1,0 +1,34 @@
+"""A small linear checksum of an adapter's product, with which an audit can redo a merge's arithmetic."""
+
+import zlib
+from functools import cache
+
+import numpy as np
+
+from fleettune.model.adapter import Adapter
+
+SIDE = 8
+SIZE = SIDE * SIDE
+
+
+def probe(adapter: Adapter) -> np.ndarray:
+    """`SIZE` values, each about as large as the product's Frobenius norm. Probes of parts add up."""
+    total_SS = np.zeros((SIDE, SIDE))
+    for key, factors in adapter.items():
+        left_OS, right_IS = _directions(key, factors.b_RO.shape[1], factors.a_RI.shape[1])
+        total_SS += (factors.b_RO @ left_OS).T @ (factors.a_RI @ right_IS)
+    return total_SS.ravel()
+
+
+def probe_matrix(key: tuple[int, str], change_OI: np.ndarray) -> np.ndarray:
+    """The same probe, of one product that is already multiplied out."""
+    left_OS, right_IS = _directions(key, *change_OI.shape)
+    return (left_OS.T @ (change_OI @ right_IS.astype(change_OI.dtype))).ravel()
+
+
+@cache
+def _directions(key: tuple[int, str], outputs: int, inputs: int) -> tuple[np.ndarray, np.ndarray]:
+    # Signs from a bit generator's raw stream, which numpy keeps the same from release to release.
+    bits = np.random.PCG64(zlib.crc32(f"{key[0]}.{key[1]}".encode())).random_raw((outputs + inputs, SIDE))
+    signs = np.where(bits & np.uint64(1), 1.0, -1.0)
+    return signs[:outputs], signs[outputs:]

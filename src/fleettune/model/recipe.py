@@ -1,0 +1,22 @@
+"""The numbers that decide how much a night learns. `docs/learning.md` says where each comes from."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Recipe:
+    version_rank: int = 32
+    server_rank: int = 16
+    leg_steps: int = 16
+    """The steps that a normal device should get in one cycle."""
+    peak_rate: float = 0.005
+    final_share: float = 0.1
+    """The share of the peak rate that is left when the round's examples run out."""
+    momentum: float = 0.6
+    clip: float = 3.0
+    """How many times larger than its server half, layer for layer, a device's half may be."""
+
+    def rate(self, progress: float, night: int) -> float:
+        """The local learning rate, `progress` of the way through a cluster's examples on its `night`th night."""
+        left = 1 - min(max(progress, 0.0), 1.0)
+        return self.peak_rate * (self.final_share + (1 - self.final_share) * left) / max(night, 1) ** 0.25

@@ -1,0 +1,164 @@
+"""The merge against the exact weighted sum, and the identities that an audit relies on."""
+
+import tracemalloc
+
+import numpy as np
+import pytest
+
+from fleettune.aggregator.lowrank import StackedSum, product, truncate
+from fleettune.aggregator.merge import Merge, Work
+from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, unpack
+from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.probe import probe
+from fleettune.model.recipe import Recipe
+
+CONFIG = ModelConfig(layers=4, width=64, mlp_width=96, heads=4, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
+RECIPE = Recipe(version_rank=48, server_rank=4)
+FULL_LEG = Work(examples=128, answer_tokens=1000, steps=RECIPE.leg_steps, missed=0)
+
+
+def random_half(rng, layers, rank):
+    half = {}
+    for layer in layers:
+        for projection in PROJECTIONS:
+            outputs, inputs = CONFIG.shape(projection)
+            a_RI = rng.standard_normal((rank, inputs), np.float32) / np.float32(inputs**0.5)
+            half[layer, projection] = Factors(a_RI, rng.standard_normal((rank, outputs), np.float32) / 100)
+    return half
+
+
+def random_update(rng, cut=1, rank=4):
+    return random_half(rng, range(cut), rank), random_half(rng, range(cut, CONFIG.layers), 8)
+
+
+def new_merge(recipe=RECIPE):
+    return Merge(CONFIG, recipe, initial_adapter(CONFIG, recipe.version_rank), None)
+
+
+def merge_cycle(merge, updates, works=None):
+    for update, work in zip(updates, works or [FULL_LEG] * len(updates), strict=True):
+        merge.add(*update, work)
+    return merge.finish(0.5)
+
+
+def served(merged, recipe=RECIPE):
+    return unpack(merged.version, CONFIG, range(CONFIG.layers), recipe.version_rank, VERSION_CODEC)
+
+
+def norm(adapter):
+    return np.sqrt(sum(np.sum(product(factors) ** 2) for factors in adapter.values()))
+
+
+def sum_error(merged, updates, weights):
+    expected = sum(w * probe(device | server) for w, (device, server) in zip(weights, updates, strict=True))
+    return np.linalg.norm(merged.arithmetic.sum - expected)
+
+
+def test_mixed_ranks_and_cuts_merge_to_the_exact_weighted_sum():
+    rng = np.random.default_rng(0)
+    updates = [random_update(rng, cut, rank) for cut, rank in [(1, 2), (1, 4), (2, 8), (3, 16)]]
+    works = [Work(8 * steps, 60 * steps, steps, 0) for steps in (16, 4, 20, 9)]
+    merged = merge_cycle(new_merge(), updates, works)
+    gain = merged.arithmetic.momentum_gain + merged.arithmetic.sum_gain
+    for key, factors in served(merged).items():
+        exact = gain * sum(w * product((d | s)[key]) for w, (d, s) in zip(merged.weights, updates, strict=True))
+        assert np.linalg.norm(product(factors) - exact) < 0.01 * np.linalg.norm(exact)
+    assert merged.weights[1] < merged.weights[3] < merged.weights[0] < merged.weights[2]
+    assert merged.dropped < 0.01
+
+
+def test_the_identities_hold_from_cycle_to_cycle_while_recompression_bites():
+    rng = np.random.default_rng(1)
+    recipe = Recipe(version_rank=8, server_rank=4)
+    merge = new_merge(recipe)
+    parent = merge_cycle(merge, []).arithmetic
+    for count in (3, 1, 0, 20, 2):
+        updates = [random_update(rng, cut=1 + i % 3) for i in range(count)]
+        merged = merge_cycle(merge, updates)
+        now = merged.arithmetic
+        assert sum_error(merged, updates, merged.weights) <= now.sum_tolerance
+        assert np.linalg.norm(now.momentum - now.momentum_decay * parent.momentum - now.sum) <= now.state_tolerance
+        moved = now.residual_decay * parent.residual + now.momentum_gain * now.momentum + now.sum_gain * now.sum
+        assert np.linalg.norm(now.version + now.residual - parent.version - moved) <= now.state_tolerance
+        np.testing.assert_allclose(now.version, probe(served(merged, recipe)))
+        parent = now
+    assert 0.05 < merged.dropped < 1
+
+
+@pytest.mark.parametrize("times", [0, 2], ids=["dropped", "doubled"])
+def test_one_wrong_update_in_300_breaks_the_sum(times):
+    rng = np.random.default_rng(2)
+    updates = [random_update(rng) for _ in range(300)]
+    merged = merge_cycle(new_merge(), updates)
+    assert sum_error(merged, updates, merged.weights) <= merged.arithmetic.sum_tolerance
+    wrong = [times * merged.weights[0], *merged.weights[1:]]
+    assert sum_error(merged, updates, wrong) > 10 * merged.arithmetic.sum_tolerance
+
+
+def test_a_merge_rebuilt_from_version_and_carry_continues_as_the_original():
+    rng = np.random.default_rng(3)
+    original = new_merge()
+    for _ in range(3):
+        merged = merge_cycle(original, [random_update(rng) for _ in range(5)])
+    updates = [random_update(rng) for _ in range(5)]
+    expected = merge_cycle(original, updates)
+    rebuilt = merge_cycle(Merge(CONFIG, RECIPE, served(merged), merged.carry), updates)
+    assert (rebuilt.version, rebuilt.carry, rebuilt.weights) == (expected.version, expected.carry, expected.weights)
+    assert merge_cycle(Merge(CONFIG, RECIPE, served(merged), None), updates).version != expected.version
+
+
+def enlarged(half, times):
+    return {key: Factors(f.a_RI * np.float32(times), f.b_RO * np.float32(times)) for key, f in half.items()}
+
+
+def cancelling(half):
+    return {key: Factors(np.vstack([f.a_RI, f.a_RI]), np.vstack([f.b_RO, -f.b_RO])) for key, f in half.items()}
+
+
+@pytest.mark.parametrize("times", [1e3, 1e37])
+@pytest.mark.parametrize("disguise", [dict, cancelling])
+def test_a_huge_device_half_alone_in_its_cycle_is_clipped(times, disguise):
+    device, server = random_update(np.random.default_rng(4))
+    honest = merge_cycle(new_merge(), [(device, server)])
+    attack = [(disguise(enlarged(device, times)), server)]
+    attacked = merge_cycle(new_merge(), attack)
+    assert norm(served(attacked)) < 2 * norm(served(honest))
+    assert sum_error(attacked, attack, attacked.weights) <= attacked.arithmetic.sum_tolerance
+
+
+def test_a_late_update_counts_for_less():
+    update = random_update(np.random.default_rng(5))
+    fresh, late = merge_cycle(new_merge(), [update] * 2, [FULL_LEG, Work(128, 1000, FULL_LEG.steps, 2)]).weights
+    assert 0 < late < fresh / 2
+
+
+def test_a_slow_device_alone_pulls_less_than_a_full_cycle():
+    update = random_update(np.random.default_rng(6))
+    alone = merge_cycle(new_merge(), [update], [Work(16, 120, 2, 0)])
+    assert sum(alone.weights) < sum(merge_cycle(new_merge(), [update] * 8).weights) / 2
+
+
+def test_memory_is_flat_in_the_number_of_updates():
+    factors = Factors(np.ones((8, 256), np.float32), np.ones((8, 256), np.float32))
+
+    def peak(updates):
+        tracemalloc.start()
+        stacked = StackedSum(256, 256)
+        for _ in range(updates):
+            stacked.add(factors, 0.5)
+        np.testing.assert_allclose(stacked.take()[0], 4 * updates, rtol=1e-4)
+        highest = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+        return highest
+
+    assert peak(2000) < 1.1 * peak(200)
+
+
+def test_truncation_is_within_a_percent_of_the_best():
+    rng = np.random.default_rng(7)
+    left, right = np.linalg.qr(rng.standard_normal((2, 200, 200)))[0]
+    strengths = 1 / np.arange(1, 201)
+    matrix = ((left * strengths) @ right).astype(np.float32)
+    factors = truncate(matrix, rng.standard_normal((32, 200), np.float32))
+    assert np.linalg.norm(matrix - product(factors)) < 1.01 * np.linalg.norm(strengths[32:])
+    assert np.all(np.diff(np.linalg.norm(factors.b_RO, axis=1)) <= 0)
