@@ -1,0 +1,128 @@
+"""Blobs, named by their content and cut into chunks. The hash in the key lets any replica serve any read."""
+
+import asyncio
+import hashlib
+import logging
+import random
+import re
+import time
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+
+from fleettune.store.errors import BlobMissing, StoreUnavailable
+from fleettune.store.layout import BLOB_PREFIX, CHUNK_BYTES, READ_PREFIX
+from fleettune.store.link import Link, NoAnswer, status_of
+from fleettune.store.stream import PATIENCE_S, RETRY_PAUSE_S, Stream
+
+logger = logging.getLogger(__name__)
+
+_LABEL = re.compile(r"[\w-]+(\.[\w-]+)*", re.ASCII)
+_KEY = re.compile(_LABEL.pattern + r"\.[0-9a-f]{64}", re.ASCII)
+_CHUNK_COUNT = "Chunks"
+_CHUNKS_IN_FLIGHT = 16  # for all of a client's blobs together, each way
+_CHUNKS_OF_ONE_BLOB = 4
+_REPLICA_LAG_S = 2.0  # how long "not found" is doubted when a replica could not be asked
+
+
+class Blobs:
+    def __init__(self, streams: Sequence[Stream]) -> None:
+        self._streams = streams
+        self._writing = asyncio.Semaphore(_CHUNKS_IN_FLIGHT)
+        self._reading = asyncio.Semaphore(_CHUNKS_IN_FLIGHT)
+
+    async def put(self, label: str, data: bytes) -> str:
+        """Returns the key once every chunk is synced on two replicas."""
+        if not _LABEL.fullmatch(label):
+            raise ValueError(f"a blob's label is words joined by dots, not {label!r}")
+        key = f"{label}.{await _digest(data)}"
+        stream, count = self._stream_of(key), max(1, -(-len(data) // CHUNK_BYTES))
+
+        async def write(index: int) -> None:
+            async with self._writing:
+                chunk = data[index * CHUNK_BYTES : (index + 1) * CHUNK_BYTES]
+                await stream.write(f"{BLOB_PREFIX}.{key}.{index}", chunk, {_CHUNK_COUNT: str(count)})
+
+        await _for_each(range(count), write)
+        return key
+
+    async def get(self, key: str) -> bytes:
+        stream, started = self._stream_of(key), time.monotonic()
+        while True:
+            denials = 0
+            for link in random.sample(stream.links, len(stream.links)):
+                try:
+                    data = await self._read(stream, link, key)
+                except NoAnswer:
+                    continue
+                except BlobMissing:
+                    denials += 1
+                    continue
+                if await _digest(data) == key[-64:]:
+                    return data
+                logger.warning("store node %s:%d has a damaged copy of %s", link.address.host, link.address.port, key)
+                denials += 1
+            waited = time.monotonic() - started
+            if denials == len(stream.links) or (denials and waited > _REPLICA_LAG_S):
+                raise BlobMissing(f"The store has no sound copy of {key}.")
+            if waited > PATIENCE_S:
+                raise StoreUnavailable(f"No store node answered a read of {key}.")
+            await asyncio.sleep(RETRY_PAUSE_S)
+
+    async def delete(self, key: str) -> None:
+        await self._stream_of(key).call("PURGE", {"filter": f"{BLOB_PREFIX}.{key}.*"})
+
+    async def keys(self) -> list[str]:
+        """Every key with a chunk in the store, so also those whose `put` never finished."""
+        keys: set[str] = set()
+        for stream in self._streams:
+            offset, total = 0, 1
+            while offset < total:
+                page = await stream.call("INFO", {"subjects_filter": f"{BLOB_PREFIX}.>", "offset": offset})
+                subjects = page["state"].get("subjects") or {}
+                keys.update(subject.partition(".")[2].rpartition(".")[0] for subject in subjects)
+                offset, total = offset + len(subjects), page["total"] if subjects else 0
+        return sorted(keys)
+
+    def _stream_of(self, key: str) -> Stream:
+        if not _KEY.fullmatch(key):
+            raise BlobMissing(f"{key[:200]!r} is not the key of a blob.")
+        return self._streams[int(key[-8:], 16) % len(self._streams)]
+
+    async def _read(self, stream: Stream, link: Link, key: str) -> bytes:
+        chunks: dict[int, bytes] = {}
+
+        async def read(index: int) -> int:
+            async with self._reading:
+                subject = f"{READ_PREFIX}.{stream.name}.{BLOB_PREFIX}.{key}.{index}"
+                reply = await link.request(subject, b"", stream.attempt_s)
+            count = (reply.headers or {}).get(_CHUNK_COUNT, "")
+            if status_of(reply) is not None or not count.isdecimal():
+                raise BlobMissing(key)
+            chunks[index] = reply.data
+            return int(count)
+
+        await _for_each(range(1, await read(0)), read)
+        return b"".join(chunks[index] for index in sorted(chunks))
+
+
+async def _for_each(indices: Sequence[int], action: Callable[[int], Awaitable[object]]) -> None:
+    """Act on a few indices at a time, and stop at the first failure."""
+
+    async def work(share: Iterable[int]) -> None:
+        for index in share:
+            await action(index)
+
+    if len(indices) <= 1:
+        return await work(indices)
+    remaining = iter(indices)
+    workers = [asyncio.create_task(work(remaining)) for _ in range(min(len(indices), _CHUNKS_OF_ONE_BLOB))]
+    try:
+        await asyncio.gather(*workers)
+    finally:
+        for worker in workers:
+            worker.cancel()
+
+
+async def _digest(data: bytes) -> str:
+    """A large blob is hashed on a thread, so that the event loop keeps turning."""
+    digest = await asyncio.to_thread(hashlib.sha256, data) if len(data) > 4 * CHUNK_BYTES else hashlib.sha256(data)
+    return digest.hexdigest()

@@ -1,0 +1,65 @@
+"""A server's handle on the store: the log, the blobs and the bus."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+from fleettune.errors import UserError
+from fleettune.store.blobs import Blobs
+from fleettune.store.bus import Bus
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.layout import BLOB_STREAM, LOG_STREAM, REPLICAS, Address
+from fleettune.store.link import Link
+from fleettune.store.log import Log
+from fleettune.store.stream import Stream
+from fleettune.store.tls import tls_context
+
+logger = logging.getLogger(__name__)
+
+_LOG_ATTEMPT_S = 1.0
+_BLOB_ATTEMPT_S = 5.0
+_COMPLAIN_AFTER_S = 15.0
+
+
+class Store:
+    def __init__(self, log_stream: Stream, blob_streams: Sequence[Stream]) -> None:
+        self._streams = [log_stream, *blob_streams]
+        self.log = Log(log_stream)
+        self.blobs = Blobs(blob_streams)
+        self.bus = Bus(log_stream.links)
+
+    @classmethod
+    async def connect(cls, groups: Sequence[Sequence[str]], credentials_folder: Path) -> "Store":
+        """Waits, for as long as it takes, until every stream has a leader. The first group holds the log."""
+        if not groups or any(len(group) != REPLICAS for group in groups):
+            raise UserError(f"Give the store one or more groups of exactly {REPLICAS} addresses.")
+        addresses = [[Address.parse(text) for text in group] for group in groups]
+        tls = tls_context(credentials_folder)
+
+        def stream(name: str, group: Sequence[Address], attempt_s: float) -> Stream:
+            # Each stream has connections of its own, so that an entry never queues behind a blob.
+            return Stream(name, [Link(address, tls) for address in group], attempt_s)
+
+        store = cls(
+            stream(LOG_STREAM, addresses[0], _LOG_ATTEMPT_S),
+            [stream(BLOB_STREAM, group, _BLOB_ATTEMPT_S) for group in addresses],
+        )
+        try:
+            for each in store._streams:
+                await _wait_for_leader(each)
+        except BaseException:
+            await store.close()
+            raise
+        return store
+
+    async def close(self) -> None:
+        await asyncio.gather(*(link.close() for stream in self._streams for link in stream.links))
+
+
+async def _wait_for_leader(stream: Stream) -> None:
+    while True:
+        try:
+            return await stream.find_leader(_COMPLAIN_AFTER_S)
+        except StoreUnavailable as error:
+            logger.warning("%s Still waiting.", error)

@@ -1,0 +1,114 @@
+"""The start gate: it tells its peers where this node stands, and holds the server back until it is safe to start.
+
+It replicates nothing and elects nobody. The reasoning is in `gate_rules`.
+"""
+
+import asyncio
+import json
+import logging
+import secrets
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import asdict, replace
+from pathlib import Path
+
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.gate_rules import Decision, Report, Step, decide, must_stop
+from fleettune.store.layout import Address
+from fleettune.store.link import Link
+from fleettune.store.positions import read_positions
+from fleettune.store.server import StoreNode
+from fleettune.store.stream import Stream
+from fleettune.store.tls import STORE_NAME, tls_context
+
+logger = logging.getLogger(__name__)
+
+_VOUCHED_FILE = "vouched"
+_WAITING_POLL_S = 0.1
+_RUNNING_POLL_S = 1.0
+_ANSWER_S = 2.0
+_BARRIER_S = 2.0
+
+
+def vouch_for_disk(folder: Path) -> None:
+    """The operator's word that this node's disk has forgotten nothing. It lets the node start once, unchecked."""
+    (folder / _VOUCHED_FILE).touch()
+
+
+class Gate:
+    def __init__(self, node: StoreNode) -> None:
+        self._node = node
+        self._tls = tls_context(node.credentials_folder)
+        self._report: Report | None = None
+
+    async def listen(self) -> asyncio.Server:
+        tls = tls_context(self._node.credentials_folder, listening=True)
+        return await asyncio.start_server(self._answer, self._node.listen_host, self._node.address.gate_port, ssl=tls)
+
+    async def wait_for_leave_to_start(self) -> None:
+        """Call while the server is stopped. On return the peers are told that it runs."""
+        self._report = None
+        positions = await asyncio.to_thread(read_positions, self._node.data_folder)
+        self._report = me = Report(self._node.index, secrets.token_hex(8), positions=positions)
+        reason = ""
+        while True:
+            decision = await self._consult(me)
+            if decision.reason != reason:
+                reason = decision.reason
+                logger.info("%s: %s: %s", self._node.name, decision.step.value, reason)
+            if decision.step is Step.START or (decision.step is Step.START_AFTER_BARRIER and await self._barrier()):
+                self._report = replace(me, is_running=True, invited=decision.invited)
+                (self._node.folder / _VOUCHED_FILE).unlink(missing_ok=True)
+                return
+            await asyncio.sleep(_WAITING_POLL_S)
+
+    async def wait_for_call_to_stop(self) -> None:
+        assert self._report is not None
+        while not must_stop(self._report, await self._ask_peers()):
+            await asyncio.sleep(_RUNNING_POLL_S)
+        logger.warning("%s: stopping the server, because both peers wait to compare disks", self._node.name)
+
+    async def _consult(self, me: Report) -> Decision:
+        if (self._node.folder / _VOUCHED_FILE).exists():
+            return Decision(Step.START, "the operator vouches for this disk")
+        peers = await self._ask_peers()
+        # Two equal answers from each peer prove that there was one moment at which all of them were true.
+        while peers != (again := await self._ask_peers()):
+            peers = again
+        return decide(me, peers, len(self._node.streams))
+
+    async def _barrier(self) -> bool:
+        """Commit a write that changes nothing. With this node stopped, both peers then hold every earlier write."""
+        links = [Link(address, self._tls) for address in self._node.peers]
+        try:
+            for name in self._node.streams:
+                await Stream(name, links, _BARRIER_S).call("PURGE", {"filter": "nothing"}, _BARRIER_S)
+        except StoreUnavailable:
+            return False
+        finally:
+            await asyncio.gather(*(link.close() for link in links))
+        return True
+
+    async def _ask_peers(self) -> Sequence[Report | None]:
+        return await asyncio.gather(*map(self._ask, self._node.peers))
+
+    async def _ask(self, peer: Address) -> Report | None:
+        try:
+            async with asyncio.timeout(_ANSWER_S):
+                reader, writer = await asyncio.open_connection(
+                    peer.host, peer.gate_port, ssl=self._tls, server_hostname=STORE_NAME
+                )
+                try:
+                    fields = json.loads(await reader.readline())
+                finally:
+                    writer.transport.abort()
+        except (OSError, ValueError):
+            return None
+        positions = {group: (term, index) for group, (term, index) in fields["positions"].items()}
+        return Report(**fields | {"positions": positions, "invited": tuple(fields["invited"])})
+
+    async def _answer(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError, RuntimeError):  # the peer has hung up
+            if self._report is not None:
+                writer.write(json.dumps(asdict(self._report)).encode() + b"\n")
+        writer.close()

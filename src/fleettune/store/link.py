@@ -1,0 +1,166 @@
+"""A connection to one store node, which comes back by itself and never makes a caller wait for it."""
+
+import asyncio
+import itertools
+import logging
+import secrets
+import ssl
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
+
+from nats.aio.client import Client
+from nats.aio.msg import Msg
+from nats.errors import Error as NatsError
+
+from fleettune.store.layout import Address
+from fleettune.store.tls import STORE_NAME
+
+logger = logging.getLogger(__name__)
+# The NATS client upgrades its socket to TLS in a way that makes asyncio warn, needlessly, whenever a node hangs up.
+logging.getLogger("asyncio").addFilter(lambda record: "eof_received() has no effect" not in str(record.msg))
+
+Listener = Callable[[Msg], None]
+
+_PING_S = 1
+_MISSED_PINGS = 3  # a paused node leaves its socket open; only silence gives it away
+_CONNECT_S = 5
+_REDIAL_S = (0.05, 0.1, 0.1, 0.2, 0.2, 0.3, 0.3, 0.5, 0.5, 1.0)
+_WATCH_S = 0.25
+_NO_RESPONDER = "503"
+
+
+class NoAnswer(Exception):
+    """The node is down or silent, or knows nobody who serves the subject."""
+
+
+def status_of(message: Msg) -> str | None:
+    """A reply that carries no data has a status instead, numbered as in HTTP."""
+    return message.headers.get("Status") if message.headers else None
+
+
+class Link:
+    def __init__(self, address: Address, tls: ssl.SSLContext) -> None:
+        self.address = address
+        self.trouble = "not dialled yet"
+        self._tls = tls
+        self._client: Client | None = None
+        self._listeners: list[tuple[str, Listener]] = []
+        self._inbox = f"_INBOX.{secrets.token_hex(8)}"
+        self._tokens = itertools.count()
+        self._waiting: dict[str, asyncio.Queue[Msg | None]] = {}
+        self._listeners.append((f"{self._inbox}.*", self._on_reply))
+        self._keeper = asyncio.create_task(self._stay_connected())
+
+    @property
+    def is_up(self) -> bool:
+        return self._client is not None and self._client.is_connected
+
+    async def close(self) -> None:
+        while not self._keeper.done():  # the NATS client swallows a cancellation here and there
+            self._keeper.cancel()
+            await asyncio.wait([self._keeper], timeout=1)
+
+    async def listen(self, subject: str, listener: Listener) -> None:
+        self._listeners.append((subject, listener))
+        if self._client is not None:
+            with suppress(NatsError, OSError):  # then the next connection subscribes
+                await self._client.subscribe(subject, cb=_as_callback(listener))
+
+    async def send(self, subject: str, data: bytes, reply: str = "", headers: dict[str, str] | None = None) -> None:
+        if self._client is None or not self._client.is_connected:
+            raise NoAnswer(f"{self.address.host}:{self.address.port} is down ({self.trouble})")
+        try:
+            await self._client.publish(subject, data, reply, headers)
+        except (NatsError, OSError) as error:
+            raise NoAnswer(str(error)) from error
+
+    async def request(self, subject: str, data: bytes, timeout: float, headers: dict[str, str] | None = None) -> Msg:
+        with self._replies() as (reply_subject, replies):
+            await self.send(subject, data, reply_subject, headers)
+            return await self._next_reply(replies, timeout)
+
+    async def request_batch(self, subject: str, data: bytes, timeout: float) -> list[Msg]:
+        """The replies up to the status that ends them."""
+        batch = []
+        with self._replies() as (reply_subject, replies):
+            await self.send(subject, data, reply_subject)
+            while status_of(reply := await self._next_reply(replies, timeout)) is None:
+                batch.append(reply)
+        return batch
+
+    @contextmanager
+    def _replies(self) -> Iterator[tuple[str, asyncio.Queue[Msg | None]]]:
+        subject = f"{self._inbox}.{next(self._tokens)}"
+        self._waiting[subject] = asyncio.Queue()
+        try:
+            yield subject, self._waiting[subject]
+        finally:
+            del self._waiting[subject]
+
+    async def _next_reply(self, replies: asyncio.Queue[Msg | None], timeout: float) -> Msg:
+        timer = asyncio.get_running_loop().call_later(timeout, replies.put_nowait, None)
+        try:
+            reply = await replies.get()
+        finally:
+            timer.cancel()
+        if reply is None:
+            raise NoAnswer(f"{self.address.host}:{self.address.port} did not answer")
+        if status_of(reply) == _NO_RESPONDER:
+            raise NoAnswer(f"{self.address.host}:{self.address.port} is not serving the stream")
+        return reply
+
+    def _on_reply(self, message: Msg) -> None:
+        if (replies := self._waiting.get(message.subject)) is not None:
+            replies.put_nowait(message)
+
+    async def _stay_connected(self) -> None:
+        failures = 0
+        while True:
+            client = Client()
+            try:
+                await self._dial(client)
+                failures = 0
+                while client.is_connected:
+                    await asyncio.sleep(_WATCH_S)
+            except (NatsError, OSError) as error:
+                await self._on_error(error)
+            finally:
+                self._client = None
+                for replies in self._waiting.values():
+                    replies.put_nowait(None)
+                with suppress(Exception):
+                    async with asyncio.timeout(_WATCH_S):
+                        await client.close()
+            await asyncio.sleep(_REDIAL_S[min(failures, len(_REDIAL_S) - 1)])
+            failures += 1
+
+    async def _dial(self, client: Client) -> None:
+        await client.connect(
+            f"tls://{self.address.host}:{self.address.port}",
+            tls=self._tls,
+            tls_hostname=STORE_NAME,
+            tls_handshake_first=True,
+            allow_reconnect=False,
+            connect_timeout=_CONNECT_S,
+            ping_interval=_PING_S,
+            max_outstanding_pings=_MISSED_PINGS,
+            pending_size=0,  # never wait for the socket inside a publish; callers bound what they have in flight
+            error_cb=self._on_error,
+        )
+        for subject, listener in self._listeners:
+            await client.subscribe(subject, cb=_as_callback(listener))
+        self._client = client
+
+    async def _on_error(self, error: Exception) -> None:
+        self.trouble = str(error) or type(error).__name__
+        logger.debug("store node %s:%d: %s", self.address.host, self.address.port, self.trouble)
+
+
+def _as_callback(listener: Listener) -> Callable[[Msg], Awaitable[None]]:
+    async def callback(message: Msg) -> None:
+        try:
+            listener(message)
+        except Exception:
+            logger.exception("a listener on %s failed", message.subject)
+
+    return callback

@@ -1,0 +1,134 @@
+"""The one ordered log: append to it, and follow it from any point through any fault.
+
+A replica holds only committed entries, and those never change, so any replica may supply any entry. A follower takes
+new entries from the leader's echo, which is quick but may drop some, and reads whatever is missing by its number.
+"""
+
+import asyncio
+import json
+import logging
+import secrets
+from collections import deque
+from collections.abc import AsyncIterator
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import NamedTuple
+
+from nats.aio.msg import Msg
+
+from fleettune.store.layout import LARGEST_MESSAGE, LOG_ECHO, LOG_SUBJECT, READ_PREFIX
+from fleettune.store.link import Link, NoAnswer
+from fleettune.store.stream import RETRY_PAUSE_S, Stream
+
+logger = logging.getLogger(__name__)
+
+LARGEST_ENTRY = LARGEST_MESSAGE - 4096
+
+_QUIET_S = 0.25  # a follower that hears nothing for this long asks a replica whether it has missed something
+_ECHOES_KEPT = 4096  # a follower that lags further reads from a replica instead
+_BATCH = {"batch": 2000, "max_bytes": 4 << 20}
+_ORIGINAL_TIME = "Original-Time"
+
+
+class Entry(NamedTuple):
+    sequence: int
+    time: float
+    data: bytes
+
+
+@dataclass(eq=False)
+class _Follower:
+    echoes: deque[Entry] = field(default_factory=lambda: deque(maxlen=_ECHOES_KEPT))
+    stirred: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Log:
+    def __init__(self, stream: Stream) -> None:
+        self._stream = stream
+        self._followers: set[_Follower] = set()
+        self._is_listening = False
+        self._replica = 0
+
+    async def append(self, data: bytes) -> None:
+        """Returns once the entry is synced on two replicas. It lands once, however often it had to be sent."""
+        if len(data) > LARGEST_ENTRY:
+            raise ValueError(f"an entry of {len(data)} bytes is over the limit of {LARGEST_ENTRY}")
+        await self._stream.write(LOG_SUBJECT, data, {"Nats-Msg-Id": secrets.token_urlsafe(12)})
+
+    async def last_sequence(self) -> int:
+        return int((await self._stream.call("INFO", {}))["state"]["last_seq"])
+
+    async def follow(self, after: int) -> AsyncIterator[Entry]:
+        follower = _Follower()
+        self._followers.add(follower)
+        try:
+            await self._listen()
+            may_be_behind = True
+            while True:
+                while follower.echoes and follower.echoes[0].sequence <= after + 1:
+                    if (echo := follower.echoes.popleft()).sequence == after + 1:
+                        after += 1
+                        yield echo
+                if may_be_behind or follower.echoes:
+                    entries = await self._read(after)
+                    for entry in entries:
+                        after += 1
+                        yield entry
+                    may_be_behind = bool(entries)
+                    if not entries and follower.echoes and follower.echoes[0].sequence > after + 1:
+                        await asyncio.sleep(RETRY_PAUSE_S / 10)  # that replica lags: the next is asked in a moment
+                else:
+                    may_be_behind = not await _stirs(follower)
+        finally:
+            self._followers.remove(follower)
+
+    async def _listen(self) -> None:
+        if not self._is_listening:
+            self._is_listening = True
+            for link in self._stream.links:
+                await link.listen(LOG_ECHO, self._on_echo)
+
+    def _on_echo(self, message: Msg) -> None:
+        entry = _entry(message)
+        for follower in self._followers:
+            follower.echoes.append(entry)
+            follower.stirred.set()
+
+    async def _read(self, after: int) -> list[Entry]:
+        """What one replica holds straight after `after`. If it has nothing, the next call asks another."""
+        entries = await self._read_from(self._stream.links[self._replica], after)
+        if not entries:
+            self._replica = (self._replica + 1) % len(self._stream.links)
+        return entries
+
+    async def _read_from(self, link: Link, after: int) -> list[Entry]:
+        request = json.dumps({"seq": after + 1, "next_by_subj": LOG_SUBJECT, **_BATCH}).encode()
+        try:
+            batch = await link.request_batch(f"{READ_PREFIX}.{self._stream.name}", request, self._stream.attempt_s)
+        except NoAnswer:
+            return []
+        entries: list[Entry] = []
+        for entry in map(_entry, batch):
+            if entry.sequence != (expected := after + len(entries) + 1):
+                logger.warning("store node %s:%d lacks entry %d", link.address.host, link.address.port, expected)
+                break
+            entries.append(entry)
+        return entries
+
+
+async def _stirs(follower: _Follower) -> bool:
+    """Wait for an echo; false if none came for a while."""
+    follower.stirred.clear()
+    timer = asyncio.get_running_loop().call_later(_QUIET_S, follower.stirred.set)
+    try:
+        await follower.stirred.wait()
+    finally:
+        timer.cancel()
+    return bool(follower.echoes)
+
+
+def _entry(message: Msg) -> Entry:
+    headers = message.headers or {}
+    original_time = headers.get(_ORIGINAL_TIME)
+    time = float(original_time) if original_time else datetime.fromisoformat(headers["Nats-Time-Stamp"]).timestamp()
+    return Entry(int(headers["Nats-Sequence"]), time, message.data)

@@ -1,0 +1,64 @@
+"""A store node: the start gate, and the NATS server whenever the gate allows it."""
+
+import asyncio
+import fcntl
+import logging
+import socket
+from contextlib import closing
+from typing import IO
+
+from fleettune.errors import UserError
+from fleettune.store.gate import Gate
+from fleettune.store.provision import provision
+from fleettune.store.server import StoreNode, running_server, wait_for_exit
+
+__all__ = ["StoreNode", "run_store_node"]
+
+logger = logging.getLogger(__name__)
+
+_LOCK_WAIT_S = 10.0
+
+
+async def run_store_node(node: StoreNode) -> None:
+    """Runs until cancelled. Call it on a thread that lives as long as the process: the server dies with the thread."""
+    node.folder.mkdir(parents=True, exist_ok=True)
+    with (node.folder / "lock").open("ab") as lock:
+        await _take(lock, node)
+        _check_ports(node)
+        gate = Gate(node)
+        with closing(await gate.listen()):
+            while True:
+                await gate.wait_for_leave_to_start()
+                await _serve(node, gate, lock)
+
+
+async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
+    async with running_server(node, lock) as server, asyncio.TaskGroup() as tasks:
+        endings = [tasks.create_task(wait_for_exit(server)), tasks.create_task(gate.wait_for_call_to_stop())]
+        chores = [tasks.create_task(provision(node))] if node.index == 0 else []
+        await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
+        for task in endings + chores:
+            task.cancel()
+        if server.returncode is not None:
+            logger.error("%s: the server ended with code %d; see %s", node.name, server.returncode, node.server_log)
+
+
+async def _take(lock: IO[bytes], node: StoreNode) -> None:
+    """The server of a node that was just killed may need a moment to follow it."""
+    for _ in range(int(_LOCK_WAIT_S / 0.05)):
+        try:
+            return fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            await asyncio.sleep(0.05)
+    raise UserError(f"Another store node is using {node.folder}: stop it, or give this one a folder of its own.")
+
+
+def _check_ports(node: StoreNode) -> None:
+    for port in (node.address.port, node.address.route_port, node.address.gate_port):
+        try:
+            socket.create_server((node.listen_host, port)).close()
+        except OSError as error:
+            raise UserError(
+                f"Store node {node.name} cannot listen on {node.listen_host}:{port} ({error.strerror}): "
+                "give it three free ports in a row."
+            ) from None

@@ -1,0 +1,59 @@
+"""The streams' settings and quotas, applied by the first node of a group each time that it starts."""
+
+import asyncio
+import logging
+from typing import Any
+
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.layout import BLOB_PREFIX, BLOB_STREAM, LOG_ECHO, LOG_STREAM, LOG_SUBJECT, REPLICAS
+from fleettune.store.link import Link
+from fleettune.store.server import StoreNode
+from fleettune.store.stream import Stream
+from fleettune.store.tls import tls_context
+
+logger = logging.getLogger(__name__)
+
+_LOG_SHARE = 0.25  # of a node's quota; blobs can never take it
+_REMEMBER_APPENDS_NS = 15 * 60 * 10**9  # a copy of an append that sat in a paused node's socket is still recognised
+_ATTEMPT_S = 0.5
+
+
+def stream_settings(node: StoreNode) -> list[dict[str, Any]]:
+    shared = {"storage": "file", "num_replicas": REPLICAS, "allow_direct": True, "discard": "new"}
+    log_bytes = int(node.max_bytes * _LOG_SHARE) if LOG_STREAM in node.streams else 0
+    log = {
+        "name": LOG_STREAM,
+        "subjects": [LOG_SUBJECT],
+        "max_bytes": log_bytes,
+        "duplicate_window": _REMEMBER_APPENDS_NS,
+        "republish": {"src": LOG_SUBJECT, "dest": LOG_ECHO},
+        "deny_delete": True,
+    }
+    blobs = {
+        "name": BLOB_STREAM,
+        "subjects": [f"{BLOB_PREFIX}.>"],
+        "max_bytes": node.max_bytes - log_bytes,
+        "max_msgs_per_subject": 1,  # a chunk that is sent again replaces itself
+    }
+    return [shared | settings for settings in (log, blobs) if settings["name"] in node.streams]
+
+
+async def provision(node: StoreNode) -> None:
+    link = Link(node.local_address, tls_context(node.credentials_folder))
+    try:
+        await asyncio.gather(
+            *(_apply(Stream(each["name"], [link], _ATTEMPT_S), each) for each in stream_settings(node))
+        )
+    finally:
+        await link.close()
+
+
+async def _apply(stream: Stream, settings: dict[str, Any]) -> None:
+    while True:
+        for verb in ("CREATE", "UPDATE"):  # creating succeeds too if the stream exists with these very settings
+            try:
+                await stream.call(verb, settings, patience=0)
+                return
+            except StoreUnavailable as error:
+                logger.debug("%s", error)
+        await asyncio.sleep(0.1)

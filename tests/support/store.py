@@ -1,0 +1,204 @@
+"""A real store for tests: three node processes on loopback, and the faults that can befall them.
+
+async with running_trio(tmp_path) as trio:
+    store = await trio.connect()
+"""
+
+import asyncio
+import itertools
+import json
+import logging
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, suppress
+from dataclasses import asdict
+from pathlib import Path
+
+import psutil
+
+from fleettune.store.client import Store
+from fleettune.store.layout import Address
+from fleettune.store.link import Link
+from fleettune.store.node import StoreNode, run_store_node
+from fleettune.store.provision import provision
+from fleettune.store.server import running_server
+from fleettune.store.stream import Stream
+from fleettune.store.tls import tls_context
+from fleettune.wire.identity import Authority
+from tests.support.relay import Relay
+
+NODES = (0, 1, 2)
+CLIENTS = 3  # stands for all clients, where a node's index would go
+_ROOT = Path(__file__).parents[2]
+
+
+class Trio:
+    def __init__(self, folder: Path, max_bytes: int, group: int, relayed: bool, authority: Authority | None) -> None:
+        self.folder = folder
+        self.authority = authority or Authority.create(folder / "authority")
+        self.credentials_folder = folder / "operator"
+        self.authority.issue("operator", "test").save(self.credentials_folder)
+        ways = [(source, target) for source in (*NODES, CLIENTS) for target in NODES if source != target]
+        ports = _free_ports(len(NODES) + (len(ways) if relayed else 0))
+        dialled = dict(zip(ways, ports[len(NODES) :], strict=True)) if relayed else {}
+        self.relays = {way: [Relay(port + i, ports[way[1]] + i) for i in range(3)] for way, port in dialled.items()}
+
+        def view(source: int) -> tuple[str, str, str]:
+            first, second, third = (f"127.0.0.1:{dialled.get((source, target), ports[target])}" for target in NODES)
+            return first, second, third
+
+        self.addresses = view(CLIENTS)
+        self.nodes = [
+            StoreNode(f"store{i}", folder / f"store{i}", folder / f"keys{i}", group, i, view(i), "127.0.0.1", max_bytes)
+            for i in NODES
+        ]
+        for node in self.nodes:
+            self.authority.issue("store", node.name).save(node.credentials_folder)
+        self.processes: dict[int, subprocess.Popen] = {}
+        self.stores: list[Store] = []
+
+    async def connect(self) -> Store:
+        """A client, which is closed with the trio."""
+        self.stores.append(store := await Store.connect([self.addresses], self.credentials_folder))
+        return store
+
+    def start(self, *indices: int, gated: bool = True) -> None:
+        for index in indices:
+            settings = json.dumps(asdict(self.nodes[index]), default=str)
+            command = [sys.executable, "-m", __name__, settings, "gated" if gated else "ungated"]
+            self.processes[index] = subprocess.Popen(command, cwd=_ROOT, stdin=subprocess.PIPE)
+
+    def kill(self, *indices: int) -> None:
+        doomed = [process for index in indices for process in self._tree(index)]
+        self._signal(doomed, signal.SIGKILL)
+        for index in indices:
+            self.processes.pop(index).communicate()
+        for process in doomed:
+            with suppress(psutil.NoSuchProcess):
+                while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                    os.sched_yield()
+
+    def pause(self, index: int) -> None:
+        self._signal(self._tree(index), signal.SIGSTOP)
+
+    def resume(self, index: int) -> None:
+        self._signal(self._tree(index), signal.SIGCONT)
+
+    def cut_off(self, index: int, from_clients: bool = True) -> None:
+        """Needs `relayed=True`."""
+        for way, relays in self.relays.items():
+            if index in way and (from_clients or CLIENTS not in way):
+                for relay in relays:
+                    relay.cut()
+
+    def heal(self) -> None:
+        for relay in itertools.chain(*self.relays.values()):
+            relay.heal()
+
+    def copy_disk(self, index: int, to: Path) -> Path:
+        """Of a node that is killed or paused."""
+        shutil.rmtree(to, ignore_errors=True)
+        return shutil.copytree(self.nodes[index].folder, to)
+
+    def swap_disk(self, index: int, copy: Path | None) -> None:
+        """Give a killed node an earlier disk, or an empty one."""
+        shutil.rmtree(self.nodes[index].folder)
+        if copy is not None:
+            shutil.copytree(copy, self.nodes[index].folder)
+
+    async def info(self, stream: str) -> dict:
+        links = [Link(Address.parse(text), tls_context(self.credentials_folder)) for text in self.addresses]
+        try:
+            return await Stream(stream, links, 1.0).call("INFO", {})
+        finally:
+            await asyncio.gather(*(link.close() for link in links))
+
+    async def leader(self, stream: str) -> int:
+        return int((await self.info(stream))["cluster"]["leader"][-1])
+
+    async def wait_until_level(self) -> None:
+        """Until all three nodes serve, and have caught up."""
+        async with asyncio.timeout(120):
+            for stream in self.nodes[0].streams:
+                while not _is_level(await self.info(stream)):
+                    await asyncio.sleep(0.1)
+
+    def _tree(self, index: int) -> list[psutil.Process]:
+        gate = psutil.Process(self.processes[index].pid)
+        return [gate, *gate.children()]
+
+    def _signal(self, processes: list[psutil.Process], number: int) -> None:
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+
+
+@asynccontextmanager
+async def running_trio(
+    folder: Path,
+    *,
+    max_bytes: int = 4 << 30,
+    group: int = 0,
+    relayed: bool = False,
+    gated: bool = True,
+    authority: Authority | None = None,
+) -> AsyncIterator[Trio]:
+    trio = Trio(folder, max_bytes, group, relayed, authority)
+    relays = list(itertools.chain(*trio.relays.values()))
+    for relay in relays:
+        await relay.start()
+    try:
+        trio.start(*NODES, gated=gated)
+        yield trio
+    finally:
+        trio.kill(*trio.processes)
+        await asyncio.gather(*(each.close() for each in [*trio.stores, *relays]))
+
+
+def _is_level(info: dict) -> bool:
+    followers = info["cluster"].get("replicas", [])
+    return len(followers) == 2 and all(each["current"] and 0 < each["active"] < 1.5e9 for each in followers)
+
+
+def _free_ports(count: int) -> list[int]:
+    """The first of three in a row, `count` times; below the range that the kernel hands to outgoing connections."""
+    firsts: list[int] = []
+    with ExitStack() as held:
+        while len(firsts) < count:
+            first = random.SystemRandom().randrange(12000, 32000)
+            with suppress(OSError):
+                for port in range(first, first + 3):
+                    held.enter_context(socket.create_server(("127.0.0.1", port)))
+                firsts.append(first)
+    return firsts
+
+
+async def _run_without_gate(node: StoreNode) -> None:
+    node.folder.mkdir(parents=True, exist_ok=True)
+    with (node.folder / "lock").open("ab") as lock:
+        async with running_server(node, lock):
+            if node.index == 0:
+                await provision(node)
+            await asyncio.Event().wait()
+
+
+async def _be_a_node(settings: dict, mode: str) -> None:
+    paths = {name: Path(settings[name]) for name in ("folder", "credentials_folder")}
+    node = StoreNode(**settings | paths | {"addresses": tuple(settings["addresses"])})
+    task = asyncio.create_task(run_store_node(node) if mode == "gated" else _run_without_gate(node))
+    loop = asyncio.get_running_loop()
+    loop.add_signal_handler(signal.SIGTERM, task.cancel)
+    loop.add_reader(0, os._exit, 1)  # the test's end of the pipe has closed: it is gone
+    with suppress(asyncio.CancelledError):
+        await task
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    asyncio.run(_be_a_node(json.loads(sys.argv[1]), sys.argv[2]))
