@@ -17,7 +17,7 @@ from fleettune.errors import UserError
 from fleettune.model.arrays import Floats, Indices
 
 TILE = 1 << 20  # values
-_STORED_AS = {"F32": np.dtype("<f4"), "F16": np.dtype("<f2"), "BF16": np.dtype("<u2")}
+_STORED_AS = {"F32": "<f4", "F16": "<f2", "BF16": "<u2"}
 
 
 def is_kept(shape: tuple[int, ...]) -> bool:

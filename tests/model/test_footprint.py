@@ -1,0 +1,86 @@
+"""The planner's estimates against what is really allocated."""
+
+import tracemalloc
+
+import numpy as np
+import pytest
+
+from fleettune.model import footprint
+from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack, unpack
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.batch import Batch, Layout
+from fleettune.model.engine import Engine
+from fleettune.model.halves import DeviceHalf, Prediction
+from tests.support.models import random_examples, random_model
+
+VERSION_RANK = 32
+LARGE = {"hidden_size": 1024, "intermediate_size": 4096, "num_attention_heads": 16, "num_key_value_heads": 4}
+
+
+@pytest.fixture(scope="module", params=["kept in memory", "read in tiles"])
+def folder(request, tmp_path_factory):
+    if request.param == "kept in memory":
+        return SMALL_MODEL
+    return random_model(tmp_path_factory.mktemp("large"), dtype="bfloat16", vocab_size=8192, **LARGE)
+
+
+@pytest.fixture(autouse=True)
+def traced(folder):
+    tracemalloc.start()
+    yield
+    tracemalloc.stop()
+
+
+def held():
+    return tracemalloc.get_traced_memory()[0]
+
+
+def packed_version(config, layers):
+    return pack(of_layers(initial_adapter(config, VERSION_RANK), layers), VERSION_CODEC)
+
+
+@pytest.mark.parametrize(("cut", "rank", "examples"), [(1, 4, 2), (1, 4, 8), (2, 8, 16), (2, 32, 4)])
+def test_a_device_peaks_where_the_planner_expects(folder, cut, rank, examples):
+    base = BaseModel(folder)
+    config, data = base.config, packed_version(base.config, range(cut))
+    batch = Batch.of(random_examples(config, examples, lengths=(30, 80)))
+    rows_AD = np.ones((batch.layout.answer_positions, config.width), np.float32)
+    before = held()
+    tracemalloc.reset_peak()
+    version = unpack(data, config, range(cut), VERSION_RANK, VERSION_CODEC)
+    half = DeviceHalf(base, version, cut, rank, 1e-3)
+    for _ in range(2):
+        hidden_TD = half.forward(batch)
+        half.loss(Prediction(rows_AD, rows_AD, rows_AD[:, 0]))
+        half.backward(hidden_TD)
+    pack(half.change(), VERSION_CODEC)
+    peak = tracemalloc.get_traced_memory()[1] - before
+    assert footprint.device_bytes(config, cut, rank, VERSION_RANK, batch.layout.positions) == pytest.approx(
+        peak, rel=0.1
+    )
+
+
+@pytest.mark.parametrize("cut", [1, 2])
+def test_a_server_holds_what_it_budgets(folder, cut):
+    engine = Engine(BaseModel(folder))
+    config, layers = engine.base.config, range(engine.base.config.layers)
+    layout = Layout(lengths=(50,) * 6, answers=(50,) * 6)  # a budget is for the worst case
+
+    def seat(start, keep_graph):
+        half = engine.open(start, cut, 1e-3)
+        engine.forward([(half, np.ones((layout.positions, config.width), np.float32), layout, keep_graph)])
+        return half
+
+    data = packed_version(config, layers)
+    seat(engine.load(unpack(data, config, layers, VERSION_RANK, VERSION_CODEC), 16), True)  # reads the weights
+    marks = [held()]
+    start = engine.load(unpack(data, config, layers, VERSION_RANK, VERSION_CODEC), 16)
+    seats = [seat(start, False)]
+    for keep_graph in (None, False, True):
+        if keep_graph is not None:
+            seats.append(seat(start, keep_graph))
+        marks.append(held())
+    first, without_graph, with_graph = np.diff(marks)
+    assert footprint.start_bytes(config, VERSION_RANK) == pytest.approx(first - without_graph, rel=0.1)
+    assert footprint.seat_bytes(config, cut, 16, layout.positions) == pytest.approx(without_graph, rel=0.1)
+    assert footprint.graph_bytes(config, cut, layout.positions) == pytest.approx(with_graph - without_graph, rel=0.1)
