@@ -13,6 +13,7 @@ from functools import reduce
 
 import numpy as np
 
+from fleettune.model import kernels
 from fleettune.model.arrays import Floats
 
 BLOCK = 64
@@ -67,12 +68,8 @@ def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Fl
     return array.reshape(shape)
 
 
-def _scales(rows: Floats, codec: Codec) -> Floats:
-    return np.maximum(np.abs(rows).max(axis=1, keepdims=True) / _LEVELS[codec], np.float32(1e-30))
-
-
 def _encode_half(rows: Floats) -> bytes:
-    scales = _scales(rows, Codec.HALF)
+    scales = np.maximum(np.abs(rows).max(axis=1, keepdims=True) / _LEVELS[Codec.HALF], np.float32(1e-30))
     return scales.astype("<f4").tobytes() + np.rint(rows / scales).astype("<i2").tobytes()
 
 
@@ -84,12 +81,12 @@ def _decode_half(data: bytes | memoryview, rows: int) -> Floats:
 def _encode_blocks(rows: Floats, codec: Codec) -> bytes:
     if rows.shape[1] % BLOCK:
         rows = np.pad(rows, ((0, 0), (0, -rows.shape[1] % BLOCK)))
-    blocks = rows.reshape(-1, BLOCK) @ _ROTATION
-    upper_bits = (_scales(blocks, codec).view(np.uint32) + 0xFFFF) >> 16  # rounded up, so that no level overflows
-    levels = np.rint(blocks / (upper_bits << 16).view(np.float32)).astype(np.int8)
-    if codec == Codec.INT4:
-        levels = levels[:, : BLOCK // 2] & 15 | levels[:, BLOCK // 2 :] << 4
-    return upper_bits.astype("<u2").tobytes() + levels.tobytes()
+    blocks = kernels.multiply(rows.reshape(-1, BLOCK), _ROTATION)
+    data = kernels.quantize(blocks, _LEVELS[codec])
+    if codec == Codec.INT8:
+        return data
+    levels = np.frombuffer(data, np.int8, offset=2 * len(blocks)).reshape(-1, 2, BLOCK // 2)
+    return data[: 2 * len(blocks)] + (levels[:, 0] & 15 | levels[:, 1] << 4).tobytes()
 
 
 def _decode_blocks(data: bytes | memoryview, rows: int, width: int, codec: Codec) -> Floats:
@@ -98,4 +95,4 @@ def _decode_blocks(data: bytes | memoryview, rows: int, width: int, codec: Codec
     if codec == Codec.INT4:
         levels = np.concatenate([levels << 4 >> 4, levels >> 4], axis=1)
     blocks = levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None]
-    return np.ascontiguousarray((blocks @ _ROTATION.T).reshape(rows, -1)[:, :width])
+    return np.ascontiguousarray(kernels.multiply(blocks, _ROTATION.T).reshape(rows, -1)[:, :width])

@@ -13,6 +13,8 @@ from fleettune.model.layer import Graph
 from fleettune.model.stack import Stack
 from fleettune.model.weights import Weight
 
+_VOCABULARY_AT_ONCE = 512  # so that both products find the head's rows and the logits in the cache
+
 
 class Prediction(NamedTuple):
     """All of the head's work that needs no label."""
@@ -46,7 +48,7 @@ class DeviceHalf:
 
     def backward(self, gradient_TD: Floats) -> None:
         """Takes one optimizer step."""
-        self._stack.backward(self._graphs, self._batch.layout, gradient_TD)
+        self._stack.backward(self._graphs, gradient_TD)
 
     def change(self) -> Adapter:
         return self._stack.change()
@@ -71,8 +73,7 @@ class ServerHalf:
         self._pending: _Pending | None = None
 
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool) -> Prediction:
-        output_TD, graphs = self._stack.forward(hidden_TD, layout, keep_graph)
-        output_AD = output_TD[layout.answer_rows_A]
+        output_AD, graphs = self._stack.forward(hidden_TD, layout, keep_graph)
         self._pending = _Pending(hidden_TD, layout, output_AD, graphs)
         normed_AD = kernels.rms_norm(output_AD, self._base.final_norm, self._base.config.norm_epsilon)
         return predict(self._base.head, normed_AD)
@@ -82,11 +83,9 @@ class ServerHalf:
         if self._pending is None:
             raise ValueError("no forward pass awaits a gradient")
         (input_TD, layout, output_AD, graphs), self._pending = self._pending, None
-        gradient_TD = np.zeros_like(input_TD)
-        gradient_TD[layout.answer_rows_A] = kernels.rms_norm_gradient(
-            output_AD, self._base.final_norm, self._base.config.norm_epsilon, gradient_AD
-        )
-        return self._stack.backward(graphs or self._stack.forward(input_TD, layout)[1], layout, gradient_TD)
+        norm = self._base.final_norm, self._base.config.norm_epsilon
+        gradient_AD = kernels.rms_norm_gradient(output_AD, *norm, gradient_AD.copy(), np.zeros_like(output_AD))
+        return self._stack.backward(graphs or self._stack.forward(input_TD, layout)[1], gradient_AD)
 
     def change(self) -> Adapter:
         return self._stack.change()
@@ -94,17 +93,14 @@ class ServerHalf:
 
 def predict(head: Weight, hidden_AD: Floats) -> Prediction:
     """A running softmax over the head's tiles, so that the logits are never held whole."""
-    peak_A1 = np.full((len(hidden_AD), 1), -np.inf, np.float32)
-    total_A1, sum_AD = np.zeros_like(peak_A1), np.zeros_like(hidden_AD)
-    for _, tile_VD in head.tiles():
-        weights_AV = hidden_AD @ tile_VD.T
-        last_peak_A1, peak_A1 = peak_A1, np.maximum(peak_A1, weights_AV.max(axis=1, keepdims=True))
-        weights_AV -= peak_A1
-        np.exp(weights_AV, out=weights_AV)
-        shrink_A1 = np.exp(last_peak_A1 - peak_A1)
-        total_A1 = total_A1 * shrink_A1 + weights_AV.sum(axis=1, keepdims=True)
-        sum_AD = sum_AD * shrink_A1 + weights_AV @ tile_VD
-    return Prediction(sum_AD / total_A1, hidden_AD, (peak_A1 + np.log(total_A1))[:, 0])
+    peak_A = np.full(len(hidden_AD), -np.inf, np.float32)
+    total_A, sum_AD = np.zeros_like(peak_A), np.zeros_like(hidden_AD)
+    for _, tile in head.tiles():
+        for first in range(0, len(tile), _VOCABULARY_AT_ONCE):
+            rows_VD = tile[first : first + _VOCABULARY_AT_ONCE]
+            weights_AV = kernels.running_softmax(kernels.multiply(hidden_AD, rows_VD.T), peak_A, total_A, sum_AD)
+            kernels.multiply(weights_AV, rows_VD, sum_AD, sum_AD)
+    return Prediction(sum_AD / total_A[:, None], hidden_AD, peak_A + np.log(total_A))
 
 
 def _check_cut(base: BaseModel, cut: int) -> None:

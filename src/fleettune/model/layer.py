@@ -1,51 +1,26 @@
 """One transformer layer with its LoRA factors, forward and backward. Devices and split servers both run this."""
 
-from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.model import kernels
-from fleettune.model.adapter import Factors
-from fleettune.model.arrays import Floats
+from fleettune.model.adapter import Adapter
+from fleettune.model.arrays import Floats, Indices
+from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
-from fleettune.model.config import ModelConfig
-from fleettune.model.weights import Weight
+from fleettune.model.config import PROJECTIONS
+from fleettune.model.projection import Projection
 
-
-@dataclass(frozen=True)
-class Projection:
-    """A frozen matrix, the version's frozen directions, and the directions that this leg trains."""
-
-    weight: Weight
-    bias_O: Floats | None
-    frozen: Factors
-    trained: Factors
-
-    def forward(self, x_TI: Floats) -> Floats:
-        y_TO = x_TI @ self.trained.a_RI.T @ self.trained.b_RO
-        y_TO += x_TI @ self.frozen.a_RI.T @ self.frozen.b_RO
-        for rows, tile in self.weight.tiles():
-            y_TO[:, rows] += x_TI @ tile.T
-        if self.bias_O is not None:
-            y_TO += self.bias_O
-        return y_TO
-
-    def backward(self, x_TI: Floats, gradient_TO: Floats, into: Factors) -> Floats:
-        """Writes the trained factors' gradient, and returns the input's."""
-        gradient_TR = gradient_TO @ self.trained.b_RO.T
-        np.matmul(gradient_TR.T, x_TI, out=into.a_RI)
-        np.matmul(self.trained.a_RI @ x_TI.T, gradient_TO, out=into.b_RO)
-        gradient_TI = gradient_TR @ self.trained.a_RI
-        gradient_TI += gradient_TO @ self.frozen.b_RO.T @ self.frozen.a_RI
-        for rows, tile in self.weight.tiles():
-            gradient_TI += gradient_TO[:, rows] @ tile
-        return gradient_TI
+_NO_GRADIENT = np.empty((0, 0), np.float32)
 
 
 class Graph(NamedTuple):
-    """What a layer's backward pass needs from its forward pass."""
+    """What a layer's backward pass needs from its forward pass, and then writes over."""
 
+    layout: Layout
+    angles: tuple[Floats, Floats]
+    projections: dict[str, Projection]
     input_TD: Floats
     q: Floats
     k: Floats
@@ -56,54 +31,84 @@ class Graph(NamedTuple):
     up_TF: Floats
 
 
-@dataclass(frozen=True)
 class Layer:
-    config: ModelConfig
-    attention_gain_D: Floats
-    mlp_gain_D: Floats
-    projections: dict[str, Projection]
+    """The model's two ends do less.
 
-    def forward(self, input_TD: Floats, layout: Layout) -> tuple[Floats, Graph]:
-        config, project = self.config, self.projections
-        cosine, sine = kernels.rope_angles(config, layout.places_T)
-        normed_TD = kernels.rms_norm(input_TD, self.attention_gain_D, config.norm_epsilon)
-        q = kernels.rotate(project["q"].forward(normed_TD), cosine, sine)
+    Only the head reads the last layer, so there the prompt's positions give keys and values and no output. Only the
+    frozen embedding feeds the first, so nothing needs the gradient of its input.
+    """
+
+    def __init__(self, base: BaseModel, index: int, frozen: Adapter, trained: Adapter) -> None:
+        self._index, self._is_first, self._is_last = index, index == 0, index == base.config.layers - 1
+        self._head_dim = base.config.head_dim
+        self._attention_norm = base.attention_norm(index), base.config.norm_epsilon
+        self._mlp_norm = base.mlp_norm(index), base.config.norm_epsilon
+        self._parts = {
+            name: (base.matrix(index, name), base.bias(index, name), frozen[index, name], trained[index, name])
+            for name in PROJECTIONS
+        }
+
+    def forward(self, input_TD: Floats, layout: Layout, angles: tuple[Floats, Floats]) -> tuple[Floats, Graph]:
+        project = {name: Projection(*parts) for name, parts in self._parts.items()}
+        (cosine, sine), (rows, queries) = angles, self._outputs(layout)
+        normed_TD = kernels.rms_norm(input_TD, *self._attention_norm)
+        q = kernels.rotate(project["q"].forward(normed_TD[rows]), cosine[rows], sine[rows])
         k = kernels.rotate(project["k"].forward(normed_TD), cosine, sine)
         v = project["v"].forward(normed_TD)
-        attended = kernels.attend(q, k, v, layout.lengths, config)
-        middle_TD = input_TD + project["o"].forward(attended)
+        attended = kernels.attend(q, k, v, layout.lengths, queries, self._head_dim)
+        middle_TD = project["o"].forward(attended, input_TD[rows])
 
-        normed_TD = kernels.rms_norm(middle_TD, self.mlp_gain_D, config.norm_epsilon)
+        normed_TD = kernels.rms_norm(middle_TD, *self._mlp_norm)
         gate_TF, up_TF = project["gate"].forward(normed_TD), project["up"].forward(normed_TD)
-        output_TD = middle_TD + project["down"].forward(kernels.swiglu(gate_TF, up_TF))
-        return output_TD, Graph(input_TD, q, k, v, attended, middle_TD, gate_TF, up_TF)
+        output_TD = project["down"].forward(kernels.swiglu(gate_TF, up_TF), middle_TD)
+        return output_TD, Graph(layout, angles, project, input_TD, q, k, v, attended, middle_TD, gate_TF, up_TF)
 
-    def backward(self, graph: Graph, layout: Layout, gradient_TD: Floats, into: dict[str, Factors]) -> Floats:
-        """Writes each projection's gradient, and returns the input's."""
-        gradient_TD = gradient_TD + self._mlp_backward(graph, gradient_TD, into)
-        return gradient_TD + self._attention_backward(graph, layout, gradient_TD, into)
+    def backward(self, graph: Graph, gradient_TD: Floats, into: Adapter) -> Floats:
+        """Writes the gradient of each of its factors, and returns the input's."""
+        return self._attention_backward(graph, self._mlp_backward(graph, gradient_TD, into), into)
 
-    def _mlp_backward(self, graph: Graph, gradient_TD: Floats, into: dict[str, Factors]) -> Floats:
-        down = self.projections["down"]
-        gradient_TF = down.backward(kernels.swiglu(graph.gate_TF, graph.up_TF), gradient_TD, into["down"])
-        gate_TF, up_TF = kernels.swiglu_gradient(graph.gate_TF, graph.up_TF, gradient_TF)
-        return self._normed_backward(graph.middle_TD, self.mlp_gain_D, {"gate": gate_TF, "up": up_TF}, into)
+    def _mlp_backward(self, graph: Graph, gradient_TD: Floats, into: Adapter) -> Floats:
+        gate, up, down = (graph.projections[name] for name in ("gate", "up", "down"))
+        gate_TF, up_TF, product_TF = kernels.swiglu_gradient(
+            graph.gate_TF, graph.up_TF, down.input_gradient(gradient_TD)
+        )
+        down.factor_gradients(product_TF, gradient_TD, into[self._index, "down"])
+        normed_TD = kernels.rms_norm(graph.middle_TD, *self._mlp_norm)
+        gate.factor_gradients(normed_TD, gate_TF, into[self._index, "gate"])
+        sum_TD = gate.input_gradient(gate_TF)
+        up.factor_gradients(normed_TD, up_TF, into[self._index, "up"])
+        up.input_gradient(up_TF, sum_TD)
+        return kernels.rms_norm_gradient(graph.middle_TD, *self._mlp_norm, sum_TD, gradient_TD)
 
-    def _attention_backward(
-        self, graph: Graph, layout: Layout, gradient_TD: Floats, into: dict[str, Factors]
-    ) -> Floats:
-        cosine, sine = kernels.rope_angles(self.config, layout.places_T)
-        attended = self.projections["o"].backward(graph.attended, gradient_TD, into["o"])
-        q, k, v = kernels.attend_gradient(graph.q, graph.k, graph.v, layout.lengths, self.config, attended)
-        gradients = {"q": kernels.rotate(q, cosine, -sine), "k": kernels.rotate(k, cosine, -sine), "v": v}
-        return self._normed_backward(graph.input_TD, self.attention_gain_D, gradients, into)
+    def _attention_backward(self, graph: Graph, gradient_TD: Floats, into: Adapter) -> Floats:
+        project, (cosine, sine), (rows, queries) = graph.projections, graph.angles, self._outputs(graph.layout)
+        project["o"].factor_gradients(graph.attended, gradient_TD, into[self._index, "o"])
+        attended = project["o"].input_gradient(gradient_TD)
+        q, k, v = kernels.attend_gradient(
+            graph.q, graph.k, graph.v, graph.layout.lengths, queries, self._head_dim, attended
+        )
+        kernels.rotate(q, cosine[rows], -sine[rows])
+        kernels.rotate(k, cosine, -sine)
+        normed_TD = kernels.rms_norm(graph.input_TD, *self._attention_norm)
+        project["q"].factor_gradients(normed_TD[rows], q, into[self._index, "q"])
+        project["k"].factor_gradients(normed_TD, k, into[self._index, "k"])
+        project["v"].factor_gradients(normed_TD, v, into[self._index, "v"])
+        if self._is_first:
+            return _NO_GRADIENT
+        sum_TD = self._everywhere(project["q"].input_gradient(q), graph.layout)
+        project["k"].input_gradient(k, sum_TD)
+        project["v"].input_gradient(v, sum_TD)
+        bypass_TD = self._everywhere(gradient_TD, graph.layout)
+        return kernels.rms_norm_gradient(graph.input_TD, *self._attention_norm, sum_TD, bypass_TD)
 
-    def _normed_backward(
-        self, x_TD: Floats, gain_D: Floats, gradients: dict[str, Floats], into: dict[str, Factors]
-    ) -> Floats:
-        """Back through the projections that read one norm, and through that norm."""
-        normed_TD = kernels.rms_norm(x_TD, gain_D, self.config.norm_epsilon)
-        gradient_TD = np.zeros_like(x_TD)
-        for name, gradient_TO in gradients.items():
-            gradient_TD += self.projections[name].backward(normed_TD, gradient_TO, into[name])
-        return kernels.rms_norm_gradient(x_TD, gain_D, self.config.norm_epsilon, gradient_TD)
+    def _outputs(self, layout: Layout) -> tuple[Indices | slice, tuple[int, ...]]:
+        """The positions that get an output, and how many that is in each example."""
+        return (layout.answer_rows_A, layout.answers) if self._is_last else (slice(None), layout.lengths)
+
+    def _everywhere(self, gradient: Floats, layout: Layout) -> Floats:
+        """From the positions that got an output to all of them."""
+        if not self._is_last:
+            return gradient
+        gradient_TD = np.zeros((layout.positions, gradient.shape[1]), np.float32)
+        gradient_TD[layout.answer_rows_A] = gradient
+        return gradient_TD

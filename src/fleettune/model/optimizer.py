@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from fleettune.model import kernels
 from fleettune.model.arrays import Floats
 
 DECAY = 0.99
@@ -18,5 +19,5 @@ class Optimizer:
     def step(self, gradient: Floats) -> None:
         """Moves the parameters in place."""
         self._steps += 1
-        self._mean_square += (1 - DECAY) / (1 - DECAY**self._steps) * (np.square(gradient) - self._mean_square)
-        self._parameters -= self._rate * gradient / (np.sqrt(self._mean_square) + EPSILON)
+        blend = (1 - DECAY) / (1 - DECAY**self._steps)  # Adam's bias correction, folded into the running mean
+        kernels.adam_step(self._parameters, gradient, self._mean_square, blend, self._rate, EPSILON)

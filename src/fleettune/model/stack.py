@@ -7,8 +7,9 @@ from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
-from fleettune.model.layer import Graph, Layer, Projection
+from fleettune.model.layer import Graph, Layer
 from fleettune.model.optimizer import Optimizer
+from fleettune.model.rope import rope_angles
 
 
 class Stack:
@@ -20,36 +21,26 @@ class Stack:
         self._parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
         self._trained = self._as_factors(self._parameters)
         self._optimizer = Optimizer(self._parameters, rate)
-
-        def projection(layer: int, name: str) -> Projection:
-            frozen = Factors(*(factor[rank:] for factor in version[layer, name]))
-            return Projection(base.matrix(layer, name), base.bias(layer, name), frozen, self._trained[layer, name])
-
-        self._layers = {
-            layer: Layer(
-                base.config,
-                base.attention_norm(layer),
-                base.mlp_norm(layer),
-                {name: projection(layer, name) for name in PROJECTIONS},
-            )
-            for layer in layers
-        }
+        self._config = base.config
+        frozen = {key: Factors(*(factor[rank:] for factor in version[key])) for key in keys}
+        self._layers = [Layer(base, index, frozen, self._trained) for index in layers]
 
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
-        graphs = []
-        for layer in self._layers.values():
-            hidden_TD, graph = layer.forward(hidden_TD, layout)
+        """The model's last layer gives only the answer positions."""
+        angles, graphs = rope_angles(self._config, layout.places_T), []
+        for layer in self._layers:
+            hidden_TD, graph = layer.forward(hidden_TD, layout, angles)
             if keep_graph:
                 graphs.append(graph)
+            del graph  # or it would live through the next layer
         return hidden_TD, graphs
 
-    def backward(self, graphs: list[Graph], layout: Layout, gradient_TD: Floats) -> Floats:
-        """Uses up the graphs, takes one optimizer step, and returns the gradient of the input."""
+    def backward(self, graphs: list[Graph], gradient_TD: Floats) -> Floats:
+        """Uses up the graphs and takes one optimizer step. Returns the input's gradient, unless that is the embedding."""
         gradient = np.empty_like(self._parameters)
         gradients = self._as_factors(gradient)
-        for index, layer in reversed(self._layers.items()):
-            into = {name: gradients[index, name] for name in PROJECTIONS}
-            gradient_TD = layer.backward(graphs.pop(), layout, gradient_TD, into)
+        for layer in reversed(self._layers):
+            gradient_TD = layer.backward(graphs.pop(), gradient_TD, gradients)
         self._optimizer.step(gradient)
         return gradient_TD
 

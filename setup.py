@@ -1,0 +1,28 @@
+"""Builds the native kernels, once for each instruction set. Without a compiler, Fleettune runs on numpy alone."""
+
+import platform
+from pathlib import Path
+
+from setuptools import Extension, setup
+
+SOURCE = Path("src/fleettune/model/kernels/native")
+FLAGS = ["-O3", "-fno-wrapv", "-fopenmp-simd", "-ffp-contract=fast", "-fno-math-errno", "-fno-trapping-math"]
+INSTRUCTION_SETS: dict[str, list[str]] = {"baseline": []}
+if platform.machine() == "x86_64":
+    INSTRUCTION_SETS["avx2"] = ["-mavx2", "-mfma"]
+    INSTRUCTION_SETS["avx512"] = ["-mavx512f", "-mavx512bw", "-mfma", "-mprefer-vector-width=512"]
+
+setup(
+    ext_modules=[
+        Extension(
+            f"fleettune.model.kernels._{name}",
+            sources=[str(SOURCE / "module.c")],
+            depends=sorted(map(str, SOURCE.glob("*.h"))),
+            define_macros=[("INIT", f"PyInit__{name}")],
+            extra_compile_args=FLAGS + flags,
+            py_limited_api=True,
+            optional=True,
+        )
+        for name, flags in INSTRUCTION_SETS.items()
+    ]
+)
