@@ -109,7 +109,7 @@ def train(engine: Engine, version: Adapter, legs: list[list[Batch]], cut: int, r
 def main(
     model: str, cut: int, rank: int, batch: int, seats: int, steps: int, repeats: int, keep_graph: bool, build: str
 ) -> None:
-    kernels.build = kernels.BUILDS[build]
+    kernels.fastest = kernels.BUILDS[build]
     engine, random = Engine(BaseModel(model)), np.random.default_rng(0)
     config = engine.base.config
     version = random_version(config, random)

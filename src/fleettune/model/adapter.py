@@ -1,25 +1,14 @@
 """LoRA adapters: a pair of thin factors for each projection of each layer, and their form as bytes."""
 
 from itertools import product
-from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.model.arrays import Floats
+from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
 from fleettune.model.config import PROJECTIONS, ModelConfig
 
 VERSION_CODEC = Codec.HALF
-
-
-class Factors(NamedTuple):
-    """The matrix changes by `b_RO.T @ a_RI`. The scale is folded in, and the strongest direction comes first."""
-
-    a_RI: Floats
-    b_RO: Floats
-
-
-Adapter = dict[tuple[int, str], Factors]  # by (layer, projection)
 
 
 def initial_adapter(config: ModelConfig, rank: int) -> Adapter:

@@ -33,6 +33,7 @@ class BadTensor(ValueError):
 _LEVELS = {Codec.HALF: 32767, Codec.INT8: 127, Codec.INT4: 7}
 _SIGNS = np.array([1 - 2 * (0x9E3779B97F4A7C15 >> bit & 1) for bit in range(BLOCK)])
 _ROTATION = (_SIGNS[:, None] * reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 6) / 8).astype(np.float32)
+_ROTATION_BACK = _ROTATION.T.copy()
 
 
 def encoded_size(shape: tuple[int, ...], codec: Codec) -> int:
@@ -62,7 +63,7 @@ def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Fl
         elif codec == Codec.HALF:
             array = _decode_half(data, math.prod(shape[:-1]))
         else:
-            array = _decode_blocks(data, math.prod(shape[:-1]), shape[-1], codec)
+            array = _decode_blocks(bytes(data), math.prod(shape[:-1]), shape[-1], codec)
     if not np.isfinite(array).all():
         raise BadTensor("a value is not finite")
     return array.reshape(shape)
@@ -81,18 +82,17 @@ def _decode_half(data: bytes | memoryview, rows: int) -> Floats:
 def _encode_blocks(rows: Floats, codec: Codec) -> bytes:
     if rows.shape[1] % BLOCK:
         rows = np.pad(rows, ((0, 0), (0, -rows.shape[1] % BLOCK)))
-    blocks = kernels.multiply(rows.reshape(-1, BLOCK), _ROTATION)
-    data = kernels.quantize(blocks, _LEVELS[codec])
+    blocks = np.ascontiguousarray(rows).reshape(-1, BLOCK)
+    data = kernels.fastest.encode_blocks(blocks, _ROTATION, _LEVELS[codec])
     if codec == Codec.INT8:
         return data
     levels = np.frombuffer(data, np.int8, offset=2 * len(blocks)).reshape(-1, 2, BLOCK // 2)
     return data[: 2 * len(blocks)] + (levels[:, 0] & 15 | levels[:, 1] << 4).tobytes()
 
 
-def _decode_blocks(data: bytes | memoryview, rows: int, width: int, codec: Codec) -> Floats:
-    upper_bits = np.frombuffer(data, "<u2", rows * math.ceil(width / BLOCK))
-    levels = np.frombuffer(data, np.int8, offset=upper_bits.nbytes).reshape(len(upper_bits), -1)
+def _decode_blocks(data: bytes, rows: int, width: int, codec: Codec) -> Floats:
     if codec == Codec.INT4:
-        levels = np.concatenate([levels << 4 >> 4, levels >> 4], axis=1)
-    blocks = levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None]
-    return np.ascontiguousarray(kernels.multiply(blocks, _ROTATION.T).reshape(rows, -1)[:, :width])
+        scales = 2 * rows * math.ceil(width / BLOCK)
+        pairs = np.frombuffer(data, np.int8, offset=scales).reshape(-1, BLOCK // 2)
+        data = data[:scales] + np.hstack([pairs << 4 >> 4, pairs >> 4]).tobytes()
+    return np.ascontiguousarray(kernels.fastest.decode_blocks(data, _ROTATION_BACK).reshape(rows, -1)[:, :width])

@@ -1,21 +1,13 @@
 """A split server's arithmetic on a CPU. The calls take many legs at once because other hardware gains by it."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 
 from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.halves import Prediction, ServerHalf
-
-
-@dataclass(frozen=True)
-class Start:
-    """What all legs from one version share."""
-
-    version: Adapter
-    rank: int
+from fleettune.model.projection import Start
 
 
 class Engine:
@@ -25,10 +17,10 @@ class Engine:
         self.base = base
 
     def load(self, version: Adapter, rank: int) -> Start:
-        return Start(version, rank)
+        return Start(self.base, version, rank)
 
     def open(self, start: Start, cut: int, rate: float) -> ServerHalf:
-        return ServerHalf(self.base, start.version, cut, start.rank, rate)
+        return ServerHalf(start, cut, rate)
 
     def forward(self, steps: Sequence[tuple[ServerHalf, Floats, Layout, bool]]) -> list[Prediction]:
         return [half.forward(hidden_TD, layout, keep_graph) for half, hidden_TD, layout, keep_graph in steps]

@@ -9,11 +9,11 @@ from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Layout
+from fleettune.model.kernels.interface import Norm
+from fleettune.model.kernels.portable import rms_norm, rms_norm_gradient
 from fleettune.model.layer import Graph
+from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
-from fleettune.model.weights import Weight
-
-_VOCABULARY_AT_ONCE = 512  # so that both products find the head's rows and the logits in the cache
 
 
 class Prediction(NamedTuple):
@@ -33,7 +33,7 @@ class DeviceHalf:
     def __init__(self, base: BaseModel, version: Adapter, cut: int, rank: int, rate: float) -> None:
         _check_cut(base, cut)
         self._base = base
-        self._stack = Stack(base, version, range(cut), rank, rate)
+        self._stack = Stack(Start(base, version, rank), range(cut), rate)
 
     def forward(self, batch: Batch) -> Floats:
         self._batch = batch
@@ -66,41 +66,30 @@ class _Pending(NamedTuple):
 class ServerHalf:
     """The layers above the cut, and the head."""
 
-    def __init__(self, base: BaseModel, version: Adapter, cut: int, rank: int, rate: float) -> None:
+    def __init__(self, start: Start, cut: int, rate: float) -> None:
+        self._base = base = start.base
         _check_cut(base, cut)
-        self._base = base
-        self._stack = Stack(base, version, range(cut, base.config.layers), rank, rate)
+        self._stack = Stack(start, range(cut, base.config.layers), rate)
+        self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._pending: _Pending | None = None
 
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool) -> Prediction:
         output_AD, graphs = self._stack.forward(hidden_TD, layout, keep_graph)
         self._pending = _Pending(hidden_TD, layout, output_AD, graphs)
-        normed_AD = kernels.rms_norm(output_AD, self._base.final_norm, self._base.config.norm_epsilon)
-        return predict(self._base.head, normed_AD)
+        normed_AD = rms_norm(output_AD, self._norm)
+        mean_row_AD, log_sum_exp_A = kernels.for_model(self._base.config).predict(self._base.head, normed_AD)
+        return Prediction(mean_row_AD, normed_AD, log_sum_exp_A)
 
     def backward(self, gradient_AD: Floats) -> Floats:
         """Takes one optimizer step, and returns the gradient at the cut."""
         if self._pending is None:
             raise ValueError("no forward pass awaits a gradient")
         (input_TD, layout, output_AD, graphs), self._pending = self._pending, None
-        norm = self._base.final_norm, self._base.config.norm_epsilon
-        gradient_AD = kernels.rms_norm_gradient(output_AD, *norm, gradient_AD.copy(), np.zeros_like(output_AD))
+        gradient_AD = rms_norm_gradient(output_AD, self._norm, gradient_AD)
         return self._stack.backward(graphs or self._stack.forward(input_TD, layout)[1], gradient_AD)
 
     def change(self) -> Adapter:
         return self._stack.change()
-
-
-def predict(head: Weight, hidden_AD: Floats) -> Prediction:
-    """A running softmax over the head's tiles, so that the logits are never held whole."""
-    peak_A = np.full(len(hidden_AD), -np.inf, np.float32)
-    total_A, sum_AD = np.zeros_like(peak_A), np.zeros_like(hidden_AD)
-    for _, tile in head.tiles():
-        for first in range(0, len(tile), _VOCABULARY_AT_ONCE):
-            rows_VD = tile[first : first + _VOCABULARY_AT_ONCE]
-            weights_AV = kernels.running_softmax(kernels.multiply(hidden_AD, rows_VD.T), peak_A, total_A, sum_AD)
-            kernels.multiply(weights_AV, rows_VD, sum_AD, sum_AD)
-    return Prediction(sum_AD / total_A[:, None], hidden_AD, peak_A + np.log(total_A))
 
 
 def _check_cut(base: BaseModel, cut: int) -> None:

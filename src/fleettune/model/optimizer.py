@@ -20,4 +20,4 @@ class Optimizer:
         """Moves the parameters in place."""
         self._steps += 1
         blend = (1 - DECAY) / (1 - DECAY**self._steps)  # Adam's bias correction, folded into the running mean
-        kernels.adam_step(self._parameters, gradient, self._mean_square, blend, self._rate, EPSILON)
+        kernels.fastest.adam_step(self._parameters, gradient, self._mean_square, blend, self._rate, EPSILON)

@@ -1,47 +1,78 @@
-"""One adapted matrix for the length of one step.
+"""An adapted matrix: the part that a leg leaves alone, and the directions that it trains."""
 
-The factors are folded into the matrix first. That costs as much as `rank` more positions, once, where applying them
-beside the matrix would add two thin products for every position, in each direction.
-"""
+import math
+from typing import NamedTuple
 
-from collections.abc import Iterable, Iterator
+import numpy as np
 
-from fleettune.model.adapter import Factors
-from fleettune.model.arrays import Floats
-from fleettune.model.kernels import empty, multiply
+from fleettune.model.arrays import Adapter, Factors, Floats
+from fleettune.model.base import BaseModel
+from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.weights import Weight, is_kept
 
 
-class Projection:
-    def __init__(self, weight: Weight, bias_O: Floats | None, frozen: Factors, trained: Factors) -> None:
-        self._weight, self._bias_O, self._frozen, self._trained = weight, bias_O, frozen, trained
-        self._kept = list(self._fold()) if is_kept(weight.shape) else None
+def folds(config: ModelConfig) -> bool:
+    """Whether a whole layer is small enough to be copied for each version."""
+    return is_kept((sum(math.prod(config.shape(projection)) for projection in PROJECTIONS),))
 
-    def forward(self, x_TI: Floats, start_TO: Floats | None = None) -> Floats:
-        y_TO = empty(len(x_TI), self._weight.shape[0])
-        for rows, tile in self._tiles():
-            multiply(x_TI, tile.T, None if start_TO is None else start_TO[:, rows], y_TO[:, rows])
-        if self._bias_O is not None:
-            y_TO += self._bias_O
+
+class Folded(NamedTuple):
+    """A small matrix with the version's frozen directions added in, so that they cost a step nothing."""
+
+    matrix_OI: Floats
+
+    def forward(self, x_TI: Floats) -> Floats:
+        return x_TI @ self.matrix_OI.T
+
+    def backward(self, gradient_TO: Floats) -> Floats:
+        return gradient_TO @ self.matrix_OI
+
+
+class Shared(NamedTuple):
+    """A large matrix, which is never copied, with the frozen directions beside it."""
+
+    weight: Weight
+    directions: Factors
+
+    def forward(self, x_TI: Floats) -> Floats:
+        y_TO = x_TI @ self.directions.a_RI.T @ self.directions.b_RO
+        for rows, tile in self.weight.tiles():
+            y_TO[:, rows] += x_TI @ tile.T
         return y_TO
 
-    def input_gradient(self, gradient_TO: Floats, sum_TI: Floats | None = None) -> Floats:
-        """Added in place to `sum_TI`, if there is one."""
-        for rows, tile in self._tiles():
-            sum_TI = multiply(gradient_TO[:, rows], tile, sum_TI, sum_TI)
-        assert sum_TI is not None
-        return sum_TI
+    def backward(self, gradient_TO: Floats) -> Floats:
+        gradient_TI = gradient_TO @ self.directions.b_RO.T @ self.directions.a_RI
+        for rows, tile in self.weight.tiles():
+            gradient_TI += gradient_TO[:, rows] @ tile
+        return gradient_TI
 
-    def factor_gradients(self, x_TI: Floats, gradient_TO: Floats, into: Factors) -> None:
-        multiply(multiply(x_TI, self._trained.a_RI.T).T, gradient_TO, out=into.b_RO)
-        multiply(multiply(gradient_TO, self._trained.b_RO.T).T, x_TI, out=into.a_RI)
 
-    def _tiles(self) -> Iterable[tuple[slice, Floats]]:
-        return self._kept or self._fold()
+class Projection(NamedTuple):
+    frozen: Folded | Shared
+    bias_O: Floats | None
+    trained: Factors
 
-    def _fold(self) -> Iterator[tuple[slice, Floats]]:
-        for rows, tile in self._weight.tiles():
-            tile = multiply(self._trained.b_RO[:, rows].T, self._trained.a_RI, tile)
-            if len(self._frozen.a_RI):
-                multiply(self._frozen.b_RO[:, rows].T, self._frozen.a_RI, tile, tile)
-            yield rows, tile
+
+class Start:
+    """What all legs from one version share: its top `rank` directions to start from, and everything else, frozen."""
+
+    def __init__(self, base: BaseModel, version: Adapter, rank: int) -> None:
+        if not all(1 <= rank <= len(a_RI) for a_RI, _ in version.values()):
+            raise ValueError(f"cannot train {rank} directions of this version")
+        self.base, self.version, self.rank = base, version, rank
+        self._frozen: dict[tuple[int, str], Folded | Shared] = {}
+
+    def top(self, layer: int, projection: str) -> Factors:
+        a_RI, b_RO = self.version[layer, projection]
+        return Factors(a_RI[: self.rank], b_RO[: self.rank])
+
+    def frozen(self, layer: int, projection: str) -> Folded | Shared:
+        if (layer, projection) not in self._frozen:
+            a_RI, b_RO = (factor[self.rank :] for factor in self.version[layer, projection])
+            weight = self.base.matrix(layer, projection)
+            self._frozen[layer, projection] = (
+                Folded(np.add(weight.values, b_RO.T @ a_RI, dtype=np.float32))
+                if folds(self.base.config)
+                else Shared(weight, Factors(a_RI, b_RO))
+            )
+        return self._frozen[layer, projection]

@@ -4,30 +4,27 @@ import numpy as np
 
 from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.arrays import Floats
-from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
 from fleettune.model.layer import Graph, Layer
 from fleettune.model.optimizer import Optimizer
+from fleettune.model.projection import Start
 from fleettune.model.rope import rope_angles
 
 
 class Stack:
-    def __init__(self, base: BaseModel, version: Adapter, layers: range, rank: int, rate: float) -> None:
-        keys = [(layer, projection) for layer in layers for projection in PROJECTIONS]
-        if not 1 <= rank <= len(version[keys[0]].a_RI):
-            raise ValueError(f"cannot train {rank} directions of a version of rank {len(version[keys[0]].a_RI)}")
-        self._start = {key: Factors(*(factor[:rank] for factor in version[key])) for key in keys}
+    def __init__(self, start: Start, layers: range, rate: float) -> None:
+        self._config = start.base.config
+        self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
         self._parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
         self._trained = self._as_factors(self._parameters)
         self._optimizer = Optimizer(self._parameters, rate)
-        self._config = base.config
-        frozen = {key: Factors(*(factor[rank:] for factor in version[key])) for key in keys}
-        self._layers = [Layer(base, index, frozen, self._trained) for index in layers]
+        self._layers = [Layer(start, index, self._trained) for index in layers]
 
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
         """The model's last layer gives only the answer positions."""
         angles, graphs = rope_angles(self._config, layout.places_T), []
+        hidden_TD = np.ascontiguousarray(hidden_TD, np.float32)
         for layer in self._layers:
             hidden_TD, graph = layer.forward(hidden_TD, layout, angles)
             if keep_graph:
@@ -38,7 +35,7 @@ class Stack:
     def backward(self, graphs: list[Graph], gradient_TD: Floats) -> Floats:
         """Uses up the graphs and takes one optimizer step. Returns the input's gradient, unless that is the embedding."""
         gradient = np.empty_like(self._parameters)
-        gradients = self._as_factors(gradient)
+        gradients, gradient_TD = self._as_factors(gradient), np.ascontiguousarray(gradient_TD, np.float32)
         for layer in reversed(self._layers):
             gradient_TD = layer.backward(graphs.pop(), gradient_TD, gradients)
         self._optimizer.step(gradient)

@@ -1,88 +1,118 @@
-"""The kernels in plain numpy: the definition that the native builds are tested against, and the fallback."""
+"""The kernels in plain numpy, for any model on any machine."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from fleettune.model.arrays import Floats
+from fleettune.model.arrays import Factors, Floats
+from fleettune.model.kernels.interface import Group, Heads, Norm
+from fleettune.model.projection import Projection
+from fleettune.model.weights import Weight
 
-Counts = tuple[int, ...]
-
-
-def misalignment(x: Floats) -> int:
-    """How many values to skip to reach the start of a cache line."""
-    return -x.ctypes.data % 64 // x.itemsize
+_WORDS_AT_ONCE = 512
 
 
-def multiply(a: Floats, b: Floats, start: Floats | None, out: Floats) -> None:
-    if start is None:
-        np.matmul(a, b, out=out)
-    else:
-        np.add(start, a @ b, out=out)
+def project(group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], None]:
+    normed = rms_norm(x, group.norm) if group.norm else x
+    outputs = [_forward(projection, normed) for projection in group.projections]
+    if start is not None:
+        outputs[0] += start
+    return outputs, None
 
 
-def rms_norm(x_TD: Floats, gain_D: Floats, epsilon: float, out_TD: Floats) -> None:
-    np.multiply(x_TD, _inverse_rms(x_TD, epsilon), out=out_TD)
-    out_TD *= gain_D
+def project_gradient(
+    group: Group, x: Floats, saved: None, gradients: Sequence[Floats], into: Sequence[Factors], sum_: Floats | None
+) -> None:
+    normed = rms_norm(x, group.norm) if group.norm else x
+    thin = [_factor_gradients(p, normed, *rest) for p, *rest in zip(group.projections, gradients, into, strict=True)]
+    if sum_ is not None:
+        normed = np.zeros_like(x)
+        for projection, gradient_TO, gradient_TR in zip(group.projections, gradients, thin, strict=True):
+            normed += _backward(projection, gradient_TO, gradient_TR)
+        sum_ += rms_norm_gradient(x, group.norm, normed) if group.norm else normed
 
 
-def rms_norm_gradient(x_TD: Floats, gain_D: Floats, epsilon: float, gradient_TD: Floats, start_TD: Floats) -> None:
-    inverse_T1 = _inverse_rms(x_TD, epsilon)
-    gradient_TD *= gain_D
-    gradient_TD -= x_TD * (_mean_product(gradient_TD, x_TD) * inverse_T1**2)
-    gradient_TD *= inverse_T1
-    gradient_TD += start_TD
+def mlp(group: Group, x_TD: Floats) -> tuple[Floats, Sequence[Floats]]:
+    (gate_TF, up_TF), _ = project(Group(group.norm, group.projections[:2]), x_TD, None)
+    product_TF = _sigmoid(gate_TF)
+    product_TF *= gate_TF
+    product_TF *= up_TF
+    return x_TD + _forward(group.projections[2], product_TF), (gate_TF, up_TF)
 
 
-def swiglu(gate_TF: Floats, up_TF: Floats, out_TF: Floats) -> None:
-    _sigmoid(gate_TF, out_TF)
-    out_TF *= gate_TF
-    out_TF *= up_TF
+def mlp_gradient(
+    group: Group, x_TD: Floats, saved: Sequence[Floats], gradient_TD: Floats, into: Sequence[Factors]
+) -> Floats:
+    """Works in the memory of what was saved: these are a step's widest tensors."""
+    (gate_TF, up_TF), down = saved, group.projections[2]
+    silu_TF = _sigmoid(gate_TF)
+    silu_TF *= gate_TF
+    gradient_TR = _factor_gradients(down, silu_TF * up_TF, gradient_TD, into[2])
+    up_TF *= _sigmoid(gate_TF)
+    gate_TF += 1
+    gate_TF -= silu_TF
+    gate_TF *= up_TF
+    product_TF = _backward(down, gradient_TD, gradient_TR)
+    gate_TF *= product_TF
+    np.multiply(silu_TF, product_TF, out=up_TF)
+    del silu_TF, product_TF
+    sum_TD = gradient_TD.copy()
+    project_gradient(Group(group.norm, group.projections[:2]), x_TD, None, saved, into[:2], sum_TD)
+    return sum_TD
 
 
-def swiglu_gradient(gate_TF: Floats, up_TF: Floats, gradient_TF: Floats) -> None:
-    for first in range(0, len(gate_TF), 32):  # a few rows at a time, so that the temporaries stay small
-        gate, up, gradient = (x[first : first + 32] for x in (gate_TF, up_TF, gradient_TF))
-        sigmoid = _sigmoid(gate, np.empty_like(gate))
-        silu = sigmoid * gate
-        gate[:], up[:], gradient[:] = gradient * up * sigmoid * (1 + gate - silu), gradient * silu, silu * up
+def rms_norm(x_TD: Floats, norm: Norm) -> Floats:
+    return x_TD * _inverse_rms(x_TD, norm) * norm.gain_D
 
 
-def rotate(x_TO: Floats, cosine: Floats, sine: Floats) -> None:
-    halves = x_TO.reshape(len(x_TO), -1, 2, cosine.shape[1])
+def rms_norm_gradient(x_TD: Floats, norm: Norm, gradient_TD: Floats) -> Floats:
+    inverse_T1 = _inverse_rms(x_TD, norm)
+    scaled_TD = gradient_TD * norm.gain_D * inverse_T1
+    scaled_TD -= x_TD * (_mean_product(scaled_TD, x_TD) * inverse_T1**2)
+    return scaled_TD
+
+
+def rotate(x: Floats, cosine: Floats, sine: Floats) -> None:
+    halves = x.reshape(len(x), -1, 2, cosine.shape[1])
     first, second, cosine, sine = halves[:, :, 0], halves[:, :, 1], cosine[:, None], sine[:, None]
     first[:], second[:] = first * cosine - second * sine, second * cosine + first * sine
 
 
-def attend(q: Floats, k: Floats, v: Floats, lengths: Counts, queries: Counts, head_dim: int, out: Floats) -> None:
-    split = k.shape[1] // head_dim, head_dim
-    for (q_LK, out_LK), (k_LK, v_LK) in zip(_heads(queries, split, q, out), _heads(lengths, split, k, v), strict=True):
+def attend(q: Floats, k: Floats, v: Floats, heads: Heads) -> Floats:
+    out = np.empty_like(q)
+    for q_LK, out_LK, k_LK, v_LK in _by_example((q, out), (k, v), heads):
         out_LK[:] = _attention_weights(q_LK, k_LK) @ v_LK
+    return out
 
 
-def attend_gradient(
-    q: Floats, k: Floats, v: Floats, lengths: Counts, queries: Counts, head_dim: int, gradient: Floats, *out: Floats
-) -> None:
-    (dq, dk, dv), split = out, (k.shape[1] // head_dim, head_dim)
-    examples = zip(_heads(queries, split, q, gradient, dq), _heads(lengths, split, k, v, dk, dv), strict=True)
-    for (q_LK, gradient_LK, dq_LK), (k_LK, v_LK, dk_LK, dv_LK) in examples:
+def attend_gradient(q: Floats, k: Floats, v: Floats, heads: Heads, gradient: Floats) -> Sequence[Floats]:
+    dq, dk, dv = np.empty_like(q), np.empty_like(k), np.empty_like(v)
+    for q_LK, gradient_LK, dq_LK, k_LK, v_LK, dk_LK, dv_LK in _by_example((q, gradient, dq), (k, v, dk, dv), heads):
         weights_LL = _attention_weights(q_LK, k_LK)
         slopes_LL = gradient_LK @ v_LK.mT
         slopes_LL -= np.vecdot(slopes_LL, weights_LL)[..., None]
         slopes_LL *= weights_LL
-        slopes_LL *= head_dim**-0.5
+        slopes_LL *= heads.width**-0.5
         dq_LK[:] = slopes_LL @ k_LK
         dk_LK[:] = (slopes_LL.mT @ q_LK).sum(axis=1, keepdims=True)
         dv_LK[:] = (weights_LL.mT @ gradient_LK).sum(axis=1, keepdims=True)
+    return dq, dk, dv
 
 
-def running_softmax(logits_AV: Floats, peak_A: Floats, total_A: Floats, sum_AD: Floats) -> None:
-    new_peak_A = np.maximum(peak_A, logits_AV.max(axis=1))
-    logits_AV -= new_peak_A[:, None]
-    np.exp(logits_AV, out=logits_AV)
-    shrink_A = np.exp(peak_A - new_peak_A)
-    peak_A[:], total_A[:] = new_peak_A, total_A * shrink_A + logits_AV.sum(axis=1)
-    sum_AD *= shrink_A[:, None]
+def predict(head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
+    peak_A1 = np.full((len(hidden_AD), 1), -np.inf, np.float32)
+    total_A1, sum_AD = np.zeros_like(peak_A1), np.zeros_like(hidden_AD)
+    for _, tile in head.tiles():
+        for first in range(0, len(tile), _WORDS_AT_ONCE):
+            rows_VD = tile[first : first + _WORDS_AT_ONCE]
+            weights_AV = hidden_AD @ rows_VD.T
+            last_peak_A1, peak_A1 = peak_A1, np.maximum(peak_A1, weights_AV.max(axis=1, keepdims=True))
+            weights_AV -= peak_A1
+            np.exp(weights_AV, out=weights_AV)
+            shrink_A1 = np.exp(last_peak_A1 - peak_A1)
+            total_A1 = total_A1 * shrink_A1 + weights_AV.sum(axis=1, keepdims=True)
+            sum_AD = sum_AD * shrink_A1 + weights_AV @ rows_VD
+    return sum_AD / total_A1, (peak_A1 + np.log(total_A1))[:, 0]
 
 
 def adam_step(values: Floats, gradient: Floats, mean_square: Floats, blend: float, rate: float, epsilon: float) -> None:
@@ -90,20 +120,50 @@ def adam_step(values: Floats, gradient: Floats, mean_square: Floats, blend: floa
     values -= rate * (gradient / (np.sqrt(mean_square) + epsilon))
 
 
-def quantize(blocks: Floats, top_level: int) -> bytes:
+def encode_blocks(blocks: Floats, rotation: Floats, top_level: int) -> bytes:
+    blocks = blocks @ rotation
     scales = np.maximum(np.abs(blocks).max(axis=1, keepdims=True) / top_level, np.float32(1e-30))
     upper_bits = (scales.view(np.uint32) + 0xFFFF) >> 16  # rounded up, so that no level overflows
     levels = np.rint(blocks / (upper_bits << 16).view(np.float32))
     return upper_bits.astype("<u2").tobytes() + levels.astype(np.int8).tobytes()
 
 
-def _heads(counts: Counts, split: tuple[int, int], *tensors: Floats) -> Iterator[list[Floats]]:
+def decode_blocks(data: bytes, rotation: Floats) -> Floats:
+    upper_bits = np.frombuffer(data, "<u2", len(data) // (2 + len(rotation)))
+    levels = np.frombuffer(data, np.int8, offset=upper_bits.nbytes).reshape(len(upper_bits), -1)
+    return levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None] @ rotation
+
+
+def _forward(projection: Projection, x_TI: Floats) -> Floats:
+    y_TO = projection.frozen.forward(x_TI)
+    y_TO += x_TI @ projection.trained.a_RI.T @ projection.trained.b_RO
+    if projection.bias_O is not None:
+        y_TO += projection.bias_O
+    return y_TO
+
+
+def _factor_gradients(projection: Projection, x_TI: Floats, gradient_TO: Floats, into: Factors) -> Floats:
+    """Returns the gradient between the two factors."""
+    gradient_TR = gradient_TO @ projection.trained.b_RO.T
+    np.matmul(gradient_TR.T, x_TI, out=into.a_RI)
+    np.matmul((x_TI @ projection.trained.a_RI.T).T, gradient_TO, out=into.b_RO)
+    return gradient_TR
+
+
+def _backward(projection: Projection, gradient_TO: Floats, gradient_TR: Floats) -> Floats:
+    gradient_TI = projection.frozen.backward(gradient_TO)
+    gradient_TI += gradient_TR @ projection.trained.a_RI
+    return gradient_TI
+
+
+def _by_example(asked: Sequence[Floats], keyed: Sequence[Floats], heads: Heads) -> Iterator[list[Floats]]:
     """Each example's view of each tensor as (key head, query head that shares it, position, value)."""
-    by_head = [x.reshape(len(x), split[0], -1, split[1]).transpose(1, 2, 0, 3) for x in tensors]
-    start = 0
-    for count in counts:
-        yield [x[:, :, start : start + count] for x in by_head]
-        start += count
+    shape = keyed[0].shape[1] // heads.width, -1, heads.width
+    asked, keyed = ([x.reshape(len(x), *shape).transpose(1, 2, 0, 3) for x in side] for side in (asked, keyed))
+    query = key = 0
+    for queries, keys in zip(heads.queries, heads.keys, strict=True):
+        yield [x[:, :, query : query + queries] for x in asked] + [x[:, :, key : key + keys] for x in keyed]
+        query, key = query + queries, key + keys
 
 
 def _attention_weights(q_LK: Floats, k_LK: Floats) -> Floats:
@@ -116,16 +176,17 @@ def _attention_weights(q_LK: Floats, k_LK: Floats) -> Floats:
     return scores_LL
 
 
-def _sigmoid(x: Floats, out: Floats) -> Floats:
-    np.tanh(np.multiply(x, 0.5, out=out), out=out)  # by way of tanh, which cannot overflow
-    out += 1
-    out *= 0.5
-    return out
+def _sigmoid(x: Floats) -> Floats:
+    y = x * np.float32(0.5)  # by way of tanh, which cannot overflow
+    np.tanh(y, out=y)
+    y += 1
+    y *= 0.5
+    return y
 
 
 def _mean_product(x_TD: Floats, y_TD: Floats) -> Floats:
     return np.vecdot(x_TD, y_TD)[:, None] / x_TD.shape[1]
 
 
-def _inverse_rms(x_TD: Floats, epsilon: float) -> Floats:
-    return 1 / np.sqrt(_mean_product(x_TD, x_TD) + epsilon)
+def _inverse_rms(x_TD: Floats, norm: Norm) -> Floats:
+    return 1 / np.sqrt(_mean_product(x_TD, x_TD) + norm.epsilon)

@@ -18,6 +18,7 @@
 #endif
 
 #define INLINE static inline __attribute__((always_inline))
+#define ALIGNED __attribute__((aligned(64)))
 #define UNROLLED _Pragma("GCC unroll 16")
 #define LESSER(a, b) ((a) < (b) ? (a) : (b))
 
@@ -37,22 +38,63 @@ typedef struct {
     Index down, across; /* the distance to the next row, and to the next column */
 } Matrix;
 
+static const Matrix NONE = {0};
+
 INLINE float *row(Matrix m, Index i) { return m.values + i * m.down; }
 
 INLINE Matrix part(Matrix m, Index first_row, Index rows, Index first_column, Index columns) {
     return (Matrix){row(m, first_row) + first_column * m.across, rows, columns, m.down, m.across};
 }
 
+INLINE Matrix rows_of(Matrix m, Index first, Index rows) { return part(m, first, rows, 0, m.columns); }
+
+INLINE Matrix dense(float *values, Index rows, Index columns) { return (Matrix){values, rows, columns, columns, 1}; }
+
+INLINE Index whole_vectors(Index count) { return (count + LANES - 1) / LANES * LANES; }
+
 INLINE Matrix transposed(Matrix m) { return (Matrix){m.values, m.columns, m.rows, m.across, m.down}; }
 
-/* e to the x within 2e-7, in plain arithmetic so that loops around it vectorize. NaN stays NaN. */
+/* A square of LANES, or its top left corner, turned over in registers. It reads and writes whole vectors. */
+INLINE void transpose_square(const float *from, Index from_down, Index rows, float *to, Index to_down, Index columns) {
+    Vector square[LANES], zipped[LANES];
+    UNROLLED for (int i = 0; i < LANES; i++) {
+        square[i] = (Vector){0};
+        if (i < rows) square[i] = *(const Vector *)(from + i * from_down);
+    }
+    UNROLLED for (int round = 0; round < __builtin_ctz(LANES); round++) {
+        UNROLLED for (int i = 0; i < LANES / 2; i++) {
+            zipped[2 * i] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(0));
+            zipped[2 * i + 1] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(LANES / 2));
+        }
+        UNROLLED for (int i = 0; i < LANES; i++) square[i] = zipped[i];
+    }
+    UNROLLED for (int i = 0; i < LANES; i++) if (i < columns) *(Vector *)(to + i * to_down) = square[i];
+}
+
+/* The rows of both must have room for whole vectors. Those of `to` are padded with zeros. */
+static void transpose(Matrix from, float *to, Index to_down) {
+    for (Index i = 0; i < from.rows; i += LANES)
+        for (Index j = 0; j < from.columns; j += LANES) {
+            Index rows = from.rows - i, columns = from.columns - j;
+            if (rows >= LANES && columns >= LANES)
+                transpose_square(row(from, i) + j, from.down, LANES, to + j * to_down + i, to_down, LANES);
+            else
+                transpose_square(row(from, i) + j, from.down, rows, to + j * to_down + i, to_down, columns);
+        }
+}
+
+#define ROUNDER 0x1.8p23f /* adding it leaves a small number, rounded, in the low bits */
+
+INLINE uint32_t bits_of(float x) { return (union { float value; uint32_t bits; }){.value = x}.bits; }
+
+INLINE float float_of(uint32_t x) { return (union { float value; uint32_t bits; }){.bits = x}.value; }
+
+/* e to the x within 3e-7, in plain arithmetic so that loops around it vectorize. NaN stays NaN. */
 INLINE float exponential(float x) {
     x = x < -88.0f ? -88.0f : x; /* which gives exactly zero */
     x = x > 88.0f ? 88.0f : x;
-    const float rounder = 0x1.8p23f + 127; /* adding it leaves a biased exponent in the low bits */
-    union { float value; uint32_t bits; } power = {x * 1.44269504f + rounder};
-    float whole = power.value - rounder;
-    float r = x - whole * 0.693359375f + whole * 2.12194440e-4f;
-    power.bits <<= 23;
-    return power.value * (1 + r * (1 + r * (1 / 2.0f + r * (1 / 6.0f + r * (1 / 24.0f + r * (1 / 120.0f + r * (1 / 720.0f)))))));
+    const float biased = x * 1.44269504f + (ROUNDER + 127), whole = biased - (ROUNDER + 127);
+    const float r = x - whole * 0.693359375f + whole * 2.12194440e-4f; /* ln 2 in two parts */
+    const float tail = 1 / 24.0f + r * (1 / 120.0f + r * (1 / 720.0f));
+    return float_of(bits_of(biased) << 23) * (1 + r * (1 + r * (1 / 2.0f + r * (1 / 6.0f + r * tail))));
 }

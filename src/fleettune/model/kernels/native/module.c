@@ -1,179 +1,140 @@
-/* The native kernels as a Python module, with the signatures of portable.py.
+/* The native kernels as a Python module. fused.py is its only caller.
 
    Every shape is checked here, so a wrong call raises and never touches memory that is not its own. The kernels
    start no thread and keep no state, so they are safe across a fork, and they run without the GIL. */
-#define Py_LIMITED_API 0x030B0000
-#include <Python.h>
-
+#include "arguments.h"
 #include "attention.h"
-#include "rows.h"
+#include "flat.h"
+#include "head.h"
 
-#ifdef __x86_64__ /* a subnormal number costs a hundred cycles here, so treat them as zero during a kernel */
+#ifdef __x86_64__ /* a subnormal number costs a hundred cycles here, so a kernel treats them as zero */
 #include <xmmintrin.h>
-#define FLUSHING(call) unsigned mode = _mm_getcsr(); _mm_setcsr(mode | 0x8040); call; _mm_setcsr(mode)
+#define FLUSHING(call) const unsigned mode = _mm_getcsr(); _mm_setcsr(mode | 0x8040); call; _mm_setcsr(mode)
 #else
 #define FLUSHING(call) call
 #endif
 
 #define KERNEL(name) static PyObject *py_##name(PyObject *module, PyObject *arguments)
-#define PARSE(...) if (!PyArg_ParseTuple(arguments, __VA_ARGS__)) return NULL
-#define REQUIRE(holds) if (!(holds)) return PyErr_Format(PyExc_ValueError, "the shapes do not fit: %s", #holds)
-#define RUN(call) Py_BEGIN_ALLOW_THREADS FLUSHING(call); Py_END_ALLOW_THREADS
+#undef REQUIRE
+#define REQUIRE(holds) if (!(holds)) return PyErr_Format(PyExc_ValueError, "a kernel needs %s", #holds)
 
-/* Sees a vector as one row. The view may be released at once, as the call's arguments keep the array alive. */
-static int view(PyObject *array, Matrix *matrix, int flags, bool any_strides) {
-    Py_buffer buffer;
-    if (PyObject_GetBuffer(array, &buffer, PyBUF_RECORDS_RO | flags)) return 0;
-    int last = buffer.ndim - 1;
-    bool fits = strcmp(buffer.format, "f") == 0 && (last == 0 || last == 1);
-    if (fits) {
-        *matrix = (Matrix){buffer.buf, last ? buffer.shape[0] : 1, buffer.shape[last], buffer.strides[0] / 4,
-                           buffer.shape[last] > 1 ? buffer.strides[last] / 4 : 1};
-        fits = any_strides || matrix->across == 1;
+/* Runs the call with `scratch` pointing at so many floats, then returns `result`, a new reference or NULL. */
+#define RUN(result, floats, call)                                     \
+    PyObject *answer = result, *memory = answer ? new_memory(floats) : NULL; \
+    if (!memory) return Py_DecRef(answer), NULL;                      \
+    float *scratch __attribute__((unused)) = floats_in(memory);       \
+    Py_BEGIN_ALLOW_THREADS FLUSHING(call); Py_END_ALLOW_THREADS       \
+    return Py_DecRef(memory), answer
+#define NOTHING Py_NewRef(Py_None)
+
+KERNEL(project) {
+    Group group;
+    Matrix x, start, outputs[3];
+    PARSE(arguments, "O&O&O&O&", group_of, &group, readable, &x, readable, &start, several, outputs);
+    REQUIRE(maps(&group, x, outputs) && (!start.values || (group.count == 1 && alike(start, outputs[0]))));
+    PyObject *saved = new_memory(group_saves(&group, x, false));
+    float *into = saved ? floats_in(saved) : NULL;
+    RUN(saved, group_scratch(&group, false), project(&group, x, start, outputs, into, scratch));
+}
+
+KERNEL(project_gradient) {
+    Group group;
+    Matrix x, gradients[3], out;
+    PyObject *saved;
+    PARSE(arguments, "O&O&SO&O&", group_of, &group, readable, &x, &saved, several, gradients, writable, &out);
+    REQUIRE(maps(&group, x, gradients) && (!out.values || alike(out, x)));
+    REQUIRE(wants_gradients(&group) && PyBytes_Size(saved) == bytes_for(group_saves(&group, x, false)));
+    float *from = floats_in(saved);
+    RUN(NOTHING, group_scratch(&group, true), project_gradient(&group, x, gradients, out, from, scratch));
+}
+
+KERNEL(mlp) {
+    Group group;
+    Matrix x, out;
+    PARSE(arguments, "O&O&O&", group_of, &group, readable, &x, writable, &out);
+    REQUIRE(is_mlp(&group, x) && alike(out, x));
+    PyObject *saved = new_memory(group_saves(&group, x, true));
+    float *into = saved ? floats_in(saved) : NULL;
+    RUN(saved, group_scratch(&group, false), mlp(&group, x, out, into, scratch));
+}
+
+KERNEL(mlp_gradient) {
+    Group group;
+    Matrix x, gradient, out;
+    PyObject *saved;
+    PARSE(arguments, "O&O&SO&O&", group_of, &group, readable, &x, &saved, readable, &gradient, writable, &out);
+    REQUIRE(is_mlp(&group, x) && alike(gradient, x) && alike(out, x));
+    REQUIRE(wants_gradients(&group) && PyBytes_Size(saved) == bytes_for(group_saves(&group, x, true)));
+    float *from = floats_in(saved);
+    RUN(NOTHING, group_scratch(&group, true), mlp_gradient(&group, x, gradient, out, from, scratch));
+}
+
+/* Forward into out, or with gradients backward from it. counts holds each example's keys, then its queries. */
+KERNEL(attend) {
+    Matrix qkv[3], out, gradients[3] = {NONE};
+    Py_ssize_t head_dim, size;
+    const int64_t *counts;
+    PARSE(arguments, "O&y#nO&|O&", several, qkv, &counts, &size, &head_dim, writable, &out, several, gradients);
+    const Matrix q = qkv[0], k = qkv[1], v = qkv[2];
+    REQUIRE(alike(out, q) && alike(v, k) && head_dim > 0 && head_dim % LANES == 0);
+    REQUIRE(k.columns > 0 && k.columns % head_dim == 0 && q.columns % k.columns == 0);
+    REQUIRE(!gradients[0].values || (alike(gradients[0], q) && alike(gradients[1], k) && alike(gradients[2], v)));
+    const Index examples = size / (2 * sizeof *counts);
+    Index keys = 0, queries = 0, longest = 0;
+    for (const int64_t *each = counts; each < counts + 2 * examples; keys += *each++, queries += *each++) {
+        REQUIRE(0 < each[1] && each[1] <= each[0] && each[0] <= k.rows);
+        longest = each[0] > longest ? each[0] : longest;
     }
-    PyBuffer_Release(&buffer);
-    if (!fits) PyErr_SetString(PyExc_TypeError, "a kernel needs float32 matrices with unbroken rows");
-    return fits;
-}
-
-static int strided(PyObject *array, void *matrix) { return view(array, matrix, 0, true); }
-static int readable(PyObject *array, void *matrix) { return view(array, matrix, 0, false); }
-static int writable(PyObject *array, void *matrix) { return view(array, matrix, PyBUF_WRITABLE, false); }
-static int optional(PyObject *array, void *matrix) { return array == Py_None || readable(array, matrix); }
-static bool alike(Matrix a, Matrix b) { return a.rows == b.rows && a.columns == b.columns; }
-
-KERNEL(multiply) {
-    Matrix a, b, start = ZERO, out;
-    PARSE("O&O&O&O&", strided, &a, strided, &b, optional, &start, writable, &out);
-    REQUIRE(a.columns == b.rows && b.rows > 0 && out.rows == a.rows && out.columns == b.columns);
-    REQUIRE(!start.values || alike(start, out));
-    RUN(multiply(a, b, start, out));
-    Py_RETURN_NONE;
-}
-
-KERNEL(rms_norm) {
-    Matrix x, gain, out;
-    float epsilon;
-    PARSE("O&O&fO&", readable, &x, readable, &gain, &epsilon, writable, &out);
-    REQUIRE(alike(x, out) && gain.rows == 1 && gain.columns == x.columns);
-    RUN(rms_norm(x, gain.values, epsilon, out));
-    Py_RETURN_NONE;
-}
-
-KERNEL(rms_norm_gradient) {
-    Matrix x, gain, gradient, start;
-    float epsilon;
-    PARSE("O&O&fO&O&", readable, &x, readable, &gain, &epsilon, writable, &gradient, readable, &start);
-    REQUIRE(alike(x, gradient) && alike(x, start) && gain.rows == 1 && gain.columns == x.columns);
-    RUN(rms_norm_gradient(x, gain.values, epsilon, gradient, start));
-    Py_RETURN_NONE;
-}
-
-KERNEL(swiglu) {
-    Matrix gate, up, out;
-    PARSE("O&O&O&", readable, &gate, readable, &up, writable, &out);
-    REQUIRE(alike(gate, up) && alike(gate, out));
-    RUN(swiglu(gate, up, out));
-    Py_RETURN_NONE;
-}
-
-KERNEL(swiglu_gradient) {
-    Matrix gate, up, gradient;
-    PARSE("O&O&O&", writable, &gate, writable, &up, writable, &gradient);
-    REQUIRE(alike(gate, up) && alike(gate, gradient));
-    RUN(swiglu_gradient(gate, up, gradient));
-    Py_RETURN_NONE;
+    REQUIRE(keys == k.rows && queries == q.rows);
+    RUN(NOTHING, attention_scratch(longest, head_dim), attend(qkv, counts, examples, head_dim, out, gradients, scratch));
 }
 
 KERNEL(rotate) {
     Matrix x, cosine, sine;
-    PARSE("O&O&O&", writable, &x, readable, &cosine, readable, &sine);
+    PARSE(arguments, "O&O&O&", writable, &x, readable, &cosine, readable, &sine);
     REQUIRE(alike(cosine, sine) && x.rows == sine.rows && sine.columns > 0 && x.columns % (2 * sine.columns) == 0);
-    RUN(rotate(x, cosine, sine));
-    Py_RETURN_NONE;
+    RUN(NOTHING, 0, rotate(x, cosine, sine));
 }
 
-KERNEL(running_softmax) {
-    Matrix logits, peaks, totals, sums;
-    PARSE("O&O&O&O&", writable, &logits, writable, &peaks, writable, &totals, writable, &sums);
-    REQUIRE(alike(peaks, totals) && peaks.rows == 1 && peaks.columns == logits.rows && sums.rows == logits.rows);
-    RUN(running_softmax(logits, peaks.values, totals.values, sums));
-    Py_RETURN_NONE;
+KERNEL(predict) {
+    Matrix head, hidden, mean_rows, log_sum_exp;
+    PARSE(arguments, "O&O&O&O&", readable, &head, readable, &hidden, writable, &mean_rows, writable, &log_sum_exp);
+    REQUIRE(head.columns == hidden.columns && head.columns % LANES == 0);
+    REQUIRE(alike(mean_rows, hidden) && has_shape(log_sum_exp, 1, hidden.rows));
+    RUN(NOTHING, head_scratch(head), predict(head, hidden, mean_rows, log_sum_exp.values, scratch));
 }
 
 KERNEL(adam_step) {
-    Matrix parameters, gradient, mean_square;
+    Matrix values, gradient, mean_square;
     float blend, rate, epsilon;
-    PARSE("O&O&O&fff", writable, &parameters, readable, &gradient, writable, &mean_square, &blend, &rate, &epsilon);
-    REQUIRE(parameters.rows == 1 && alike(parameters, gradient) && alike(parameters, mean_square));
-    RUN(adam_step(parameters.columns, parameters.values, gradient.values, mean_square.values, blend, rate, epsilon));
-    Py_RETURN_NONE;
+    PARSE(arguments, "O&O&O&fff", writable, &values, readable, &gradient, writable, &mean_square, &blend, &rate, &epsilon);
+    REQUIRE(values.rows == 1 && alike(gradient, values) && alike(mean_square, values));
+    RUN(NOTHING, 0, adam_step(values.columns, values.values, gradient.values, mean_square.values, blend, rate, epsilon));
 }
 
-KERNEL(quantize) {
-    Matrix blocks;
+KERNEL(encode_blocks) {
+    Matrix blocks, rotation;
     float top_level;
-    PARSE("O&f", readable, &blocks, &top_level);
-    PyObject *packed = PyBytes_FromStringAndSize(NULL, blocks.rows * (2 + blocks.columns));
-    if (!packed) return NULL;
-    uint16_t *scales = (uint16_t *)PyBytes_AsString(packed);
-    RUN(quantize(blocks, top_level, scales, (int8_t *)(scales + blocks.rows)));
-    return packed;
+    PARSE(arguments, "O&O&f", readable, &blocks, readable, &rotation, &top_level);
+    REQUIRE(blocks.columns == CODED && has_shape(rotation, CODED, CODED));
+    PyObject *data = PyBytes_FromStringAndSize(NULL, blocks.rows * (2 + CODED));
+    char *into = data ? PyBytes_AsString(data) : NULL;
+    RUN(data, 0, encode_blocks(blocks, rotation, top_level, into));
 }
 
-/* Every head of every example: forward into out if dq is ZERO, else backward from out. */
-static PyObject *attention(Matrix q, Matrix k, Matrix v, PyObject *lengths, PyObject *queries, Index width, Matrix out,
-                           Matrix dq, Matrix dk, Matrix dv) {
-    REQUIRE(alike(q, out) && alike(k, v) && PyTuple_Size(lengths) == PyTuple_Size(queries));
-    REQUIRE(width > 0 && k.columns > 0 && k.columns % width == 0 && q.columns % k.columns == 0);
-    const Index sharers = q.columns / k.columns;
-    Index first_query = 0, first_key = 0;
-    for (Index example = 0; example < PyTuple_Size(lengths); example++) {
-        Index keys = PyNumber_AsSsize_t(PyTuple_GetItem(lengths, example), NULL);
-        Index count = PyErr_Occurred() ? 0 : PyNumber_AsSsize_t(PyTuple_GetItem(queries, example), NULL);
-        if (PyErr_Occurred()) return NULL;
-        REQUIRE(0 < count && count <= keys && keys <= k.rows - first_key && count <= q.rows - first_query);
-        char *memory = malloc(2 * (keys + width) * sizeof(Across) + 64);
-        if (!memory) return PyErr_NoMemory();
-        Across *scratch = (Across *)(memory + (-(uintptr_t)memory & 63));
-#define QUERIES_OF(m) part(m, first_query, count, head * width, width)
-#define KEYS_OF(m) part(m, first_key, keys, head / sharers * width, width)
-        RUN(for (Index head = 0; head < q.columns / width; head++) {
-            if (dq.values)
-                attend_head_gradient(QUERIES_OF(q), KEYS_OF(k), KEYS_OF(v), QUERIES_OF(out), QUERIES_OF(dq),
-                                     KEYS_OF(dk), KEYS_OF(dv), head % sharers > 0, scratch);
-            else
-                attend_head(QUERIES_OF(q), KEYS_OF(k), KEYS_OF(v), QUERIES_OF(out), scratch);
-        });
-        free(memory);
-        first_query += count, first_key += keys;
-    }
-    REQUIRE(first_query == q.rows && first_key == k.rows);
-    Py_RETURN_NONE;
+KERNEL(decode_blocks) {
+    const char *data;
+    Py_ssize_t size;
+    Matrix rotation, blocks;
+    PARSE(arguments, "y#O&O&", &data, &size, readable, &rotation, writable, &blocks);
+    REQUIRE(blocks.columns == CODED && size == blocks.rows * (2 + CODED) && has_shape(rotation, CODED, CODED));
+    RUN(NOTHING, 0, decode_blocks(data, rotation, blocks));
 }
 
-KERNEL(attend) {
-    Matrix q, k, v, out;
-    PyObject *lengths, *queries;
-    Py_ssize_t width;
-    PARSE("O&O&O&O!O!nO&", readable, &q, readable, &k, readable, &v, &PyTuple_Type, &lengths, &PyTuple_Type, &queries,
-          &width, writable, &out);
-    return attention(q, k, v, lengths, queries, width, out, ZERO, ZERO, ZERO);
-}
-
-KERNEL(attend_gradient) {
-    Matrix q, k, v, gradient, dq, dk, dv;
-    PyObject *lengths, *queries;
-    Py_ssize_t width;
-    PARSE("O&O&O&O!O!nO&O&O&O&", readable, &q, readable, &k, readable, &v, &PyTuple_Type, &lengths, &PyTuple_Type,
-          &queries, &width, readable, &gradient, writable, &dq, writable, &dk, writable, &dv);
-    REQUIRE(alike(q, dq) && alike(k, dk) && alike(v, dv));
-    return attention(q, k, v, lengths, queries, width, gradient, dq, dk, dv);
-}
-
+/* How many floats to skip to reach the start of a cache line. */
 KERNEL(misalignment) {
     Matrix m;
-    PARSE("O&", readable, &m);
+    PARSE(arguments, "O&", readable, &m);
     return PyLong_FromSize_t(-(uintptr_t)m.values % 64 / sizeof(float));
 }
 
@@ -188,9 +149,9 @@ KERNEL(runnable) {
 
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
-    METHOD(multiply), METHOD(rms_norm), METHOD(rms_norm_gradient), METHOD(swiglu),    METHOD(swiglu_gradient),
-    METHOD(rotate),   METHOD(attend),   METHOD(attend_gradient),   METHOD(adam_step), METHOD(running_softmax),
-    METHOD(quantize), METHOD(runnable), METHOD(misalignment), {NULL},
+    METHOD(project),       METHOD(project_gradient), METHOD(mlp),      METHOD(mlp_gradient), METHOD(attend),
+    METHOD(rotate),        METHOD(predict),          METHOD(adam_step), METHOD(encode_blocks),
+    METHOD(decode_blocks), METHOD(misalignment),     METHOD(runnable), {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "kernels", .m_methods = methods};
 

@@ -1,0 +1,98 @@
+"""The kernels in C: this side picks the build for the processor and makes room for the results."""
+
+from array import array
+from collections.abc import Sequence
+from importlib import import_module
+from importlib.util import find_spec
+from itertools import chain
+from types import ModuleType
+
+import numpy as np
+
+from fleettune.model.arrays import Factors, Floats
+from fleettune.model.config import ModelConfig
+from fleettune.model.kernels.interface import Group, Heads
+from fleettune.model.projection import Folded, folds
+from fleettune.model.weights import Weight, is_kept
+
+_WIDEST_VECTOR = 16
+
+
+def suits(config: ModelConfig) -> bool:
+    """The C reads weights from memory and rows in whole vectors."""
+    whole = all(size % _WIDEST_VECTOR == 0 for size in (config.width, config.mlp_width, config.head_dim))
+    return whole and folds(config) and is_kept((config.vocab, config.width))
+
+
+def runnable() -> dict[str, "Fused"]:
+    """The builds that were compiled and that this processor can run, fastest first."""
+    names = import_module("._baseline", __package__).runnable() if find_spec("._baseline", __package__) else ()
+    return {x: Fused(import_module(f"._{x}", __package__)) for x in names if find_spec(f"._{x}", __package__)}
+
+
+class Fused:
+    def __init__(self, native: ModuleType) -> None:
+        self._native = native
+        self.rotate, self.adam_step, self.encode_blocks = native.rotate, native.adam_step, native.encode_blocks
+
+    def project(self, group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], bytes]:
+        outputs = tuple(self._empty(len(x), each.trained.b_RO.shape[1]) for each in group.projections)
+        return outputs, self._native.project(_flatten(group), x, start, outputs)
+
+    def project_gradient(
+        self,
+        group: Group,
+        x: Floats,
+        saved: bytes,
+        gradients: Sequence[Floats],
+        into: Sequence[Factors],
+        sum_: Floats | None,
+    ) -> None:
+        self._native.project_gradient(_flatten(group, into), x, saved, tuple(gradients), sum_)
+
+    def mlp(self, group: Group, x_TD: Floats) -> tuple[Floats, bytes]:
+        out_TD = self._empty(*x_TD.shape)
+        return out_TD, self._native.mlp(_flatten(group), x_TD, out_TD)
+
+    def mlp_gradient(
+        self, group: Group, x_TD: Floats, saved: bytes, gradient_TD: Floats, into: Sequence[Factors]
+    ) -> Floats:
+        self._native.mlp_gradient(_flatten(group, into), x_TD, saved, gradient_TD, out_TD := self._empty(*x_TD.shape))
+        return out_TD
+
+    def attend(self, q: Floats, k: Floats, v: Floats, heads: Heads) -> Floats:
+        self._native.attend((q, k, v), _counts(heads), heads.width, out := self._empty(*q.shape))
+        return out
+
+    def attend_gradient(self, q: Floats, k: Floats, v: Floats, heads: Heads, gradient: Floats) -> Sequence[Floats]:
+        gradients = self._empty(*q.shape), self._empty(*k.shape), self._empty(*v.shape)
+        self._native.attend((q, k, v), _counts(heads), heads.width, gradient, gradients)
+        return gradients
+
+    def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
+        mean_row_AD, log_sum_exp_A = self._empty(*hidden_AD.shape), np.empty(len(hidden_AD), np.float32)
+        self._native.predict(head.values, hidden_AD, mean_row_AD, log_sum_exp_A)
+        return mean_row_AD, log_sum_exp_A
+
+    def decode_blocks(self, data: bytes, rotation: Floats) -> Floats:
+        self._native.decode_blocks(
+            data, rotation, blocks := self._empty(len(data) // (2 + len(rotation)), len(rotation))
+        )
+        return blocks
+
+    def _empty(self, rows: int, columns: int) -> Floats:
+        """Starts on a cache line, which numpy's own arrays do not: a vector that straddles two costs two loads."""
+        memory = np.empty(rows * columns + _WIDEST_VECTOR, np.float32)
+        return np.ndarray((rows, columns), np.float32, memory, 4 * self._native.misalignment(memory))
+
+
+def _flatten(group: Group, into: Sequence[Factors] = ()) -> tuple:
+    parts = []
+    for index, (frozen, bias_O, trained) in enumerate(group.projections):
+        assert isinstance(frozen, Folded)
+        parts.append((frozen.matrix_OI, bias_O, *trained, *(into[index] if into else ())))
+    return *(group.norm or (None, 0.0)), *parts
+
+
+def _counts(heads: Heads) -> bytes:
+    return array("q", chain.from_iterable(zip(heads.keys, heads.queries, strict=True))).tobytes()

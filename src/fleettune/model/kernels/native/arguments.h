@@ -1,0 +1,95 @@
+/* From Python's objects to the kernels' arguments. Each converter returns 0 with an exception set, or 1. */
+#pragma once
+
+#define Py_LIMITED_API 0x030B0000
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include "layer.h"
+
+#define PARSE(tuple, ...) if (!PyArg_ParseTuple(tuple, __VA_ARGS__)) return 0
+#define REQUIRE(holds) if (!(holds)) return PyErr_SetString(PyExc_ValueError, "a kernel needs " #holds), 0
+
+INLINE bool has_shape(Matrix m, Index rows, Index columns) { return m.values && m.rows == rows && m.columns == columns; }
+
+INLINE bool alike(Matrix a, Matrix b) { return has_shape(a, b.rows, b.columns); }
+
+/* None is NONE, and a vector is one row. The view is released at once: the call's arguments keep the array alive. */
+static int view(PyObject *array, Matrix *matrix, int flags) {
+    Py_buffer buffer;
+    *matrix = NONE;
+    if (array == Py_None) return 1;
+    if (PyObject_GetBuffer(array, &buffer, PyBUF_RECORDS_RO | flags)) return 0;
+    const int last = buffer.ndim - 1;
+    const bool float32_rows = strcmp(buffer.format, "f") == 0 && (last == 0 || last == 1) && buffer.strides[last] == 4;
+    if (float32_rows) *matrix = (Matrix){buffer.buf, last ? buffer.shape[0] : 1, buffer.shape[last], buffer.strides[0] / 4, 1};
+    PyBuffer_Release(&buffer);
+    REQUIRE(float32_rows);
+    return 1;
+}
+
+static int readable(PyObject *array, void *matrix) { return view(array, matrix, 0); }
+
+static int writable(PyObject *array, void *matrix) { return view(array, matrix, PyBUF_WRITABLE); }
+
+/* A tuple of at most three arrays. */
+static int several(PyObject *tuple, void *matrices) {
+    Matrix *m = matrices;
+    m[0] = m[1] = m[2] = NONE;
+    PARSE(tuple, "O&|O&O&", writable, &m[0], writable, &m[1], writable, &m[2]);
+    return 1;
+}
+
+/* (weight, bias, a, b), and for a backward pass also where the gradients of a and b go. */
+static int projection(PyObject *tuple, Projection *p) {
+    *p = (Projection){NONE};
+    PARSE(tuple, "O&O&O&O&|O&O&", readable, &p->weight, readable, &p->bias, readable, &p->a, readable, &p->b,
+          writable, &p->a_gradient, writable, &p->b_gradient);
+    const Index outputs = p->weight.rows, inputs = p->weight.columns, rank = p->a.rows;
+    REQUIRE(outputs % LANES == 0 && inputs % LANES == 0 && (!p->bias.values || has_shape(p->bias, 1, outputs)));
+    REQUIRE(rank > 0 && has_shape(p->a, rank, inputs) && has_shape(p->b, rank, outputs));
+    REQUIRE(!p->a_gradient.values || (alike(p->a_gradient, p->a) && alike(p->b_gradient, p->b)));
+    return 1;
+}
+
+/* (gain, epsilon, one to three projections) */
+static int group_of(PyObject *tuple, void *address) {
+    Group *group = address;
+    Matrix gain;
+    PyObject *parts[3];
+    PARSE(tuple, "O&fO|OO", readable, &gain, &group->norm.epsilon, &parts[0], &parts[1], &parts[2]);
+    group->norm.gain = gain.values;
+    group->count = PyTuple_Size(tuple) - 2;
+    for (Index i = 0; i < group->count; i++)
+        if (!projection(parts[i], &group->projections[i])) return 0;
+    REQUIRE(!gain.values || has_shape(gain, 1, group->projections[0].weight.columns));
+    return 1;
+}
+
+static bool wants_gradients(const Group *group) {
+    for (Index i = 0; i < group->count; i++)
+        if (!group->projections[i].a_gradient.values) return false;
+    return true;
+}
+
+/* Whether each of the group's projections takes x to its own one of these. */
+static bool maps(const Group *group, Matrix x, const Matrix *outputs) {
+    for (Index i = 0; i < group->count; i++) {
+        const Matrix weight = group->projections[i].weight;
+        if (weight.columns != x.columns || !has_shape(outputs[i], x.rows, weight.rows)) return false;
+    }
+    return true;
+}
+
+static bool is_mlp(const Group *group, Matrix x) {
+    const Projection *p = group->projections;
+    return group->count == 3 && p[0].weight.columns == x.columns && alike(p[1].weight, p[0].weight) &&
+           alike(p[2].weight, transposed(p[0].weight));
+}
+
+/* A kernel's own memory is a bytes object, so that Python counts it and frees it. It starts on a cache line. */
+INLINE Index bytes_for(Index floats) { return floats * sizeof(float) + 64; }
+
+INLINE PyObject *new_memory(Index floats) { return PyBytes_FromStringAndSize(NULL, bytes_for(floats)); }
+
+INLINE float *floats_in(PyObject *memory) { return (float *)(((uintptr_t)PyBytes_AsString(memory) + 63) & ~(uintptr_t)63); }
