@@ -1,0 +1,41 @@
+"""The `fleettune` command. Each area's commands are imported only when asked for, so a device needs none of the rest."""
+
+from importlib import import_module
+from typing import Any
+
+import click
+
+from fleettune.errors import UserError
+
+COMMANDS = {
+    "workload": "fleettune.emulator.workloads.commands",
+}
+"""Each command, and the module that defines it under that name."""
+
+_NEED_SCORE_EXTRA = ("torch", "transformers", "peft")
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted(COMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        return getattr(import_module(COMMANDS[cmd_name]), cmd_name) if cmd_name in COMMANDS else None
+
+    def invoke(self, ctx: click.Context) -> Any:
+        try:
+            return super().invoke(ctx)
+        except UserError as error:
+            raise click.ClickException(str(error)) from None
+        except ModuleNotFoundError as error:
+            package = (error.name or "fleettune").partition(".")[0]
+            if package == "fleettune":
+                raise
+            extra = "score" if package in _NEED_SCORE_EXTRA else "server"
+            raise click.ClickException(f"This command needs {package}: run pip install 'fleettune[{extra}]'.") from None
+
+
+@click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110})
+@click.version_option(package_name="fleettune")
+def main() -> None:
+    """Overnight split fine-tuning of one language model across a fleet of edge devices."""
