@@ -1,0 +1,80 @@
+"""Cuts a group of devices in two, again and again, for as long as the two sides do different work."""
+
+import numpy as np
+
+from fleettune.coordinator.separation import Group, separation
+from fleettune.wire.fingerprint import unit
+
+AXES = 3
+MISFITS = 400
+CLIQUES = 4
+REFINEMENTS = 5
+
+
+def divide(group: Group, fewest: int, most: int) -> list[Group]:
+    """At most `most` pieces, of at least `fewest` devices each."""
+    done: list[Group] = []
+    todo = [group]
+    while todo and len(done) + len(todo) < most:
+        piece = todo.pop()
+        if sides := _best_cut(piece, fewest):
+            todo += sides
+        else:
+            done.append(piece)
+    return done + todo
+
+
+def _best_cut(group: Group, fewest: int) -> tuple[Group, Group] | None:
+    if len(group) < 2 * fewest:
+        return None
+    for view in (group.answers, group.mapping):
+        points_ND = view.members.directions_ND
+        cuts_CN = _refined(points_ND, np.vstack([_along_axes(points_ND), _around_cliques(points_ND, fewest)]))
+        distinct = {(cut ^ cut[0]).tobytes(): cut for cut in cuts_CN if fewest <= cut.sum() <= len(cut) - fewest}
+        best, sides = 1.0, None
+        for cut in distinct.values():
+            if (score := separation(one := group[cut], other := group[~cut])) > best:
+                best, sides = score, (one, other)
+        if sides:
+            return sides
+    return None
+
+
+def _along_axes(points_ND: np.ndarray) -> np.ndarray:
+    """Cuts across the directions in which the points differ most. These find large tasks."""
+    centred_ND = points_ND - points_ND.mean(axis=0)
+    axes_DA = np.random.default_rng(0).standard_normal((points_ND.shape[1], AXES), np.float32)
+    for _ in range(8):
+        axes_DA = np.linalg.qr(centred_ND.T @ (centred_ND @ axes_DA)).Q
+    return (centred_ND @ axes_DA).T > 0
+
+
+def _around_cliques(points_ND: np.ndarray, fewest: int) -> np.ndarray:
+    """Cuts around points that are far more like a few others than like the rest. These find rare tasks."""
+    fit_N = points_ND @ unit(points_ND.sum(axis=0))
+    misfits = np.argsort(fit_N)[:MISFITS]
+    likeness_MM = points_ND[misfits] @ points_ND[misfits].T
+    nearest_MF = np.argpartition(-likeness_MM, fewest - 1)[:, :fewest]
+    appeal_M = np.take_along_axis(likeness_MM, nearest_MF, axis=1).min(axis=1) - fit_N[misfits]
+    cuts_CN = np.zeros((CLIQUES, len(points_ND)), bool)
+    for cut_N in cuts_CN:
+        seed = appeal_M.argmax()
+        cut_N[misfits[nearest_MF[seed]]] = True
+        appeal_M[cut_N[misfits] | (likeness_MM[seed] > fit_N[misfits])] = -np.inf
+    return cuts_CN
+
+
+def _refined(points_ND: np.ndarray, cuts_CN: np.ndarray) -> np.ndarray:
+    """Two-means, in which a point does not count towards its own side's mean, or noise would hold it there."""
+    total_D = points_ND.sum(axis=0)
+    to_total_N = points_ND @ total_D
+
+    def cosines(sums_CD: np.ndarray, dots_CN: np.ndarray, inside_CN: np.ndarray) -> np.ndarray:
+        squares_CN = (sums_CD**2).sum(axis=1, keepdims=True) - inside_CN * (2 * dots_CN - 1)
+        return (dots_CN - inside_CN) / np.sqrt(np.maximum(squares_CN, 1e-2))
+
+    for _ in range(REFINEMENTS):
+        sums_CD = cuts_CN.astype(np.float32) @ points_ND
+        dots_CN = sums_CD @ points_ND.T
+        cuts_CN = cosines(sums_CD, dots_CN, cuts_CN) > cosines(total_D - sums_CD, to_total_N - dots_CN, ~cuts_CN)
+    return cuts_CN
