@@ -1,0 +1,45 @@
+"""What only the emulator knows of a run, from `emulation.json`: the fleet's make-up, the faults and the cost."""
+
+from pathlib import Path
+
+import msgspec
+
+from fleettune.errors import UserError
+
+
+class Profile(msgspec.Struct):
+    kind: str
+    normal: bool
+    """It has no slowdown, silence or misbehaviour."""
+    slow: bool
+
+
+class Fault(msgspec.Struct):
+    t: float
+    role: str
+    action: str
+    nodes: list[str]
+    for_s: float | None = None
+
+
+class Night(msgspec.Struct):
+    night: int
+    cpu_seconds: dict[str, float]
+    peak_mb: dict[str, float]
+    faults: list[Fault]
+
+
+class Emulation(msgspec.Struct):
+    workload: str
+    name: str
+    cores: int
+    devices: dict[str, Profile]
+    nights: list[Night]
+
+    @classmethod
+    def read(cls, run: Path) -> "Emulation":
+        path = run / "emulation.json"
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=cls)
+        except (OSError, msgspec.DecodeError) as error:
+            raise UserError(f"cannot read {path} ({error}): name the folder of a finished emulation") from None

@@ -1,0 +1,143 @@
+"""Reads the whole log back from the store and writes what each record did as `ledger.jsonl`."""
+
+import secrets
+from collections.abc import Iterator
+from contextlib import aclosing
+from pathlib import Path
+from typing import TypedDict
+
+import msgspec
+
+from fleettune.audit import lines
+from fleettune.store.client import Store
+from fleettune.store.ledger import records, rules
+from fleettune.store.ledger.state import Answer, Leg, State, Version
+
+
+class _Place(TypedDict):
+    sequence: int
+    t: float
+    night: int
+
+
+_CAUSES: dict[type, lines.Cause] = {
+    records.Regroup: "start",
+    records.Publish: "merge",
+    records.Republish: "republish",
+    records.Rollback: "rollback",
+    records.Restored: "restore",
+}
+
+
+async def export_ledger(store: Store, path: Path) -> None:
+    """Everything that was written before this call. The file appears whole or not at all."""
+    # No replica can say for certain where the log ends, but a record of our own marks a place at or after it.
+    end = records.Envelope(records.Tick(), secrets.randbits(63), None)
+    await store.log.append(records.encode(end))
+    state, encoder, unfinished = State(), msgspec.json.Encoder(), path.with_suffix(".part")
+    with unfinished.open("wb") as file:
+        async with aclosing(store.log.follow(0)) as entries:
+            async for entry in entries:
+                if (envelope := records.decode(entry.data)) == end:
+                    break
+                file.write(encoder.encode_lines(transcribe(state, entry.sequence, entry.time, envelope)))
+    unfinished.replace(path)
+
+
+def transcribe(state: State, sequence: int, store_time: float, envelope: records.Envelope) -> list[lines.AnyLine]:
+    """Applies one record to `state`. Updates and versions are read off the state, not taken on the record's word."""
+    record = envelope.record
+    heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
+    earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
+    verdict = rules.apply(state, sequence, store_time, envelope)
+    place = _Place(sequence=sequence, t=store_time, night=state.round.number)
+    if isinstance(verdict, rules.Rejected):
+        return [lines.Rejected(type(record).__name__, verdict.why, **place)]
+    if isinstance(verdict, Leg):
+        return [_leg(verdict, place)]
+    if isinstance(verdict, Answer):
+        assert isinstance(record, records.Update | records.Refusal)
+        if verdict.reason is None:
+            return list(_saved(state, record, verdict, place))
+        return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
+    versions = _versions(state, heads, record, place) if type(record) in _CAUSES else ()
+    return [*_happenings(state, heads, record, place), *versions]
+
+
+def _leg(leg: Leg, place: _Place) -> lines.Leg:
+    seating, plan = leg.seating, leg.seating.plan
+    return lines.Leg(
+        leg=leg.number,
+        device=seating.device,
+        cluster=seating.cluster,
+        version=leg.version.number,
+        source=seating.source,
+        position=seating.position,
+        server=seating.server,
+        cut=plan.cut,
+        rank=plan.rank,
+        batch=plan.batch,
+        **place,
+    )
+
+
+def _saved(
+    state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
+) -> Iterator[lines.Update]:
+    for name, cluster in state.clusters.items():
+        if (saved := cluster.pending.get(record.leg)) and saved.update is record:
+            seating, work = saved.leg.seating, saved.update.work
+            yield lines.Update(
+                update=saved.leg.update_id,
+                device=seating.device,
+                cluster=name,
+                examples=work.examples,
+                leg=saved.leg.number,
+                trained_for=seating.round,
+                carried=answer.carried,
+                source=seating.source,
+                position=seating.position,
+                steps=work.steps,
+                tokens=work.tokens,
+                loss=saved.update.loss,
+                probe=saved.update.probe,
+                **place,
+            )
+
+
+def _happenings(
+    state: State, heads: dict[str, Version], record: records.AnyRecord, place: _Place
+) -> Iterator[lines.AnyLine]:
+    match record:
+        case records.Enroll(devices):
+            yield lines.Enrolled(devices, **place)
+        case records.Revoke(device):
+            yield lines.Revoked(device, **place)
+        case records.OpenRound(window_s=window_s):
+            yield lines.Opened(window_s, **place)
+        case records.CloseRound(why=why):
+            yield lines.Closed(why, **place)
+        case records.Sighting(device, _, kind, source, total, later, fingerprint, cluster, excuse):
+            yield lines.Sighting(device, kind, source, total, later, cluster, excuse, fingerprint, **place)
+        case records.Regroup(ended=ended, why=why):
+            yield lines.Regrouped([name for name in state.clusters if name not in heads], ended, why, **place)
+        case records.Takeover(cluster, aggregator, term):
+            yield lines.Takeover(cluster, aggregator, term, **place)
+
+
+def _versions(
+    state: State, heads: dict[str, Version], record: records.AnyRecord, place: _Place
+) -> Iterator[lines.Version]:
+    for name, cluster in state.clusters.items():
+        if (head := cluster.head) is heads.get(name):
+            continue
+        source = name if name in heads else cluster.parent
+        origin = (source, heads[source].number) if source else None
+        if isinstance(record, records.Rollback):
+            origin = name, record.version
+        line = lines.Version(name, head.number, head.rank, [], _CAUSES[type(record)], origin, head.weights, **place)
+        if isinstance(record, records.Publish):
+            line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
+            line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
+            line.dropped = record.dropped
+        yield line

@@ -1,0 +1,56 @@
+"""What devices wrote down as it happened, in `devices/<id>/history.jsonl`."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from fleettune.errors import UserError
+
+
+class Event(msgspec.Struct, omit_defaults=True, gc=False):
+    """One shape for every event, so that a kind which this file does not know is harmless."""
+
+    t: float
+    night: int
+    event: str
+    leg: int | None = None
+    update: str | None = None
+    cluster: str | None = None
+    version: int | None = None
+    source: int | None = None
+    position: int | None = None
+    usable: int = 0
+    broken: int = 0
+    skipped: int = 0
+    trimmed: int = 0
+    examples: int = 0
+    steps: int = 0
+    seconds: float = 0.0
+    applied: list[tuple[int, int, int, int]] = []
+    """The stamps on the gradients that were applied, as runs of (leg, version, first step, count)."""
+    carried: bool = False
+    reason: str = ""
+    why: str = ""
+    step_ms: list[float] = []
+    check_in_ms: float | None = None
+    ms: float | None = None
+
+
+_decode = msgspec.json.Decoder(Event).decode
+
+
+def histories(run: Path) -> Iterator[tuple[str, list[Event]]]:
+    """One device at a time: a large fleet's do not fit in memory together."""
+    for path in sorted(run.glob("devices/*/history.jsonl")):
+        yield path.parent.name, list(_events(path))
+
+
+def _events(path: Path) -> Iterator[Event]:
+    for line in path.read_bytes().splitlines():
+        try:
+            yield _decode(line)
+        except msgspec.ValidationError as error:
+            raise UserError(f"{path} has a line of another format ({error}): audit with the run's release") from None
+        except msgspec.DecodeError:
+            continue  # a device that is killed as it writes leaves half a line

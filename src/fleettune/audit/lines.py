@@ -1,0 +1,162 @@
+"""The lines of `ledger.jsonl`: what each record did, in words that need none of the ledger's code to be read."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from fleettune.errors import UserError
+
+
+class Line(msgspec.Struct, tag_field="kind", tag=str.lower, kw_only=True, gc=False):
+    sequence: int
+    t: float
+    """The store's Unix time."""
+    night: int
+    """The latest round to have opened."""
+
+
+class Enrolled(Line):
+    devices: list[str]
+
+
+class Revoked(Line):
+    device: str
+
+
+class Opened(Line):
+    window_s: float
+
+
+class Closed(Line):
+    why: str
+
+
+class Sighting(Line):
+    device: str
+    device_kind: str
+    source: int
+    total: int
+    later: int
+    cluster: str | None
+    excuse: str | None
+    fingerprint: bytes
+
+
+class Regrouped(Line):
+    founded: list[str]
+    ended: list[str]
+    why: str
+
+
+class Leg(Line):
+    leg: int
+    device: str
+    cluster: str
+    version: int
+    source: int
+    position: int
+    server: str
+    cut: int
+    rank: int
+    batch: int
+
+
+class Update(Line):
+    """An update that was saved, and so may be acknowledged."""
+
+    update: str
+    device: str
+    cluster: str
+    examples: int
+    leg: int
+    trained_for: int
+    """The night on which its leg was seated."""
+    carried: bool
+    source: int
+    position: int
+    steps: int
+    tokens: int
+    loss: float | None
+    probe: bytes
+    """Little-endian float32."""
+
+
+class Refusal(Line):
+    update: str
+    reason: str
+    why: str
+
+
+class Takeover(Line):
+    cluster: str
+    aggregator: str
+    term: int
+
+
+class Arithmetic(msgspec.Struct):
+    """A number that was not finite reads as None."""
+
+    sum: list[float | None]
+    momentum: list[float | None]
+    residual: list[float | None]
+    version: list[float | None]
+    momentum_decay: float
+    residual_decay: float
+    momentum_gain: float
+    sum_gain: float
+    sum_tolerance: float | None
+    state_tolerance: float | None
+
+
+Cause = Literal["start", "merge", "republish", "rollback", "restore"]
+
+
+class Version(Line):
+    cluster: str
+    version: int
+    rank: int
+    updates: list[str]
+    cause: Cause
+    origin: tuple[str, int] | None
+    """The cluster and version whose weights it starts from; None for the initial adapter."""
+    blob: str
+    weights: list[float | None] = []
+    """Of each update in the sum."""
+    arithmetic: Arithmetic | None = None
+    dropped: float | None = None
+
+
+class Rejected(Line):
+    """A proposal that changed nothing."""
+
+    record: str
+    why: str
+
+
+AnyLine = (
+    Enrolled | Revoked | Opened | Closed | Sighting | Regrouped | Leg | Update | Refusal | Takeover | Version | Rejected
+)
+Kind = TypeVar("Kind", bound=Line)
+
+
+class Transcript:
+    """A whole ledger, in commit order."""
+
+    def __init__(self, lines: Iterable[AnyLine]) -> None:
+        self.lines = list(lines)
+
+    @classmethod
+    def read(cls, path: Path) -> "Transcript":
+        decode = msgspec.json.Decoder(AnyLine).decode
+        try:
+            with path.open("rb") as file:
+                return cls(map(decode, file))
+        except OSError as error:
+            raise UserError(f"cannot read {path} ({error.strerror}): name the folder of a finished run") from None
+        except msgspec.DecodeError as error:
+            raise UserError(f"{path} is damaged ({error}): export the ledger again") from None
+
+    def of(self, kind: type[Kind]) -> list[Kind]:
+        return [line for line in self.lines if type(line) is kind]

@@ -1,0 +1,93 @@
+"""How each device's night went: what it had, what was merged, and why not if not."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from fleettune.audit import lines
+from fleettune.audit.history import Event
+
+
+@dataclass(slots=True)
+class DeviceNight:
+    """Filled from the ledger first, and then from the device's own history."""
+
+    cluster: str | None = None
+    last_leg: lines.Leg | None = None
+    moves: list[tuple[float, str, str]] = field(default_factory=list)
+    """When, from which cluster and to which."""
+    usable: int = 0
+    merged: int = 0
+    finished_at: float | None = None
+    excuse: str | None = None
+    setback: str | None = None
+    called: bool = False
+
+    @property
+    def outcome(self) -> str:
+        if self.merged:
+            return "merged" if self.merged >= self.usable else "partial"
+        if self.excuse or self.setback:
+            return self.excuse or self.setback or ""
+        if not self.called:
+            return "never called"
+        if not self.usable:
+            return "nothing to train"
+        return "went silent" if self.last_leg else "not seated before the round closed"
+
+
+class DeviceNights:
+    def __init__(self, ledger: lines.Transcript) -> None:
+        self._nights: dict[tuple[str, int], DeviceNight] = defaultdict(DeviceNight)
+        self._saved: dict[str, list[lines.Update]] = defaultdict(list)
+        in_a_version = {update for version in ledger.of(lines.Version) for update in version.updates}
+        latest_cluster: dict[str, str] = {}
+        for line in ledger.lines:
+            if isinstance(line, lines.Update):
+                self._saved[line.device].append(line)
+                night = self[line.device, line.trained_for]
+                night.merged += line.examples if line.update in in_a_version else 0
+                night.finished_at = line.t
+            elif isinstance(line, lines.Leg | lines.Sighting):
+                night = self[line.device, line.night]
+                night.called = True
+                if isinstance(line, lines.Leg):
+                    night.last_leg = line
+                else:
+                    night.excuse = line.excuse or night.excuse
+                if line.cluster:
+                    if (left := latest_cluster.get(line.device, line.cluster)) != line.cluster:
+                        night.moves.append((line.t, left, line.cluster))
+                    night.cluster = latest_cluster[line.device] = line.cluster
+
+    def __getitem__(self, device_and_night: tuple[str, int]) -> DeviceNight:
+        return self._nights[device_and_night]
+
+    def hear(self, device: str, history: Iterable[Event]) -> None:
+        sizes: dict[int | None, int] = {}
+        sources: dict[int, dict[int | None, int]] = defaultdict(dict)
+        seated_on: dict[str | None, int] = {}
+        for event in history:
+            night = self[device, seated_on.get(event.update, event.night)]
+            night.called = True
+            if event.event == "read":
+                sizes[event.source] = event.usable
+            if event.event in ("read", "sent") and event.update not in seated_on:
+                sources[event.night][event.source] = sizes.get(event.source, 0)
+            if event.event == "sent":
+                seated_on.setdefault(event.update, event.night)
+            elif event.event == "refused":
+                night.setback = f"refused: {event.reason}"
+            elif event.event == "abandoned":
+                night.setback = "lost its leg"
+            elif event.event == "finished" and night.finished_at is None:
+                night.finished_at = event.t
+        for number, totals in sources.items():
+            self[device, number].usable = sum(self._left(device, number, totals))
+
+    def _left(self, device: str, night: int, totals: dict[int | None, int]) -> Iterable[int]:
+        """Of each source, what earlier nights had not trained."""
+        earlier: Counter[int | None] = Counter()
+        for update in self._saved[device]:
+            earlier[update.source] += update.examples if update.trained_for < night else 0
+        return (max(0, total - earlier[source]) for source, total in totals.items())

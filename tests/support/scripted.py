@@ -1,0 +1,174 @@
+"""A run's folder without any processes: a script plays every role, through the real rules and the real export."""
+
+import json
+import random
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from fleettune.audit.export import transcribe
+from fleettune.store.ledger import records as r
+from fleettune.store.ledger.rules import BEHIND
+from fleettune.store.ledger.state import Answer, Leg, State
+
+PLAN = r.Plan(cut=1, rank=4, batch=8, max_positions=512, codec=2, why="it fits")
+TOKENS_EACH = 50
+DECAY = 0.5
+START = 1_800_000_000.0
+
+
+class Script:
+    def __init__(self, devices: dict[str, str]) -> None:
+        """`devices` gives each one's kind."""
+        self.kinds = devices
+        self.state = State()
+        self.now = START
+        self.lines: list = []
+        self.histories: dict[str, list[dict]] = defaultdict(list)
+        self.server_log: list[dict] = []
+        self.faults: dict[int, list[dict]] = defaultdict(list)
+        self.rng = np.random.default_rng(0)
+        self._merged: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(64))  # each blob's probe
+        self.propose(r.Enroll(list(devices)))
+
+    def propose(self, record: r.AnyRecord) -> list:
+        envelope = r.decode(r.encode(r.Envelope(record, 0, self.now)))
+        written = transcribe(self.state, self.state.sequence + 1, self.now, envelope)
+        self.lines += written
+        return written
+
+    def note(self, device: str, event: str, **fields) -> None:
+        self.histories[device].append({"t": self.now, "night": self.state.round.number, "event": event, **fields})
+
+    def open(self, window_s: float = 900) -> None:
+        self.propose(r.OpenRound(self.state.round.number + 1, window_s))
+
+    def close(self) -> None:
+        self.propose(r.CloseRound(self.state.round.number, "every device is done"))
+
+    def found(self, parent: str | None = None, centre: bytes = b"") -> str:
+        self.propose(r.Regroup(self.state.grouping, {}, [r.Founding(centre, parent)], [], "a new task has appeared"))
+        name = f"c{len(self.state.clusters)}"
+        self.propose(r.Takeover(name, "aggregator0", 1))
+        return name
+
+    def sight(self, device: str, usable: int, cluster: str | None = None, fingerprint=b"", excuse=None) -> None:
+        night = self.state.round.number
+        self.note(device, "read", source=night, usable=usable, broken=1, skipped=0, trimmed=0)
+        self.propose(r.Sighting(device, night, self.kinds[device], night, usable, 0, fingerprint, cluster, excuse))
+
+    def seat(self, device: str, cluster: str, server: str = "split0") -> Leg:
+        state, night = self.state, self.state.round.number
+        position = state.devices[device].positions.get(night, 0)
+        seating = r.Seating(device, night, cluster, night, position, 0, PLAN, server, 1, 0.1, 5, 1, 9, "k", 1 << 60)
+        if getattr(self.propose(seating)[0], "why", None) == BEHIND.why:
+            self.propose(r.Republish(cluster, state.clusters[cluster].head.number))
+            self.propose(seating)
+        leg = state.legs[state.number]
+        self.note(device, "handed", cluster=cluster, version=leg.version.number, leg=leg.number, check_in_ms=7.0)
+        return leg
+
+    def train(self, leg: Leg, examples: int, loss: float = 1.0, step_ms: float = 20.0) -> r.Update:
+        seating, steps, seconds = leg.seating, -(-examples // PLAN.batch), self.now - leg.seated_at
+        ended = {"leg": leg.number, "version": leg.version.number, "steps": steps}
+        applied = [[leg.number, leg.version.number, 0, steps]]
+        self.note(seating.device, "trained", **ended, seconds=seconds, applied=applied, step_ms=[step_ms] * steps)
+        self.server_log.append({**ended, "device": seating.device, "outcome": "closed"})
+        work = r.Work(steps, examples, examples * TOKENS_EACH, examples * 5, seconds)
+        probe = self.rng.standard_normal(64, np.float32).tobytes()
+        return r.Update(leg.number, "device-half", "server-half", work, loss, probe)
+
+    def hand_in(self, leg: Leg, record: r.Update, refusal: r.Refusal | None = None, ms: float = 12.0) -> Answer:
+        seating, name = leg.seating, leg.update_id
+        sent = {"cluster": seating.cluster, "source": seating.source, "position": seating.position}
+        self.note(seating.device, "sent", update=name, examples=record.work.examples, steps=record.work.steps, **sent)
+        self.propose(refusal or record)
+        if (answer := self.state.answers[leg.number]).reason:
+            self.note(seating.device, "refused", update=name, reason=answer.reason)
+        else:
+            self.note(seating.device, "acked", update=name, carried=answer.carried, ms=ms)
+        return answer
+
+    def leg(self, device: str, cluster: str, examples: int) -> Leg:
+        leg = self.seat(device, cluster)
+        self.now += 1
+        self.hand_in(leg, self.train(leg, examples))
+        return leg
+
+    def publish(self, name: str, dropped: float = 0.02) -> None:
+        cluster = self.state.clusters[name]
+        if not (waiting := self.state.mergeable(cluster)):
+            return
+        weights = {saved.leg.number: 1 / len(waiting) for saved in waiting}
+        total = np.mean([np.frombuffer(saved.update.probe, "<f4") for saved in waiting], axis=0, dtype=np.float64)
+        momentum = DECAY * self._merged[cluster.head.carry] + total
+        target = self._merged[cluster.head.weights] + momentum
+        version, residual = (1 - dropped) * target, dropped * target
+        blob, carry = f"version.{self.state.number}", f"carry.{self.state.number}"
+        self._merged[blob], self._merged[carry] = version, momentum
+        probes = (probe.tolist() for probe in (total, momentum, residual, version))
+        sums = r.Arithmetic(*probes, DECAY, 0.0, 1.0, 0.0, 1e-5, 1e-5)
+        self.propose(r.Publish(name, 1, cluster.head.generation, blob, carry, 32, weights, self.now, sums, dropped))
+
+    def fault(self, role: str, action: str, node: str, for_s: float | None = 5) -> None:
+        fault = {"t": self.now, "role": role, "action": action, "nodes": [node], "for_s": for_s}
+        self.faults[self.state.round.number].append(fault)
+
+    def write(self, run: Path, nights: int, slow: frozenset[str] = frozenset()) -> Path:
+        (run / "workload").mkdir(parents=True, exist_ok=True)
+        (run / "ledger.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(self.lines))
+        _write_lines(run / "servers/split0/server.log", self.server_log)
+        for device, history in self.histories.items():
+            _write_lines(run / "devices" / device / "history.jsonl", history)
+        cpu = {"device": 4.0, "split": 3.0, "aggregator": 0.5, "coordinator": 0.25, "store": 0.25}
+        peak = {"split": 210.0, "aggregator": 140.0, "coordinator": 80.0, "store": 95.0}
+        emulation = {
+            "workload": str(run / "workload"),
+            "name": "scripted",
+            "cores": 8,
+            "devices": {
+                name: {"kind": kind, "normal": name not in slow, "slow": name in slow}
+                for name, kind in self.kinds.items()
+            },
+            "nights": [
+                {"night": night, "cpu_seconds": cpu, "peak_mb": peak, "faults": self.faults[night]}
+                for night in range(1, nights + 1)
+            ],
+        }
+        (run / "emulation.json").write_text(json.dumps(emulation))
+        return run
+
+
+def busy_night(devices: int, cycles: int, close: bool = True) -> Script:
+    """Three tasks, a few devices that change theirs, a few that are refused, and a fault."""
+    rng = random.Random(0)
+    kinds = rng.choices(["scanner", "tablet", "box"], [75, 20, 5], k=devices)
+    script = Script({f"k{row:05}": kind for row, kind in enumerate(kinds)})
+    script.open(window_s=cycles * 6)
+    clusters = [script.found() for _ in range(3)]
+    homes = {name: rng.choices(clusters, [5, 3, 2])[0] for name in script.kinds}
+    for name, home in homes.items():
+        script.sight(name, 64 * rng.randint(cycles // 4 + 1, cycles), home)
+    for cycle in range(cycles):
+        if cycle == cycles // 3:
+            script.fault("split", "kill", "split1")
+        if cycle == cycles // 2:
+            homes |= dict.fromkeys(rng.sample(sorted(homes), devices // 20), clusters[2])
+        waiting = [name for name in homes if script.state.devices[name].remaining]
+        legs = [script.seat(name, homes[name], f"split{row % 4}") for row, name in enumerate(waiting)]
+        script.now += 5
+        for leg in legs:
+            loss = int(leg.seating.cluster[1:]) * 0.3 + 4 / (1 + cycle) + rng.random() / 5
+            script.hand_in(leg, script.train(leg, 64, loss, rng.lognormvariate(3, 0.5)))
+        for name in clusters:
+            script.publish(name, dropped=0.01 + rng.random() / 30)
+    if close:
+        script.close()
+    return script
+
+
+def _write_lines(path: Path, lines: list[dict]) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(msgspec.json.Encoder().encode_lines(lines))
