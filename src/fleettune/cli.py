@@ -8,6 +8,8 @@ import click
 from fleettune.errors import UserError
 
 COMMANDS = {
+    "leakage": "fleettune.audit.commands",
+    "score": "fleettune.audit.commands",
     "workload": "fleettune.emulator.workloads.commands",
 }
 """Each command, and the module that defines it under that name."""

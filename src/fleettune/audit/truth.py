@@ -1,0 +1,108 @@
+"""What only the scorer may know of a workload: each device's task, each task's examples, and those held out."""
+
+import csv
+import json
+import math
+import random
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from itertools import accumulate
+from pathlib import Path
+from typing import NamedTuple
+
+from fleettune.errors import UserError
+from fleettune.model.tokens import Encoded, Encoder
+
+
+class Example(NamedTuple):
+    prompt: str
+    completion: str
+
+
+class Day(NamedTuple):
+    device: str
+    night: int
+    first_task: str
+    last_task: str
+
+
+def read_examples(path: Path) -> list[Example]:
+    """The lines that parse. A missing file has none."""
+    return list(_parsed(path.read_bytes().splitlines())) if path.is_file() else []
+
+
+def _parsed(lines: Sequence[bytes]) -> Iterator[Example]:
+    for line in lines:
+        try:
+            fields = json.loads(line.decode())
+        except (ValueError, RecursionError):
+            continue
+        match fields:
+            case {"prompt": str(prompt), "completion": str(completion)}:
+                yield Example(prompt, completion)
+
+
+def encoded(encoder: Encoder, examples: Sequence[Example]) -> list[Encoded]:
+    return [tokens for example in examples if (tokens := encoder.encode(*example))]
+
+
+class Truth:
+    def __init__(self, workload: Path, encoder: Encoder) -> None:
+        self._workload, self._encoder = workload, encoder
+        try:
+            with (workload / "truth.csv").open(newline="") as file:
+                rows = list(csv.DictReader(file))
+            self.days = [Day(row["id"], int(row["night"]), row["first_task"], row["last_task"]) for row in rows]
+        except (OSError, KeyError, ValueError, TypeError) as error:
+            raise UserError(f"Cannot read truth.csv in {workload} ({error}): name a whole workload.") from error
+
+    @cached_property
+    def heldout(self) -> dict[str, list[Example]]:
+        tasks = sorted({task for day in self.days for task in (day.first_task, day.last_task)})
+        heldout = {task: self._usable(self._workload / "heldout" / f"{task}.jsonl") for task in tasks}
+        for task, examples in heldout.items():
+            if not examples:
+                raise UserError(f"{self._workload} has no usable example in heldout/{task}.jsonl: add some.")
+        return heldout
+
+    def pooled(self, night: int, sample: int | None = None) -> dict[str, list[Example]]:
+        """Each task's usable examples of all nights up to this one, in a seeded order; at most `sample` of each."""
+        days = [day for day in self.days if day.night <= night]
+        random.Random(0).shuffle(days)
+        pools: dict[str, list[Example]] = defaultdict(list)
+        enough = math.inf if sample is None else 10 * sample  # so that a sample spans many devices
+        for day in days:
+            if min(len(pools[day.first_task]), len(pools[day.last_task])) < enough:
+                examples = self._usable(self._workload / "data" / day.device / f"night-{day.night}.jsonl")
+                change = self._change_of_task(examples, day)
+                pools[day.first_task] += examples[:change]
+                pools[day.last_task] += examples[change:]
+        for pool in pools.values():
+            random.Random(0).shuffle(pool)
+        return {task: pool[:sample] for task, pool in pools.items()}
+
+    def _usable(self, path: Path) -> list[Example]:
+        return [example for example in read_examples(path) if self._encoder.encode(*example)]
+
+    def _change_of_task(self, examples: Sequence[Example], day: Day) -> int:
+        """A workload does not say at which line a device drifts, so take the likeliest, by naive Bayes on its words."""
+        if day.first_task == day.last_task:
+            return 0
+        first, last = self._word_counts[day.first_task], self._word_counts[day.last_task]
+        ratio = first.total() / last.total()
+        odds = [sum(math.log((first[w] + ratio) / (ratio * (last[w] + 1))) for w in _words(e)) for e in examples]
+        evidence = [0.0, *accumulate(odds)]
+        return evidence.index(max(evidence))
+
+    @cached_property
+    def _word_counts(self) -> dict[str, Counter[tuple[str, str]]]:
+        return {task: Counter(w for e in examples for w in _words(e)) for task, examples in self.heldout.items()}
+
+
+def _words(example: Example) -> Iterator[tuple[str, str]]:
+    """Also each prompt word paired with the answer's first, for tasks that differ only in what they answer."""
+    answer = example.completion.split() or [""]
+    for word in example.prompt.split():
+        yield from (("prompt:", word), (answer[0], word))
+    yield from (("completion:", word) for word in answer)

@@ -1,0 +1,84 @@
+import json
+
+import gguf
+import numpy as np
+import pytest
+import torch
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from fleettune.errors import UserError
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.gguf import as_folder
+from fleettune.model.tokens import Encoder
+
+TEXT = "In 1851 the whale's 3 sisters swam north, naïvely."
+
+
+def write_gguf(path, kind=gguf.GGMLQuantizationType.F16, pre="smollm"):
+    """The small model, laid out as llama.cpp does it."""
+    base = BaseModel(SMALL_MODEL)
+    config, bpe = base.config, json.loads((SMALL_MODEL / "tokenizer.json").read_bytes())["model"]
+    writer = gguf.GGUFWriter(path, "llama")
+    writer.add_block_count(config.layers)
+    writer.add_context_length(256)
+    writer.add_embedding_length(config.width)
+    writer.add_feed_forward_length(config.mlp_width)
+    writer.add_head_count(config.heads)
+    writer.add_layer_norm_rms_eps(config.norm_epsilon)
+    writer.add_tokenizer_model("gpt2")
+    writer.add_tokenizer_pre(pre)
+    writer.add_token_list(sorted(bpe["vocab"], key=bpe["vocab"].get))
+    writer.add_token_types([gguf.TokenType.CONTROL] + [gguf.TokenType.NORMAL] * (config.vocab - 1))
+    writer.add_token_merges([" ".join(merge) for merge in bpe["merges"]])
+    writer.add_eos_token_id(config.eos_id)
+    names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config.layers)
+    for name, weight in base.tensors.items():
+        values = weight.values
+        if "q_proj" in name or "k_proj" in name:
+            first, second = np.split(values.reshape(config.heads, config.head_dim, -1), 2, axis=1)
+            values = np.stack([first, second], axis=2).reshape(values.shape)
+        stored = kind if values.ndim == 2 else gguf.GGMLQuantizationType.F32
+        writer.add_tensor(names.get_name(name, [".weight"]), gguf.quantize(values, stored), raw_dtype=stored)
+    writer.write_header_to_file()
+    writer.write_kv_data_to_file()
+    writer.write_tensors_to_file()
+    writer.close()
+    return path
+
+
+def logits(folder):
+    ids = AutoTokenizer.from_pretrained(folder)(TEXT, return_tensors="pt").input_ids
+    return AutoModelForCausalLM.from_pretrained(folder)(ids).logits
+
+
+def test_the_folder_computes_what_the_original_does(tmp_path):
+    folder = as_folder(write_gguf(tmp_path / "small.gguf"), tmp_path / "cache")
+    torch.testing.assert_close(logits(folder), logits(SMALL_MODEL))
+    assert Encoder(folder).encode(TEXT, TEXT) == Encoder(SMALL_MODEL).encode(TEXT, TEXT)
+
+
+def test_quantized_weights_are_widened(tmp_path):
+    folder = as_folder(write_gguf(tmp_path / "small.gguf", gguf.GGMLQuantizationType.Q4_1), tmp_path / "cache")
+    ours, original = (BaseModel(model).matrix(2, "k").values for model in (folder, SMALL_MODEL))
+    assert 0 < np.linalg.norm(ours - original) < 0.15 * np.linalg.norm(original)
+
+
+def test_a_file_is_converted_once_and_a_folder_never(tmp_path):
+    path = write_gguf(tmp_path / "small.gguf")
+    (as_folder(path, tmp_path / "cache") / "mark").touch()
+    assert (as_folder(path, tmp_path / "cache") / "mark").exists()
+    assert as_folder(SMALL_MODEL, tmp_path / "cache") == SMALL_MODEL
+
+
+@pytest.mark.parametrize("kept_bytes", [0, 3, 5_000, 2_000_000])
+def test_a_cut_file_is_refused_and_leaves_nothing(tmp_path, kept_bytes):
+    path = write_gguf(tmp_path / "small.gguf")
+    path.write_bytes(path.read_bytes()[:kept_bytes])
+    with pytest.raises(UserError, match=r"small\.gguf"):
+        as_folder(path, tmp_path / "cache")
+    assert not any((tmp_path / "cache").iterdir())
+
+
+def test_an_unknown_tokenizer_is_refused_by_name(tmp_path):
+    with pytest.raises(UserError, match="tekken"):
+        as_folder(write_gguf(tmp_path / "small.gguf", pre="tekken"), tmp_path / "cache")
