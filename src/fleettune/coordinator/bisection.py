@@ -3,7 +3,7 @@
 import numpy as np
 
 from fleettune.coordinator.separation import Group, separation
-from fleettune.wire.fingerprint import unit
+from fleettune.wire.fingerprint import MAPPING, PARTS, points, unit
 
 AXES = 3
 MISFITS = 400
@@ -27,8 +27,8 @@ def divide(group: Group, fewest: int, most: int) -> list[Group]:
 def _best_cut(group: Group, fewest: int) -> tuple[Group, Group] | None:
     if len(group) < 2 * fewest:
         return None
-    for view in (group.answers, group.mapping):
-        points_ND = view.members.directions_ND
+    for parts in (PARTS[:MAPPING], [MAPPING]):
+        points_ND = points(group.parts, parts)
         cuts_CN = _refined(points_ND, np.vstack([_along_axes(points_ND), _around_cliques(points_ND, fewest)]))
         distinct = {(cut ^ cut[0]).tobytes(): cut for cut in cuts_CN if fewest <= cut.sum() <= len(cut) - fewest}
         best, sides = 1.0, None

@@ -8,12 +8,11 @@ from itertools import combinations
 import numpy as np
 
 from fleettune.coordinator.bisection import divide
-from fleettune.coordinator.separation import CEILING, Group, answers, distance, luck, separation
-from fleettune.wire.fingerprint import MAPPING, is_valid
+from fleettune.coordinator.separation import Group, separation
+from fleettune.wire.fingerprint import VOCABULARY, is_valid, points
 
 MOST_CLUSTERS = 32
 SAMPLE = 5000
-MAPPING_WEIGHT = 0.5
 LOYALTY = 0.03  # by how much another centre must fit better before a device moves
 REUNION = 0.7  # clusters part above a separation of 1, and join again only below this
 STILL = 0.02  # how far a centre may be out of date
@@ -91,7 +90,7 @@ def _divided(fleet: Group, centres: Mapping[str, bytes], fewest: int) -> list[_D
         old, members = Group.of([centre]), fleet[nearest_N == index]
         pieces = divide(members, fewest, room + 1) if len(members) >= fewest else []
         pieces.sort(key=lambda piece: _shift(centre, piece.centre()))
-        inherits = pieces and distance(old.answers, pieces[0].answers) - luck(old.answers, pieces[0].answers) < CEILING
+        inherits = pieces and separation(old, pieces[0]) < 2
         drafts.append(_Draft(pieces.pop(0) if inherits else old, name, None))
         newcomers = [_Draft(piece, None, name) for piece in pieces if _agrees(piece)][: max(room, 0)]
         drafts += newcomers
@@ -100,7 +99,7 @@ def _divided(fleet: Group, centres: Mapping[str, bytes], fewest: int) -> list[_D
 
 
 def _agrees(group: Group) -> bool:
-    return group.answers.shared > 0.2
+    return group.clouds[VOCABULARY].shared > 0.1
 
 
 def _joined(drafts: list[_Draft]) -> list[_Draft]:
@@ -122,7 +121,7 @@ def _apartness(one: _Draft, other: _Draft) -> float:
 
 
 def _points(group: Group) -> np.ndarray:
-    return np.hstack([answers(group.parts).directions_ND, group.parts[MAPPING].directions_ND * MAPPING_WEIGHT**0.5])
+    return points(group.parts)
 
 
 @lru_cache(maxsize=2)

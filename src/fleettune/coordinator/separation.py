@@ -6,20 +6,14 @@ from functools import cached_property
 
 import numpy as np
 
-from fleettune.wire.fingerprint import LENGTHS, MAPPING, PARTS, PROMPTS, WORDS, Sketches, decode, encode
+from fleettune.wire import fingerprint as wire
+from fleettune.wire.fingerprint import Sketches, decode, encode
 
-LENGTHS_WEIGHT = 0.3
-FLOOR, SPREADS, CEILING = 0.08, 2.0, 0.4
-MAPPING_FLOOR, MAPPING_CEILING, MAPPING_PER_PROMPTS = 0.35, 0.8, 8.0
-LUCK = 0.15
-
-
-def answers(parts: Sequence[Sketches]) -> Sketches:
-    words, lengths = parts[WORDS], parts[LENGTHS]
-    return Sketches(
-        np.hstack([words.directions_ND * (1 - LENGTHS_WEIGHT) ** 0.5, lengths.directions_ND * LENGTHS_WEIGHT**0.5]),
-        words.signal_N * (1 - LENGTHS_WEIGHT) + lengths.signal_N * LENGTHS_WEIGHT,
-    )
+FLOOR, SPREADS, CEILING = 0.25, 1.5, 0.55
+GATE = 6.0
+PW = 0.0
+MAPPING_FLOOR, MAPPING_CEILING, MAPPING_PER_PROMPTS = 0.35, 0.8, 4.0
+LUCK = 2.0
 
 
 class Cloud:
@@ -45,8 +39,11 @@ def distance(one: Cloud, other: Cloud) -> float:
 
 
 def luck(one: Cloud, other: Cloud) -> float:
-    noise = sum((1 - cloud.shared) / cloud.shared / cloud.count**0.5 for cloud in (one, other))
-    return LUCK * noise * np.log(one.count + other.count + 2) ** 0.5
+    total, width = one.count + other.count, len(one.mean_D)
+    return LUCK * sum(
+        (1 - cloud.shared) / cloud.shared * (np.log(np.e * total / cloud.count) / cloud.count / width) ** 0.5
+        for cloud in (one, other)
+    )
 
 
 def spread(one: Cloud, other: Cloud) -> float:
@@ -62,7 +59,7 @@ class Group:
         return Group(decode(fingerprints))
 
     def __len__(self) -> int:
-        return len(self.parts[WORDS].signal_N)
+        return len(self.parts[0].signal_N)
 
     def __getitem__(self, rows: np.ndarray) -> "Group":
         return Group([part[rows] for part in self.parts])
@@ -76,27 +73,25 @@ class Group:
         )
 
     @cached_property
-    def answers(self) -> Cloud:
-        return Cloud(answers(self.parts))
-
-    @cached_property
-    def prompts(self) -> Cloud:
-        return Cloud(self.parts[PROMPTS])
-
-    @cached_property
-    def mapping(self) -> Cloud:
-        return Cloud(self.parts[MAPPING])
+    def clouds(self) -> list[Cloud]:
+        return [Cloud(part) for part in self.parts]
 
     def centre(self) -> bytes:
-        clouds = [Cloud(self.parts[part]) for part in PARTS]
-        return encode([(c.mean_D, c.shared / max(float(c.mean_D @ c.mean_D), 1e-9)) for c in clouds])
+        return encode([(c.mean_D, c.shared / max(float(c.mean_D @ c.mean_D), 1e-9)) for c in self.clouds])
+
+
+def _unlike(by_part: Sequence[float]) -> float:
+    answers = min(by_part[wire.VOCABULARY], by_part[wire.FREQUENCIES]) + by_part[wire.ANSWER_LENGTHS]
+    return answers + min(by_part[wire.PROMPT_LENGTHS] + PW * by_part[wire.PROMPT_WORDS], GATE * answers)
 
 
 def separation(one: Group, other: Group, doubt: float = 1.0) -> float:
     """Above 1, the groups do different work."""
-    a, b = one.answers, other.answers
-    by_answers = (distance(a, b) - doubt * luck(a, b)) / min(FLOOR + SPREADS * spread(a, b), CEILING)
-    explained = MAPPING_PER_PROMPTS * max(distance(one.prompts, other.prompts), distance(a, b), 0)
-    a, b = one.mapping, other.mapping
-    bar = min(MAPPING_FLOOR + SPREADS * spread(a, b), MAPPING_CEILING) + explained
-    return max(by_answers, (min(distance(a, b), 2) - doubt * luck(a, b) / 2) / bar)
+    pairs = list(zip(one.clouds, other.clouds, strict=True))
+    seen = [min(max(distance(a, b), 0), 2) for a, b in pairs]
+    sure = [max(d - doubt * luck(a, b), 0) for d, (a, b) in zip(seen, pairs, strict=True)]
+    spreads = [spread(a, b) for a, b in pairs]
+    by_form = _unlike(sure) / min(FLOOR + SPREADS * _unlike(spreads), CEILING)
+    explained = MAPPING_PER_PROMPTS * max(seen[wire.PROMPT_WORDS], seen[wire.VOCABULARY])
+    bar = min(MAPPING_FLOOR + SPREADS * spreads[wire.MAPPING], MAPPING_CEILING) + explained
+    return max(by_form, sure[wire.MAPPING] / bar)

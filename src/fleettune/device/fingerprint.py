@@ -1,80 +1,102 @@
 """A sketch of the work that a device is about to train on, from which the coordinator finds its cluster.
 
-It is the gradient, at zero, of a linear probe that predicts which tokens an answer has from which tokens its prompt
-has. The gradient of the probe's bias says what the answers are like, and that of its weights which prompts get which
-answers. No weight of the model enters, so it is the same at every cut, rank and version.
+It is the gradient, at zero, of a linear probe that predicts an answer's words from its prompt's. The gradient of the
+probe's bias says what the answers are like, and that of its weights says which prompts get which answers. No weight of
+the model enters, so a fingerprint is the same at every cut, rank and version.
 """
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import chain
+from zlib import crc32
 
 import numpy as np
 
-from fleettune.wire.fingerprint import LENGTHS, MAPPING, PROMPTS, WIDTHS, WORDS, encode, unit
+from fleettune.wire import fingerprint as wire
 
 EXAMPLES = 64
+CHARACTERS = 600  # read from the end of a prompt and the start of an answer
 SHORTEST_STRETCH = 6
 CHANGE_DEVIATIONS = 8.0
-Q = [0.4, 0.8, 0.8]
+Q = [0.4, 0.99, 0.8, 0.8, 0.93]
+
+_LETTER = r"[^\W\d\u2e80-\uffff]"  # of the scripts that put spaces between words
+_WORD = re.compile(rf"{_LETTER}+|\S")
+_PIECE = re.compile(rf" ?{_LETTER}{{1,4}}|\S")  # answers are short, and pieces recur where whole words would not
+
+Sketch = tuple[np.ndarray, float]
+"""A vector, and the share of its square that is not sampling noise."""
+
+
+def fingerprint(examples: Sequence[tuple[str, str]]) -> bytes:
+    """From one or more prompts with their completions, oldest first."""
+    answers = [_PIECE.findall(" " + completion[:CHARACTERS].casefold()) or [""] for _, completion in examples]
+    pieces, answer_lengths = _Bags.of_words(answers), _Bags.of_lengths(answers, per_octave=2)
+    stretch = _latest_stretch(pieces, answer_lengths)
+    pieces, answer_lengths = pieces[stretch], answer_lengths[stretch]
+    prompts = [_WORD.findall(examples[index][0][-CHARACTERS:].casefold()) or [""] for index in stretch]
+    words, prompt_lengths = _Bags.of_words(prompts), _Bags.of_lengths(prompts, per_octave=3)
+    return wire.encode(
+        [
+            pieces.presence(wire.VOCABULARY, doubt=Q[0]),
+            pieces.presence(wire.FREQUENCIES, doubt=Q[1]),
+            answer_lengths.presence(wire.ANSWER_LENGTHS, doubt=Q[2]),
+            words.presence(wire.PROMPT_WORDS, doubt=Q[3]),
+            prompt_lengths.presence(wire.PROMPT_LENGTHS, doubt=Q[4]),
+            _covariance(words.rows(wire.MAPPING), pieces.rows(wire.MAPPING)),
+        ]
+    )
 
 
 @dataclass(frozen=True)
 class _Bags:
-    """Which examples have which keys: each pair once."""
+    """Which examples have which keys, as pairs. A key's remainder is its slot in a count-sketch, bit 31 its sign."""
 
     count: int
     examples: np.ndarray
     keys: np.ndarray
 
     @staticmethod
-    def of(keys_by_example: Sequence[np.ndarray]) -> "_Bags":
-        count = len(keys_by_example)
-        examples = np.repeat(np.arange(count), [len(keys) for keys in keys_by_example])
-        pairs = np.sort(np.concatenate(keys_by_example).astype(np.int64) * count + examples)
-        keys, examples = np.divmod(pairs[np.diff(pairs, prepend=-1) > 0], count)
-        return _Bags(count, examples, keys)
+    def of_words(texts: Sequence[Sequence[str]]) -> "_Bags":
+        distinct = [set(words) for words in texts]
+        hashes = np.fromiter(map(crc32, map(str.encode, chain.from_iterable(distinct))), np.uint64)
+        keys = hashes * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(32)  # a CRC alone is linear in the letters
+        return _Bags(len(texts), np.repeat(np.arange(len(texts)), list(map(len, distinct))), keys.astype(np.int64))
 
-    def rows(self, width: int, salt: int) -> np.ndarray:
-        """Each example's count-sketch, of unit length."""
-        slots, signs = _hashed(self.keys, width, salt)
-        sums = np.bincount(self.examples * width + slots, signs, self.count * width)
-        return unit(sums.reshape(self.count, width).astype(np.float32))
+    @staticmethod
+    def of_lengths(texts: Sequence[Sequence[str]], per_octave: int) -> "_Bags":
+        """Each has the mark below its length and the one above, so that near lengths overlap."""
+        below = (per_octave * np.log2([len(words) + 1 for words in texts])).astype(np.int64)
+        return _Bags(len(texts), np.tile(np.arange(len(texts)), 2), np.concatenate([below, below + 1]))
 
-    def presence(self, width: int, q: float, hashed: bool = True) -> tuple[np.ndarray, float]:
+    def __getitem__(self, stretch: range) -> "_Bags":
+        inside = (stretch.start <= self.examples) & (self.examples < stretch.stop)
+        return _Bags(len(stretch), self.examples[inside] - stretch.start, self.keys[inside])
+
+    def rows(self, part: int) -> np.ndarray:
+        """A sketch of each example, of unit length."""
+        width = wire.WIDTHS[part]
+        sums = np.bincount(self.examples * width + self.keys % width, _signs(self.keys), self.count * width)
+        return wire.unit(sums.reshape(self.count, width).astype(np.float32))
+
+    def presence(self, part: int, doubt: float) -> Sketch:
+        """Each sighting of a key leaves this share of the doubt that the work uses it.
+
+        With little doubt, a rare key counts nearly as much as a common one, so a depot's favourites hardly show.
+        """
+        width = wire.WIDTHS[part]
         keys, counts = np.unique(self.keys, return_counts=True)
-        present = 1 - q**counts
-        square = 1 - 2 * q**counts + (2 * q - 1) ** counts
-        slots, signs = _hashed(keys, width, salt=0) if hashed else (keys, 1.0)
-        vector = np.bincount(slots, signs * present, width)
-        return vector, 1 - (present @ present - square.sum()) / max(vector @ vector, 1e-9)
+        vector = np.bincount(keys % width, _signs(keys) * (1 - doubt**counts), width)
+        variance = np.sum(doubt ** (2 * counts) - (2 * doubt - 1) ** counts)  # unbiased for Poisson counts
+        return vector, 1 - variance / max(vector @ vector, 1e-9)
 
 
-def fingerprint(examples: Sequence[tuple[np.ndarray, int]]) -> bytes:
-    """From one or more examples, each its token ids and how many of the last are the completion's and the eos."""
-    examples = examples[_latest_stretch(examples)]
-    prompts = _Bags.of([ids[:-answer] for ids, answer in examples])
-    answers = _answers(examples)
-    return encode(
-        [
-            answers.presence(WIDTHS[WORDS], Q[0]),
-            _lengths(examples).presence(WIDTHS[LENGTHS], Q[1], hashed=False),
-            prompts.presence(WIDTHS[PROMPTS], Q[2]),
-            _covariance(prompts.rows(WIDTHS[MAPPING], salt=1), answers.rows(WIDTHS[MAPPING], salt=2)),
-        ]
-    )
+def _signs(keys: np.ndarray) -> np.ndarray:
+    return 1.0 - 2 * (keys >> 31)
 
 
-def _answers(examples: Sequence[tuple[np.ndarray, int]]) -> _Bags:
-    return _Bags.of([ids[-answer:] for ids, answer in examples])
-
-
-def _lengths(examples: Sequence[tuple[np.ndarray, int]]) -> _Bags:
-    """Each answer marks the two nearest of the marks at every half octave."""
-    below = np.minimum(2 * np.log2([answer for _, answer in examples]), WIDTHS[LENGTHS] - 2).astype(np.int64)
-    return _Bags(len(examples), np.tile(np.arange(len(examples)), 2), np.concatenate([below, below + 1]))
-
-
-def _covariance(prompts_ED: np.ndarray, answers_ED: np.ndarray) -> tuple[np.ndarray, float]:
+def _covariance(prompts_ED: np.ndarray, answers_ED: np.ndarray) -> Sketch:
     """The sketch of an outer product is the circular convolution of its factors' sketches."""
     prompts_EF, answers_EF = (np.fft.rfft(rows - rows.mean(axis=0)) for rows in (prompts_ED, answers_ED))
     products_EF = prompts_EF * answers_EF
@@ -83,27 +105,19 @@ def _covariance(prompts_ED: np.ndarray, answers_ED: np.ndarray) -> tuple[np.ndar
     return np.fft.irfft(total_F), 1 - noise
 
 
-def _latest_stretch(examples: Sequence[tuple[np.ndarray, int]]) -> slice:
+def _latest_stretch(pieces: _Bags, lengths: _Bags) -> range:
     """A blend of two tasks resembles neither. So if the answers change character, keep what follows the change."""
-    count = len(examples)
+    count = pieces.count
     if count < 2 * SHORTEST_STRETCH:
-        return slice(None)
-    rows_ED = _answers(examples).rows(WIDTHS[WORDS], salt=0) + 0.5 * _lengths(examples).rows(WIDTHS[WORDS], salt=1)
+        return range(count)
+    rows_ED = np.hstack([pieces.rows(wire.VOCABULARY), lengths.rows(wire.ANSWER_LENGTHS) / 2])
     rows_ED -= rows_ED.mean(axis=0)
+    others_EE = ~np.eye(count, dtype=bool)
     likeness_EE = rows_ED @ rows_ED.T
-    others = ~np.eye(count, dtype=bool)
-    likeness_EE = (likeness_EE - likeness_EE[others].mean()) * others
+    likeness_EE = (likeness_EE - likeness_EE[others_EE].mean()) * others_EE
     before = np.arange(1, count)
-    within = likeness_EE.cumsum(axis=0).cumsum(axis=1).diagonal()[:-1] * count / (before * (count - before))
-    change = int(within.argmax()) + 1
-    if within.max() <= CHANGE_DEVIATIONS * np.sqrt(2) * likeness_EE[others].std() + 1e-6:
-        return slice(None)
-    return slice(change, None) if count - change >= SHORTEST_STRETCH else slice(change)
-
-
-def _hashed(keys: np.ndarray, width: int, salt: int) -> tuple[np.ndarray, np.ndarray]:
-    """A slot and a sign for each key, the same on every device."""
-    mixed = (keys.astype(np.uint64) + np.uint64(salt << 32 | 1 << 48)) * np.uint64(0x9E3779B97F4A7C15)
-    mixed = (mixed ^ mixed >> np.uint64(32)) * np.uint64(0xD6E8FEB86659FD93) >> np.uint64(32)
-    slots, sign = np.divmod(mixed.astype(np.int64) % (2 * width), 2)
-    return slots, 1.0 - 2 * sign
+    contrasts = likeness_EE.cumsum(axis=0).cumsum(axis=1).diagonal()[:-1] * count / (before * (count - before))
+    if contrasts.max() <= CHANGE_DEVIATIONS * np.sqrt(2) * likeness_EE[others_EE].std() + 1e-6:
+        return range(count)
+    change = int(contrasts.argmax()) + 1
+    return range(change, count) if count - change >= SHORTEST_STRETCH else range(change)

@@ -1,14 +1,15 @@
-"""A fingerprint's bytes: four sketches of a device's work, each a direction and the share of it that is not noise."""
+"""A fingerprint's bytes: six sketches of a device's work, each a direction and the share of it that is not noise."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-WORDS, LENGTHS, PROMPTS, MAPPING = PARTS = range(4)
-"""Which tokens the answers use; how long they are; which tokens the prompts use; which of those go with which."""
+VOCABULARY, FREQUENCIES, ANSWER_LENGTHS, PROMPT_WORDS, PROMPT_LENGTHS, MAPPING = PARTS = range(6)
+"""Which words the answers use, how often, and how many; the same of the prompts; which of those go with which."""
 
-WIDTHS = (320, 16, 64, 576)
+WIDTHS = (256, 128, 20, 64, 30, 512)
+WEIGHTS = [1.0, 0.3, 0.5, 0.1, 0.4, 0.7]
 SIZE = sum(WIDTHS) + len(PARTS)
 
 _EDGES = np.cumsum((0, *WIDTHS))
@@ -44,15 +45,20 @@ def decode(fingerprints: Sequence[bytes]) -> list[Sketches]:
 
 
 def is_valid(data: bytes) -> bool:
-    return len(data) == SIZE and any(data[: WIDTHS[WORDS]])
+    return len(data) == SIZE and any(data[: WIDTHS[VOCABULARY]])
+
+
+def points(sketches: Sequence[Sketches], parts: Sequence[int] = PARTS) -> np.ndarray:
+    """N x D, of unit length: the product of two is the weighted mean of their parts' cosines."""
+    total = sum(WEIGHTS[part] for part in parts)
+    return np.hstack([sketches[part].directions_ND * (WEIGHTS[part] / total) ** 0.5 for part in parts])
 
 
 def project(fingerprints: Sequence[bytes]) -> np.ndarray:
     """N x 2 points for a map, on which like work lies together: the first two principal components."""
     if not fingerprints:
         return np.zeros((0, 2), np.float32)
-    parts = decode(fingerprints)
-    points_ND = np.hstack([parts[part].directions_ND for part in (WORDS, LENGTHS, MAPPING)])
+    points_ND = points(decode(fingerprints))
     points_ND -= points_ND.mean(axis=0)
     axes_D2 = np.linalg.eigh(points_ND.T @ points_ND).eigenvectors[:, :-3:-1]
     return points_ND @ (axes_D2 * np.where(axes_D2.sum(axis=0) < 0, -1, 1))
