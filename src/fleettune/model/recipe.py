@@ -7,6 +7,8 @@ from dataclasses import dataclass
 class Recipe:
     version_rank: int = 32
     server_rank: int = 16
+    batch: int = 8
+    """Examples in a step, on a device that has the memory for them."""
     leg_steps: int = 16
     """The steps that a normal device should get in one cycle."""
     peak_rate: float = 0.005

@@ -2,6 +2,8 @@
 
 import asyncio
 import secrets
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -34,3 +36,13 @@ class Context:
 
     def member(self, **details: Any) -> Member:
         return Member(self.credentials.role, self.name, self.address, self.boot, self.stopping.is_set(), **details)
+
+
+@asynccontextmanager
+async def running(*duties: Coroutine[Any, Any, object]) -> AsyncIterator[None]:
+    """Keeps a server's endless loops going. If one fails, the server ends with it, to be started afresh."""
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(duty) for duty in duties]
+        yield
+        for task in tasks:
+            task.cancel()

@@ -192,11 +192,14 @@ class CheckInReply(_message.Message):
     POSITION_FIELD_NUMBER: _builtins.int
     FINISHED_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
+    WHY_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     position: _builtins.int
     """the ledger's position in that source differs: take it, and check in again"""
     finished: _builtins.str
     """why there is no more to do in this round"""
+    why: _builtins.str
+    """with a ticket: why it has that cut, rank and batch"""
     @_builtins.property
     def ticket(self) -> Global___Sealed: ...
     @_builtins.property
@@ -211,10 +214,11 @@ class CheckInReply(_message.Message):
         position: _builtins.int = ...,
         finished: _builtins.str = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
+        why: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "finished", b"finished", "position", b"position", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "call_again_s", b"call_again_s", "finished", b"finished", "position", b"position", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "call_again_s", b"call_again_s", "finished", b"finished", "position", b"position", "ticket", b"ticket", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015

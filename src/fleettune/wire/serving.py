@@ -17,6 +17,7 @@ log = logging.getLogger(__name__)
 
 Handler = Callable[[str, Any], Awaitable[Any]]
 """Takes the calling device's name and its request, and returns the reply."""
+Handlers = Mapping[Call, Handler]
 
 Admission = Callable[[str, Call], AbstractAsyncContextManager[object]]
 """Entered before a request is read and left after it is answered. It may wait, refuse or say "try again"."""
@@ -30,7 +31,7 @@ UNREAD_BYTES = 128 << 10
 async def serving(
     listen: str,
     credentials: Credentials,
-    handlers: Mapping[Call, Handler],
+    handlers: Handlers,
     max_request_bytes: int,
     admit: Admission = lambda device, call: nullcontext(),
 ) -> AsyncIterator[None]:

@@ -21,6 +21,11 @@ def refusing_bad_tensors() -> Iterator[None]:
         raise Refused(Reason.NOT_FINITE if "finite" in str(error) else Reason.MALFORMED, str(error)) from error
 
 
+def max_positions(batch: int, token_limit: int) -> int:
+    """The most in one step. Long examples make a smaller batch, so that memory is not sized for the rare worst case."""
+    return max(token_limit, batch * token_limit // 2)
+
+
 def update_codec(step_codec: int) -> Codec:
     """Four bits are enough for one step's tensors, whose errors average out, but not for a whole leg's change."""
     return Codec.EXACT if step_codec == Codec.EXACT else Codec.INT8

@@ -94,6 +94,8 @@ class Seating(Record, frozen=True):
     coordinator: str
     seen: int
     """The last sequence that the coordinator had read when it chose the server."""
+    progress: float = 0.0
+    """How far the cluster is through this round's examples."""
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True):

@@ -12,13 +12,13 @@ import msgspec
 
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.ledger import records, rules
 from fleettune.store.ledger.state import State
 
 log = logging.getLogger(__name__)
 
 VERDICT_TIMEOUT_S = 30
-SNAPSHOT = "snapshot"
 
 
 class Ledger:
@@ -70,7 +70,7 @@ class Ledger:
 
     async def save_snapshot(self) -> None:
         """Spares those who start later from reading the log up to here."""
-        await self._store.blobs.put(f"{SNAPSHOT}.{self.state.number}", msgspec.msgpack.encode(self.state))
+        await self._store.blobs.put(str(Label(SNAPSHOT, self.state.number)), msgspec.msgpack.encode(self.state))
 
     async def _follow(self) -> None:
         async for entry in self._store.log.follow(self.state.sequence):
@@ -83,18 +83,12 @@ class Ledger:
             self._changed.clear()
 
 
-def label_of(key: str) -> tuple[str, int]:
-    """A blob's kind, and the number of the leg, version or record that it belongs to."""
-    kind, number, _ = key.split(".")
-    return kind, int(number)
-
-
 async def _newest_snapshot(store: Store) -> State:
     try:
         async with asyncio.timeout(10):
             snapshots = [key for key in await store.blobs.keys() if key.startswith(SNAPSHOT)]
             if snapshots:
-                return msgspec.msgpack.decode(await store.blobs.get(max(snapshots, key=label_of)), type=State)
+                return msgspec.msgpack.decode(await store.blobs.get(max(snapshots, key=Label.of)), type=State)
     except (StoreUnavailable, TimeoutError, msgspec.DecodeError) as error:
         log.warning("no usable snapshot (%r): reading the whole ledger", error)
     return State()

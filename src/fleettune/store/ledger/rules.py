@@ -86,7 +86,7 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
         device.sighting, device.excuse, device.strikes = None, None, 0
     for cluster in state.clusters.values():
         cluster.earlier_nights += cluster.trained > 0
-        cluster.trained, cluster.cycle_ends = 0, 0.0
+        cluster.trained, cluster.cycle_ends, cluster.step_s = 0, 0.0, 0.0
     return None
 
 
@@ -156,8 +156,8 @@ def _seat(state: State, record: r.Seating) -> Verdict:
         return BEHIND
 
     if state.time >= cluster.cycle_ends:
-        cluster.cycle_ends, cluster.cycle_s = min(state.time + record.cycle_s, state.round.ends_at), record.cycle_s
-    ends = max(cluster.cycle_ends, min(state.time + record.at_least_s, state.round.ends_at))
+        cluster.cycle_ends, cluster.cycle_s = min(state.time + record.cycle_s, state.round.last_call), record.cycle_s
+    ends = max(cluster.cycle_ends, min(state.time + record.at_least_s, state.round.last_call))
     leg = Leg(state.number, record, cluster.head, state.time, cluster.cycle_ends, ends)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     _void_leg(state, device)

@@ -24,6 +24,11 @@ class Round(Struct):
     def ends_at(self) -> float:
         return self.opened_at + self.window_s
 
+    @property
+    def last_call(self) -> float:
+        """No leg runs past this, so that its update is in before the round closes."""
+        return self.ends_at - min(self.window_s / 20, 60)
+
 
 class Version(Struct, frozen=True):
     number: int

@@ -1,0 +1,53 @@
+"""Two decisions of an aggregator: who owns a cluster, and when its cycle is over."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+from fleettune.store.ledger.state import Saved, State
+
+STRAGGLER_WAIT_S = 1.0
+
+
+class Cut(NamedTuple):
+    through: float
+    """The deadline of the cycle that ends here."""
+    why: str
+
+
+def heirs(state: State, aggregators: Sequence[str]) -> dict[str, str]:
+    """Each cluster's rightful owner: the one that it has while that lives, otherwise the one with the fewest."""
+    clusters = {name: cluster for name, cluster in state.clusters.items() if cluster.pending or not cluster.ended}
+    owners = {
+        name: cluster.owner for name, cluster in clusters.items() if cluster.owner and cluster.owner in aggregators
+    }
+    for name in clusters:
+        if aggregators and name not in owners:
+            owned = Counter(owners.values())
+            owners[name] = min(aggregators, key=lambda aggregator: owned[aggregator])
+    return owners
+
+
+def end_of_cycle(
+    state: State, name: str, summed: Collection[Saved], arriving: Collection[str], now: float
+) -> Cut | None:
+    """Whether to publish what has been summed. A cycle waits briefly for legs that are due, never for slow ones."""
+    if not summed:
+        return None
+    cluster = state.clusters[name]
+    if not state.round.open:
+        return Cut(cluster.merged_through, "the round has closed")
+    grace_s = max(0.5, 2 * cluster.step_s, cluster.cycle_s / 10)
+    awaited = [
+        leg.due
+        for leg in state.legs.values()
+        if leg.seating.cluster == name
+        and cluster.merged_through < leg.due == leg.ends
+        and now < leg.due + (grace_s + cluster.cycle_s if leg.seating.device in arriving else grace_s)
+    ]
+    if on_time := [saved.leg.due for saved in summed if saved.leg.due > cluster.merged_through]:
+        deadline = min(on_time)
+        return None if any(due <= deadline for due in awaited) else Cut(deadline, "no leg of the cycle is awaited")
+    if awaited or now < min(saved.saved_at for saved in summed) + STRAGGLER_WAIT_S:
+        return None
+    return Cut(cluster.merged_through, "late updates have no cycle to join")

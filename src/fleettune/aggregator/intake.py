@@ -1,0 +1,94 @@
+"""Takes an update from a device: checks it, stores it, and gives the ledger's answer.
+
+Any aggregator can do this for any cluster, since the answer comes from the ledger and not from the aggregator.
+"""
+
+import asyncio
+import math
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import numpy as np
+
+from fleettune.aggregator.halves import Halves, Shelf, unpack_halves
+from fleettune.model.probe import probe
+from fleettune.store.context import Context
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.labels import HALF, Label
+from fleettune.store.ledger import records
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.ledger.state import Answer, Leg
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import Call
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.tensors import refusing_bad_tensors
+
+MAX_WAITING = 256
+LARGEST_FACTOR = 1e6
+"""Far above any that training makes, and low enough that no product or square of products overflows."""
+
+
+class Intake:
+    def __init__(self, context: Context, ledger: Ledger, shelf: Shelf, slots: int) -> None:
+        self._context = context
+        self._ledger = ledger
+        self._shelf = shelf
+        self._slots = asyncio.Semaphore(slots)
+        self.arriving: set[str] = set()
+        """The devices whose update is being read or is waiting to be."""
+
+    @asynccontextmanager
+    async def admit(self, device: str, call: Call) -> AsyncIterator[None]:
+        if device in self.arriving or len(self.arriving) >= MAX_WAITING:
+            raise TryAgain("the aggregator is busy")
+        self.arriving.add(device)
+        try:
+            async with self._slots:
+                yield
+        finally:
+            self.arriving.remove(device)
+
+    async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:
+        receipt = self._context.seal.verify(request.receipt, pb.Receipt, device)
+        try:
+            answer = self._ledger.state.answers.get(receipt.leg) or await self._decide(receipt, request)
+        except StoreUnavailable as error:
+            raise TryAgain(f"the store is unavailable: {error}") from None
+        if answer.reason:
+            raise Refused(answer.reason, answer.why)
+        return pb.HandInReply(carried=answer.carried)
+
+    async def _decide(self, receipt: pb.Receipt, request: pb.HandInRequest) -> Answer:
+        ledger = self._ledger
+        if receipt.leg > ledger.state.number:
+            await ledger.propose(records.Tick())
+        record: records.Update | records.Refusal
+        try:
+            if (leg := ledger.state.legs.get(receipt.leg)) is None:
+                raise Refused(Reason.LEG_VOID, "the leg has expired, or a later one has replaced it")
+            record = await self._store(leg, receipt, request)
+        except Refused as refusal:
+            record = records.Refusal(receipt.leg, refusal.reason, refusal.why)
+        answer = await ledger.propose(record)
+        assert isinstance(answer, Answer)
+        return answer
+
+    async def _store(self, leg: Leg, receipt: pb.Receipt, request: pb.HandInRequest) -> records.Update:
+        if request.steps != receipt.steps:
+            raise Refused(Reason.STEP_MISMATCH, f"the device took {request.steps} steps and the server {receipt.steps}")
+        blobs = self._context.store.blobs
+        server_half = await blobs.get(receipt.server_half)
+        halves, checksum = await asyncio.to_thread(self._check, leg, request.factors, server_half)
+        key = await blobs.put(str(Label(HALF, leg.number)), request.factors)
+        self._shelf.put(key, halves)
+        work = records.Work(receipt.steps, receipt.examples, receipt.tokens, receipt.answer_tokens, receipt.seconds)
+        loss = request.loss if math.isfinite(request.loss) else 0.0
+        return records.Update(leg.number, key, receipt.server_half, work, loss, checksum)
+
+    def _check(self, leg: Leg, device_half: bytes, server_half: bytes) -> tuple[Halves, bytes]:
+        with refusing_bad_tensors():
+            halves = unpack_halves(self._context, leg.seating.plan, device_half, server_half)
+        change = halves.device | halves.server
+        if any(np.abs(factor).max() > LARGEST_FACTOR for factors in change.values() for factor in factors):
+            raise Refused(Reason.NOT_FINITE, "a factor is too large to be summed")
+        return halves, probe(change).astype("<f4").tobytes()

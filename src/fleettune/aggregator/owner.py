@@ -1,0 +1,135 @@
+"""A cluster's owner: sums updates as the ledger saves them, and publishes a version at the end of each cycle.
+
+Its sums are only a cache. Whenever the ledger disagrees with them, they are thrown away and rebuilt from the store.
+"""
+
+import asyncio
+import logging
+from collections.abc import Collection
+from dataclasses import asdict
+from typing import NoReturn
+
+import numpy as np
+
+from fleettune.aggregator.cycle import Cut, end_of_cycle
+from fleettune.aggregator.halves import Shelf
+from fleettune.aggregator.merge import Merge, Merged, Work
+from fleettune.model.adapter import VERSION_CODEC, initial_adapter, pack, unpack
+from fleettune.store.context import Context
+from fleettune.store.errors import BlobMissing, StoreUnavailable
+from fleettune.store.labels import VERSION, Label
+from fleettune.store.ledger import records
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.ledger.rules import Rejected
+from fleettune.store.ledger.state import Saved, Version
+
+log = logging.getLogger(__name__)
+
+READ_AHEAD = 4
+MISSING_RETRY_S = 10
+
+
+class Owner:
+    def __init__(
+        self, context: Context, ledger: Ledger, shelf: Shelf, arriving: Collection[str], name: str, term: int
+    ) -> None:
+        self._context = context
+        self._ledger = ledger
+        self._shelf = shelf
+        self._arriving = arriving
+        self._name = name
+        self._cluster = ledger.state.clusters[name]
+        self._term = term
+        self._unreadable_until: dict[int, float] = {}
+
+    async def run(self) -> NoReturn:
+        while True:
+            try:
+                await self._merge_from(self._cluster.head)
+            except StoreUnavailable as error:
+                log.warning("cluster %s: starting the merge again: %s", self._name, error)
+            await asyncio.sleep(0.1)
+
+    async def _merge_from(self, head: Version) -> None:
+        """Publishes version after version, until the head is one that this owner did not make."""
+        ledger, merge = self._ledger, await self._load(head)
+        generation = head.generation
+        summed: dict[int, Saved] = {}
+        while self._cluster.head.generation == generation:
+            sequence = ledger.state.sequence
+            await self._sum_pending(merge, summed, generation)
+            if cut := end_of_cycle(ledger.state, self._name, summed.values(), self._arriving, ledger.now()):
+                if not await self._publish(merge, summed, generation, cut):
+                    return
+                generation, summed = generation + 1, {}
+            else:
+                await asyncio.sleep(0.005)
+                await ledger.changed(sequence, 0.05 if summed else 1.0)
+
+    async def _load(self, head: Version) -> Merge:
+        config, recipe, blobs = self._context.base.config, self._context.recipe, self._context.store.blobs
+        rank = head.rank or recipe.version_rank
+        packed = await blobs.get(head.weights) if head.weights else pack(initial_adapter(config, rank), VERSION_CODEC)
+        carry = await blobs.get(head.carry) if head.carry else None
+        return await asyncio.to_thread(
+            lambda: Merge(config, recipe, unpack(packed, config, range(config.layers), rank, VERSION_CODEC), carry)
+        )
+
+    async def _sum_pending(self, merge: Merge, summed: dict[int, Saved], generation: int) -> None:
+        """Two passes, so that what was saved during the first is summed before the cycle is judged."""
+        for _ in range(2):
+            now = self._ledger.now()
+            waiting = [
+                saved
+                for saved in self._ledger.state.mergeable(self._cluster)
+                if saved.leg.number not in summed and self._unreadable_until.get(saved.leg.number, 0) < now
+            ]
+            waiting.sort(key=self._shelf.has, reverse=True)
+            for first in range(0, len(waiting), READ_AHEAD):
+                await self._sum(merge, waiting[first : first + READ_AHEAD], summed, generation)
+
+    async def _sum(self, merge: Merge, updates: list[Saved], summed: dict[int, Saved], generation: int) -> None:
+        fetched = await asyncio.gather(*map(self._shelf.take, updates), return_exceptions=True)
+        for saved, halves in zip(updates, fetched, strict=True):
+            if isinstance(halves, BlobMissing):
+                log.warning("update %s cannot be read, and waits for a later version", saved.leg.update_id)
+                self._unreadable_until[saved.leg.number] = self._ledger.now() + MISSING_RETRY_S
+                continue
+            if isinstance(halves, BaseException):
+                raise halves
+            done, missed = saved.update.work, generation - saved.leg.version.generation
+            await asyncio.to_thread(
+                merge.add, *halves, Work(done.examples, done.answer_tokens, done.steps, max(missed, 0))
+            )
+            summed[saved.leg.number] = saved
+
+    async def _publish(self, merge: Merge, summed: dict[int, Saved], parent: int, cut: Cut) -> bool:
+        merged = await asyncio.to_thread(merge.finish, max(saved.leg.seating.progress for saved in summed.values()))
+        blobs, label = self._context.store.blobs, str(Label(VERSION + self._name, parent + 1))
+        weights, carry = await asyncio.gather(blobs.put(label, merged.version), blobs.put(label, merged.carry))
+        updates = dict(zip(summed, map(float, merged.weights), strict=True))
+        rank = self._context.recipe.version_rank
+        verdict = await self._ledger.propose(
+            records.Publish(
+                self._name,
+                self._term,
+                parent,
+                weights,
+                carry,
+                rank,
+                updates,
+                cut.through,
+                _arithmetic(merged),
+                float(merged.dropped),
+            )
+        )
+        if isinstance(verdict, Rejected):
+            log.warning("cluster %s: a version was rejected: %s", self._name, verdict.why)
+            return False
+        log.info("cluster %s: generation %d holds %d updates: %s", self._name, parent + 1, len(updates), cut.why)
+        return True
+
+
+def _arithmetic(merged: Merged) -> records.Arithmetic:
+    plain = {name: np.asarray(value, float).tolist() for name, value in asdict(merged.arithmetic).items()}
+    return records.Arithmetic(**plain)

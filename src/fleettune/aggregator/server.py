@@ -1,0 +1,80 @@
+"""The aggregator: takes in any update, merges the clusters that it owns, and stands by for the others."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from typing import NoReturn
+
+from fleettune.aggregator.cycle import heirs
+from fleettune.aggregator.halves import Shelf
+from fleettune.aggregator.intake import Intake
+from fleettune.aggregator.owner import Owner
+from fleettune.aggregator.settings import Settings
+from fleettune.aggregator.sweep import sweep
+from fleettune.model.adapter import packed_size
+from fleettune.model.codec import Codec
+from fleettune.store.context import Context, running
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import Takeover
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.presence import BEAT_S, Roster, announce, beat
+from fleettune.wire import calls
+from fleettune.wire.serving import serving
+
+log = logging.getLogger(__name__)
+
+SWEEP_EVERY_S = 5
+MAX_SLOTS = 16
+"""More updates at once than this gain nothing: intake is then bound by the processor, not by the store's delay."""
+
+
+async def run(context: Context, settings: Settings) -> None:
+    config = context.base.config
+    update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, Codec.EXACT)
+    # Each slot holds an update as it travels and as matrices, and leaves one more on the shelf.
+    slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (3 * update_bytes)))
+    peers = await Roster.of(context.store, "aggregator")
+    async with Ledger.following(context.store) as ledger:
+        shelf = Shelf(context, slots)
+        intake = Intake(context, ledger, shelf, slots)
+        async with (
+            serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, update_bytes, intake.admit),
+            running(
+                announce(context.store, context.member),
+                _own_clusters(context, ledger, peers, shelf, intake),
+                _sweep_if_first(context, ledger, peers),
+            ),
+        ):
+            await context.stopping.wait()
+            await beat(context.store, context.member())
+
+
+async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, shelf: Shelf, intake: Intake) -> None:
+    await asyncio.sleep(1.2 * BEAT_S)  # to hear who else is alive before judging anyone dead
+    owning: dict[tuple[str, int], asyncio.Task[NoReturn]] = {}
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            clusters = ledger.state.clusters
+            for name, heir in heirs(ledger.state, [peer.name for peer in peers.serving()]).items():
+                if heir == context.name != clusters[name].owner:
+                    log.info("taking cluster %s over from %s", name, clusters[name].owner or "nobody")
+                    with suppress(StoreUnavailable):
+                        await ledger.propose(Takeover(name, context.name, clusters[name].term + 1))
+            terms = {
+                (name, cluster.term)
+                for name, cluster in clusters.items()
+                if cluster.owner == context.name and (cluster.pending or not cluster.ended)
+            }
+            for lost in owning.keys() - terms:
+                owning.pop(lost).cancel()
+            for name, term in terms - owning.keys():
+                owning[name, term] = tasks.create_task(Owner(context, ledger, shelf, intake.arriving, name, term).run())
+            await asyncio.sleep(0.1)
+
+
+async def _sweep_if_first(context: Context, ledger: Ledger, peers: Roster) -> NoReturn:
+    while True:
+        await asyncio.sleep(SWEEP_EVERY_S)
+        if [peer.name for peer in peers.serving()[:1]] == [context.name]:
+            with suppress(StoreUnavailable):
+                await sweep(context.store, ledger)

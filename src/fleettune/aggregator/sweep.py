@@ -1,0 +1,38 @@
+"""Deletes the blobs that the ledger will never need again."""
+
+import asyncio
+from collections.abc import Iterable
+
+from fleettune.store.client import Store
+from fleettune.store.labels import HALF, SNAPSHOT, VERSION, Label
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.ledger.state import State
+
+KEPT_SNAPSHOTS = 2
+AT_ONCE = 16
+
+
+def garbage(state: State, keys: Iterable[str]) -> list[str]:
+    """Safe on a state that lags: it spares whatever is newer than it, and nothing that is dead ever comes back."""
+    live_legs = {*state.legs, *(leg for cluster in state.clusters.values() for leg in cluster.pending)}
+    live_keys = {leg.version.weights for leg in state.legs.values()}
+    for cluster in state.clusters.values():
+        live_keys |= {cluster.head.weights, cluster.head.carry, *(kept.weights for kept in cluster.kept.values())}
+    labels = {key: Label.of(key) for key in keys}
+    snapshots = sorted((key for key, label in labels.items() if label.kind == SNAPSHOT), key=labels.__getitem__)
+
+    def is_dead(key: str, label: Label) -> bool:
+        if label.kind == HALF:
+            return label.number <= state.number and label.number not in live_legs
+        if label.kind.startswith(VERSION) and (cluster := state.clusters.get(label.kind.removeprefix(VERSION))):
+            return label.number <= cluster.head.generation and key not in live_keys
+        return False
+
+    return [key for key, label in labels.items() if is_dead(key, label)] + snapshots[:-KEPT_SNAPSHOTS]
+
+
+async def sweep(store: Store, ledger: Ledger) -> None:
+    keys = await store.blobs.keys()
+    dead = garbage(ledger.state, keys)
+    for first in range(0, len(dead), AT_ONCE):
+        await asyncio.gather(*map(store.blobs.delete, dead[first : first + AT_ONCE]))

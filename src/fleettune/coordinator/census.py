@@ -1,0 +1,41 @@
+"""A count of what the fleet has left to do. It reads every device, so it is taken now and then and not at each call."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from fleettune.store.ledger.state import State
+
+
+@dataclass(frozen=True)
+class Census:
+    round: int = 0
+    enrolled: int = 0
+    sighted: int = 0
+    unfinished: int = 0
+    examples: dict[str, float] = field(default_factory=dict)
+    """Each cluster's examples in this round, trained or not."""
+
+    @classmethod
+    def of(cls, state: State) -> "Census":
+        devices = [device for device in state.devices.values() if not device.revoked]
+        sighted = [device for device in devices if device.sighting]
+        remaining: Counter[str | None] = Counter()
+        unfinished = len(devices) - len(sighted)
+        for device in sighted:
+            if left := device.remaining:
+                remaining[device.cluster] += left
+                unfinished += 1
+        centres = state.centres
+        # Devices that are not in a cluster yet are taken to divide as the others do.
+        scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
+        examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
+        return cls(state.round.number, len(devices), len(sighted), unfinished, examples)
+
+    def remaining(self, state: State, cluster: str) -> float:
+        return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
+
+    def progress(self, state: State, cluster: str, now: float) -> float:
+        """Through the cluster's examples, or through the window if that will run out first."""
+        known = self.examples.get(cluster, 0) if self.round == state.round.number else 0
+        by_examples = state.clusters[cluster].trained / known if known else 0.0
+        return min(1.0, max(by_examples, (now - state.round.opened_at) / state.round.window_s))

@@ -1,0 +1,205 @@
+"""Answers a device's calls: checks what it says, records it, and holds it in the lobby until there is a seat."""
+
+import asyncio
+import datetime
+import math
+import random
+from collections.abc import Callable
+from contextlib import suppress
+
+from fleettune.coordinator import clustering, rounds
+from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
+from fleettune.coordinator.pacing import Candidate
+from fleettune.coordinator.planning import Forecast, Planner
+from fleettune.coordinator.settings import Settings
+from fleettune.coordinator.view import View
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import Sighting, Tick
+from fleettune.store.ledger.state import Device
+from fleettune.wire import fingerprint
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import CHECK_IN_HOLD_S
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+
+LEAST_PLACES = 256
+LONGEST_AWAY_S = 120
+MAX_EXAMPLES = 10**7
+TICK_GATHER_S = 0.05
+
+
+class Desk:
+    def __init__(self, view: View, planner: Planner, settings: Settings, lobby: Lobby) -> None:
+        self._view = view
+        self._ledger = view.ledger
+        self._planner = planner
+        self._settings = settings
+        self._lobby = lobby
+        self._next_tick: asyncio.Task[bool] | None = None
+        self.expecting_until = 0.0
+        self.legs_at_once = 0
+        """As the usher last counted them."""
+
+    async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
+        await self._enrolled(name)
+        this, again_s = self._ledger.state.round, rounds.idle_call_s(self._settings, datetime.datetime.now())
+        return pb.HelloReply(
+            round=this.number,
+            open=this.open,
+            token_limit=self._planner.token_limit,
+            aggregators=self._view.aggregator_addresses(),
+            call_again_s=again_s + random.uniform(0, min(again_s, 30)),
+        )
+
+    async def check_in(self, name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
+        _check(request, self._planner.token_limit)
+        device, backlog = await self._enrolled(name), request.backlog
+        await self._catch_up_if(lambda: self._is_ahead(device, request))
+        state = self._ledger.state
+        if request.highest_version > state.number:
+            raise Refused(Reason.OLDER_VERSION, "the device has trained on a version that this ledger never made")
+        if not state.round.open or request.round != state.round.number:
+            return pb.CheckInReply(finished="the round has closed")
+        if backlog.total and backlog.position != (position := device.positions.get(backlog.source, 0)):
+            return pb.CheckInReply(position=position)
+        if device.excuse and device.excuse != Reason.TOO_SMALL:
+            raise Refused(device.excuse, "its updates were refused too often tonight")
+        if not backlog.total:
+            cluster = self._cluster_of(name, request) or device.cluster
+            if not device.done or cluster != device.cluster:
+                await self._record(name, request, cluster)
+            return pb.CheckInReply(finished="nothing is left to train")
+        self._view.note_pace(request)
+        try:
+            candidate = self.candidate(name, request)
+        except Refused as refusal:
+            if not device.excuse:
+                await self._record(name, request, None, refusal.reason)
+            raise
+        if _is_news(device, request, candidate.cluster):
+            await self._record(name, request, candidate.cluster or None)
+        return await self._hold(Caller(candidate, request, asyncio.get_running_loop().create_future()))
+
+    def candidate(self, name: str, request: pb.CheckInRequest) -> Candidate:
+        view, state = self._view, self._ledger.state
+
+        def forecast() -> Forecast:
+            left_s = state.round.last_call - self._ledger.now()
+            return self._planner.plan(
+                request.memory_bytes, view.pace_of(request), request.backlog, left_s, view.server_flops_per_s
+            )
+
+        first = forecast()
+        return Candidate(name, self._cluster_of(name, request), request.avoid, first.steps * first.step_s, forecast)
+
+    @property
+    def places(self) -> int:
+        """For each cluster: enough to fill this coordinator's share of the seats when a cycle begins."""
+        return max(LEAST_PLACES, self.legs_at_once // max(1, len(self._view.coordinators.serving())))
+
+    def _cluster_of(self, name: str, request: pb.CheckInRequest) -> str:
+        state = self._ledger.state
+        centres, current = state.centres, state.devices[name].cluster
+        if not centres or not request.fingerprint:
+            return UNCLUSTERED
+        return clustering.assign(request.fingerprint, centres, current if current in centres else None)
+
+    async def _hold(self, caller: Caller) -> pb.CheckInReply:
+        self._lobby.enter(caller, self.places)
+        try:
+            await asyncio.wait([caller.reply], timeout=CHECK_IN_HOLD_S)
+        finally:
+            unseated = self._lobby.leave(caller)
+        if unseated:
+            return self._send_away(0.0)
+        return await caller.reply or self._send_away(self._away_s())
+
+    def _away_s(self) -> float:
+        """Spreads those who were sent away so that they return a few times faster than seats come free."""
+        cycle_s = max(
+            [1.0, *(cluster.cycle_s for cluster in self._ledger.state.clusters.values() if not cluster.ended)]
+        )
+        calls_per_s = max(50.0, 2 * max(self.legs_at_once, 2 * len(self._view.servers)) / cycle_s)
+        left_s = max(0.0, self._ledger.state.round.last_call - self._ledger.now())
+        return 1 + random.uniform(0, min(2 * self._view.census.unfinished / calls_per_s, LONGEST_AWAY_S, left_s / 4))
+
+    def _send_away(self, seconds: float) -> pb.CheckInReply:
+        self.expecting_until = max(self.expecting_until, self._ledger.now() + seconds)
+        return pb.CheckInReply(call_again_s=seconds)
+
+    def _is_ahead(self, device: Device, request: pb.CheckInRequest) -> bool:
+        """The device knows something that this coordinator's copy of the ledger does not."""
+        state, backlog = self._ledger.state, request.backlog
+        return (
+            request.round > state.round.number
+            or request.highest_version > state.number
+            or backlog.position > device.positions.get(backlog.source, 0)
+        )
+
+    async def _enrolled(self, name: str) -> Device:
+        await self._catch_up_if(lambda: name not in self._ledger.state.devices)
+        if (device := self._ledger.state.devices.get(name)) is None or device.revoked:
+            raise Refused(
+                Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked: enroll it with a new token"
+            )
+        return device
+
+    async def _catch_up_if(self, lagging: Callable[[], bool]) -> None:
+        """Callers share the next tick, so that they cannot fill the ledger with them."""
+        if lagging():
+            await self._ledger.changed(self._ledger.state.sequence, TICK_GATHER_S)
+        if lagging():
+            self._next_tick = self._next_tick or asyncio.create_task(self._tick())
+            if not await asyncio.shield(self._next_tick):
+                raise TryAgain("the store is unavailable")
+
+    async def _tick(self) -> bool:
+        await asyncio.sleep(TICK_GATHER_S)
+        self._next_tick = None
+        with suppress(StoreUnavailable):
+            await self._ledger.propose(Tick())
+            return True
+        return False
+
+    async def _record(
+        self, name: str, request: pb.CheckInRequest, cluster: str | None, excuse: Reason | None = None
+    ) -> None:
+        backlog = request.backlog
+        sighting = Sighting(
+            name, request.round, request.kind, backlog.source, backlog.total, backlog.later,
+            b"" if excuse else request.fingerprint, cluster, excuse,
+        )  # fmt: skip
+        try:
+            await self._ledger.propose(sighting)
+        except StoreUnavailable as error:
+            raise TryAgain(f"the store is unavailable: {error}") from None
+
+
+def _is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
+    seen, backlog = device.sighting, request.backlog
+    return (
+        seen is None
+        or (seen.source, seen.total, seen.later) != (backlog.source, backlog.total, backlog.later)
+        or (device.cluster is not None and cluster != device.cluster)
+        or clustering.differs(device.fingerprint, request.fingerprint)
+    )
+
+
+def _check(request: pb.CheckInRequest, token_limit: int) -> None:
+    backlog, pace = request.backlog, request.pace
+    if len(request.kind) > 32 or len(request.avoid) > 64:
+        raise Refused(Reason.MALFORMED, "a label is too long")
+    if not all(
+        math.isfinite(value) and value >= 0 for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)
+    ):
+        raise Refused(Reason.MALFORMED, "a pace must be finite and not negative")
+    if (backlog.total or request.fingerprint) and not fingerprint.is_valid(request.fingerprint):
+        raise Refused(Reason.MALFORMED, "this is not a fingerprint")
+    if not backlog.total:
+        if backlog.position or backlog.later:
+            raise Refused(Reason.MALFORMED, "a device with nothing to train has no position")
+    elif not (backlog.position < backlog.total <= MAX_EXAMPLES and backlog.later <= MAX_EXAMPLES):
+        raise Refused(
+            Reason.MALFORMED, f"a source has at most {MAX_EXAMPLES} examples, and the position lies inside it"
+        )
+    elif not 1 <= backlog.mean_answer <= backlog.mean_positions < token_limit:
+        raise Refused(Reason.MALFORMED, "the examples' mean lengths are impossible")

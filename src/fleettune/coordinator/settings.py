@@ -1,0 +1,23 @@
+"""What an operator may set on a coordinator. Give every coordinator the same."""
+
+import datetime
+from dataclasses import dataclass
+from typing import Literal
+
+
+@dataclass(frozen=True)
+class Settings:
+    codec: Literal["exact", "half", "int8", "int4"] = "int8"
+    """How a step's tensors travel."""
+    load: float = 1.5
+    """Seat legs until together they would ask this share of a server's time. Above 1, so that work is always queued."""
+    store_mb_s: float = 50.0
+    """What updates may write to the store. Cycles lengthen with the fleet to stay under it."""
+    grace_s: float = 30.0
+    """A round closes early once its unfinished devices have been unheard for this long, with all servers up."""
+    opens_at: datetime.time | None = None
+    """The local time at which a round opens each night. Without it, rounds are opened by hand."""
+    window_s: float = 4 * 3600.0
+    """The longest that a scheduled round stays open."""
+    idle_call_s: float = 10.0
+    """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""

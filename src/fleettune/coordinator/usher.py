@@ -1,0 +1,153 @@
+"""Takes callers from the lobby to their seats: proposes each seating to the ledger, and signs the ticket."""
+
+import asyncio
+import time
+from contextlib import suppress
+from itertools import islice
+from typing import NoReturn
+
+from fleettune.coordinator import pacing
+from fleettune.coordinator.desk import Desk
+from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
+from fleettune.coordinator.pacing import Choice, Floor
+from fleettune.coordinator.settings import Settings
+from fleettune.coordinator.view import View
+from fleettune.model.adapter import packed_size
+from fleettune.model.codec import Codec
+from fleettune.store.context import Context
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import Republish, Seating
+from fleettune.store.ledger.rules import BEHIND, Verdict
+from fleettune.store.ledger.state import Leg
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.tensors import update_codec
+
+AT_ONCE = 128
+LEAST_STEPS = 4
+LEAST_PATIENCE_S = 15.0
+ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
+
+
+class Usher:
+    def __init__(self, context: Context, view: View, settings: Settings, lobby: Lobby, desk: Desk) -> None:
+        self._context = context
+        self._view = view
+        self._ledger = view.ledger
+        self._settings = settings
+        self._lobby = lobby
+        self._desk = desk
+        config, codec = context.base.config, update_codec(Codec[settings.codec.upper()])
+        self._update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, codec)
+
+    async def run(self) -> NoReturn:
+        state, grouping = self._ledger.state, 0
+        while True:
+            if not self._lobby.callers:
+                self._lobby.entered.clear()
+                await self._lobby.entered.wait()
+            if state.grouping != grouping:
+                grouping = state.grouping
+                self._sort_again()
+            self._dismiss_if_over()
+            started, sequence = time.perf_counter(), state.sequence
+            proposals = self._choose()
+            thinking_s = time.perf_counter() - started
+            if proposals:
+                await asyncio.gather(*(self._seat(*proposal) for proposal in proposals))
+            else:
+                await asyncio.sleep(5 * thinking_s)
+                await self._ledger.changed(sequence, 0.02)
+
+    def _sort_again(self) -> None:
+        for caller in self._lobby.empty():
+            caller.candidate = self._desk.candidate(caller.candidate.device, caller.request)
+            self._lobby.enter(caller, self._desk.places)
+
+    def _dismiss_if_over(self) -> None:
+        this = self._ledger.state.round
+        if not this.open or self._ledger.now() >= this.last_call:
+            for caller in self._lobby.empty():
+                caller.answer(pb.CheckInReply(finished="the round has closed"))
+
+    def _choose(self) -> list[tuple[Caller, Choice, Seating]]:
+        view, state, now = self._view, self._ledger.state, self._ledger.now()
+        queues = {name: queue for name, queue in self._lobby.queues.items() if name != UNCLUSTERED}
+        floor = Floor.of(state, view.servers, self._lobby.callers, now)
+        self._desk.legs_at_once = max(floor.legs.total(), int(0.999 * self._desk.legs_at_once))
+        remaining = {name: view.census.remaining(state, name) for name in queues}
+        choices = list(islice(pacing.choose(state, floor, queues, remaining, self._settings.load, now), AT_ONCE))
+        cycles = {
+            name: self._cycle_s(name, choices, floor) for name in {choice.candidate.cluster for choice in choices}
+        }
+        proposals = []
+        for choice in choices:
+            caller = self._lobby.callers[choice.candidate.device]
+            self._lobby.leave(caller)
+            proposals.append((caller, choice, self._seating(caller.request, choice, cycles[choice.candidate.cluster])))
+        return proposals
+
+    def _cycle_s(self, name: str, choices: list[Choice], floor: Floor) -> float:
+        state = self._ledger.state
+        quickest_s = min(choice.forecast.step_s for choice in choices if choice.candidate.cluster == name)
+        # The last cycle is the best guide, unless it held only slow devices.
+        step_s = min(state.clusters[name].step_s or self._settings.load * quickest_s, 4 * quickest_s)
+        legs = max(floor.legs.total(), self._desk.legs_at_once, 2 * len(floor.tables))
+        leg_s = self._context.recipe.leg_steps * step_s
+        return pacing.cycle_length(leg_s, legs, self._update_bytes, self._settings.store_mb_s, state.round.window_s)
+
+    def _seating(self, request: pb.CheckInRequest, choice: Choice, cycle_s: float) -> Seating:
+        state, forecast = self._ledger.state, choice.forecast
+        return Seating(
+            device=choice.candidate.device,
+            round=request.round,
+            cluster=choice.candidate.cluster,
+            source=request.backlog.source,
+            position=request.backlog.position,
+            floor=request.highest_version,
+            plan=forecast.plan,
+            server=choice.server.name,
+            server_boot=choice.server.boot,
+            duty=forecast.server_s / forecast.step_s,
+            cycle_s=cycle_s,
+            at_least_s=min(LEAST_STEPS, forecast.steps) * forecast.step_s,
+            patience_s=min(max(LEAST_PATIENCE_S, 10 * forecast.step_s), 600),
+            coordinator=self._context.name,
+            seen=state.sequence,
+            progress=self._view.census.progress(state, choice.candidate.cluster, self._ledger.now()),
+        )
+
+    async def _seat(self, caller: Caller, choice: Choice, seating: Seating) -> None:
+        verdict: Verdict = None
+        with suppress(StoreUnavailable):
+            verdict = await self._ledger.propose(seating)
+            if verdict == BEHIND:
+                head = self._ledger.state.clusters[seating.cluster].head
+                await self._ledger.propose(Republish(seating.cluster, head.number))
+        caller.answer(self._ticket(verdict, caller.request, choice) if isinstance(verdict, Leg) else ASK_AGAIN)
+
+    def _ticket(self, leg: Leg, request: pb.CheckInRequest, choice: Choice) -> pb.CheckInReply:
+        seating, plan, recipe = leg.seating, leg.seating.plan, self._context.recipe
+        cluster = self._ledger.state.clusters[seating.cluster]
+        ticket = pb.Ticket(
+            leg=leg.number,
+            device=seating.device,
+            cluster=seating.cluster,
+            version=leg.version.number,
+            weights=leg.version.weights,
+            version_rank=leg.version.rank or recipe.version_rank,
+            server=seating.server,
+            server_address=choice.server.address,
+            server_boot=seating.server_boot,
+            cut=plan.cut,
+            rank=plan.rank,
+            batch=plan.batch,
+            max_positions=plan.max_positions,
+            codec=plan.codec,
+            rate=recipe.rate(seating.progress, cluster.earlier_nights + 1),
+            max_examples=request.backlog.total - seating.position,
+            seconds=max(0.0, leg.ends - self._ledger.now()),
+            patience_s=seating.patience_s,
+            expires_at=leg.ends + seating.patience_s,
+        )
+        aggregators = self._view.aggregator_addresses(cluster.owner)
+        return pb.CheckInReply(ticket=self._context.seal.sign(ticket), aggregators=aggregators, why=plan.why)

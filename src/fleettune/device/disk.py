@@ -1,0 +1,84 @@
+"""What a device keeps across restarts. The ledger holds the truth, so any of it may be lost or go back in time."""
+
+import json
+import os
+import time
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+from google.protobuf.message import DecodeError
+
+from fleettune.wire import fleet_pb2 as pb
+
+
+@dataclass
+class Notes:
+    highest_version: int = 0
+    positions: dict[str, int] = field(default_factory=dict)
+    """By source name: the examples that are acknowledged."""
+    finished: dict[str, int] = field(default_factory=dict)
+    """By source name: its size when all of it was acknowledged."""
+    pace: dict[str, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Parcel:
+    """An update that has not been answered yet."""
+
+    night: int
+    cluster: str
+    source: str
+    position: int
+    aggregators: list[str]
+    request: pb.HandInRequest
+
+    @property
+    def receipt(self) -> pb.Receipt:
+        return pb.Receipt.FromString(self.request.receipt.body)
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._notes, self._outbox, self._history = folder / "notes.json", folder / "outbox", folder / "history.jsonl"
+        try:
+            self.notes = Notes(**json.loads(self._notes.read_bytes()))
+        except (FileNotFoundError, ValueError, TypeError):
+            self.notes = Notes()
+
+    def save_notes(self) -> None:
+        _replace(self._notes, json.dumps(asdict(self.notes)).encode())
+
+    def put_parcel(self, parcel: Parcel) -> None:
+        heading = {name: value for name, value in vars(parcel).items() if name != "request"}
+        _replace(self._outbox, json.dumps(heading).encode() + b"\n" + parcel.request.SerializeToString())
+
+    def parcel(self) -> Parcel | None:
+        try:
+            heading, _, request = self._outbox.read_bytes().partition(b"\n")
+            return Parcel(**json.loads(heading), request=pb.HandInRequest.FromString(request))
+        except (FileNotFoundError, ValueError, TypeError, DecodeError):
+            return None
+
+    def clear_parcel(self) -> None:
+        self._outbox.unlink(missing_ok=True)
+
+    def record(self, night: int, event: str, **fields: Any) -> None:
+        """Adds a line to the history, from which an audit can check what the servers promised."""
+        with self._history.open("a") as history:
+            history.write(json.dumps({"t": time.time(), "night": night, "event": event, **fields}) + "\n")
+
+
+def _replace(path: Path, data: bytes) -> None:
+    draft = path.with_suffix(".draft")
+    with draft.open("wb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)

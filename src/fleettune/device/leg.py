@@ -1,0 +1,128 @@
+"""One leg as the device runs it: open a seat, step until the time or the examples run out, and get a receipt."""
+
+import time
+from collections.abc import Iterable
+from statistics import fmean, median
+
+from fleettune.model.adapter import VERSION_CODEC, pack, unpack
+from fleettune.model.arrays import Floats
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Batch
+from fleettune.model.codec import Codec, decode, encode
+from fleettune.model.footprint import device_flops
+from fleettune.model.halves import DeviceHalf, Prediction
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import Call, Reply, Request
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import TryAgain
+from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, update_codec
+
+ATTEMPTS = 3
+STORE_PATIENCE_S = 36
+"""Opening and closing wait on the store, which may be electing a leader."""
+
+
+class Leg:
+    """Raises `Refused` or `TryAgain` if it cannot go on. Nothing is then handed in, and no example is lost."""
+
+    def __init__(self, link: Link, base: BaseModel, sealed_ticket: pb.Sealed) -> None:
+        self._link = link
+        self._base = base
+        self._sealed_ticket = sealed_ticket
+        self.ticket = pb.Ticket.FromString(sealed_ticket.body)
+        self._codec = Codec(self.ticket.codec)
+        self.losses: list[float] = []
+        self.step_s: list[float] = []
+        self.applied: list[pb.Stamp] = []
+        """The stamp on each gradient that was applied."""
+        self._link_s: list[float] = []
+        self._calling_s = self._round_trip_s = 0.0
+        self._positions = self._bytes = 0
+
+    def run(self, batches: Iterable[Batch]) -> pb.HandInRequest:
+        ends_at = time.monotonic() + self.ticket.seconds
+        half = self.open()
+        for batch in batches:
+            self.step(half, batch)
+            if time.monotonic() + fmean(self.step_s) / 2 > ends_at:
+                break
+        return self.close(half)
+
+    def open(self) -> DeviceHalf:
+        ticket = self.ticket
+        reply = self._call(calls.OPEN, pb.OpenRequest(ticket=self._sealed_ticket), STORE_PATIENCE_S)
+        check_stamp(reply.stamp, self._stamp)
+        with refusing_bad_tensors():
+            version = unpack(reply.adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
+        return DeviceHalf(self._base, version, ticket.cut, ticket.rank, ticket.rate)
+
+    def step(self, half: DeviceHalf, batch: Batch) -> None:
+        started, stamp, layout = time.monotonic(), self._stamp, batch.layout
+        hidden = encode(half.forward(batch), self._codec)
+        request = pb.ForwardRequest(stamp=stamp, lengths=layout.lengths, answers=layout.answers, hidden=hidden)
+        calling_s = self._calling_s
+        forward = self._step_call(calls.FORWARD, request)
+        check_stamp(forward.stamp, stamp)
+        answers, width = layout.answer_positions, self._base.config.width
+        loss, gradient_AD = half.loss(
+            Prediction(
+                self._decode(forward.mean_row, answers, width),
+                self._decode(forward.hidden, answers, width),
+                self._decode(forward.log_sum_exp, answers),
+            )
+        )
+        backward = self._step_call(
+            calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec))
+        )
+        check_stamp(backward.stamp, stamp)
+        half.backward(self._decode(backward.gradient, layout.positions, width))
+
+        self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))  # a copy frees the tensor
+        self.losses.append(loss)
+        self.step_s.append(time.monotonic() - started)
+        self._link_s.append(self._calling_s - calling_s - forward.server_s - backward.server_s)
+        self._positions += layout.positions
+        self._bytes += len(hidden) + len(backward.gradient) + 3 * len(forward.hidden)
+
+    def close(self, half: DeviceHalf) -> pb.HandInRequest:
+        started = time.monotonic()
+        reply = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp), STORE_PATIENCE_S)
+        self._round_trip_s = time.monotonic() - started - reply.server_s
+        factors = pack(half.change(), update_codec(self._codec))
+        return pb.HandInRequest(receipt=reply.receipt, steps=len(self.losses), factors=factors, loss=fmean(self.losses))
+
+    def pace(self) -> dict[str, float]:
+        """The fields of a `Pace`, as this leg measured them."""
+        link_s = max(median(self._link_s), 1e-4)
+        round_trip_s = min(max(self._round_trip_s, 0.0), 0.49 * link_s)
+        flops = self._positions * device_flops(self._base.config, self.ticket.cut, self.ticket.rank)
+        return {
+            "flops_per_s": flops / (sum(self.step_s) - self._calling_s),
+            "round_trip_s": round_trip_s,
+            "bytes_per_s": self._bytes / len(self.step_s) / (link_s - 2 * round_trip_s),
+        }
+
+    @property
+    def _stamp(self) -> pb.Stamp:
+        return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=len(self.losses))
+
+    def _decode(self, data: bytes, *shape: int) -> Floats:
+        with refusing_bad_tensors():
+            return decode(data, shape, self._codec)
+
+    def _step_call(self, call: Call[Request, Reply], request: Request) -> Reply:
+        started = time.monotonic()
+        reply = self._call(call, request)
+        self._calling_s += time.monotonic() - started
+        return reply
+
+    def _call(self, call: Call[Request, Reply], request: Request, at_least_s: float = 0.0) -> Reply:
+        """Repeating is safe: the server answers a repeat with the same reply."""
+        timeout_s = max(self.ticket.patience_s, at_least_s) / ATTEMPTS
+        for attempt in range(1, ATTEMPTS):
+            try:
+                return self._link.call(self.ticket.server_address, call, request, timeout_s)
+            except TryAgain:
+                time.sleep(0.1 * attempt)
+        return self._link.call(self.ticket.server_address, call, request, timeout_s)

@@ -1,0 +1,197 @@
+"""The device's program: each night, check in, train a leg, hand it in, and again until nothing is left."""
+
+import time
+from collections.abc import Callable, Sequence
+from itertools import groupby
+from pathlib import Path
+from typing import NoReturn
+
+from fleettune.device.disk import Disk, Parcel
+from fleettune.device.examples import Examples, Source, encoder, source_id
+from fleettune.device.leg import Leg
+from fleettune.device.servers import Servers
+from fleettune.model.base import BaseModel
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.identity import Credentials
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+
+
+class Device:
+    def __init__(
+        self,
+        credentials: Credentials,
+        coordinators: Sequence[str],
+        folder: Path,
+        base: BaseModel,
+        sources: Callable[[int], Sequence[Source]],
+        memory_bytes: int,
+        kind: str,
+        link: Link,
+    ) -> None:
+        """`sources` gives what there is to train in a round; `memory_bytes` is what training may use."""
+        self._servers = Servers(link, coordinators, credentials.name)
+        self._disk = Disk(folder)
+        self._notes = self._disk.notes
+        self._base = base
+        self._sources = sources
+        self._memory_bytes = memory_bytes
+        self._kind = kind
+        self._link = link
+        self._night = 0
+        self._failed_legs = 0
+        self._failed_server = ""
+
+    def run(self) -> NoReturn:
+        night = 0
+        while True:
+            night = self.night(after=night)
+
+    def night(self, after: int = 0) -> int:
+        """Waits for a round later than `after`, does all that it can in it, and returns its number."""
+        self._deliver()
+        self._night = after + 1
+        try:
+            while (hello := self._servers.hello()).round <= after:
+                self._servers.rest(hello.call_again_s)
+            self._night = hello.round
+            why = self._train(self._read(hello.token_limit)) if hello.open else "the round has closed"
+        except Refused as refusal:
+            self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
+            if refusal.reason == Reason.NOT_ENROLLED:
+                raise
+            why = refusal.reason
+        finally:
+            self._link.hang_up()
+        self._disk.record(self._night, "finished", why=why)
+        return self._night
+
+    def _read(self, token_limit: int) -> list[Examples]:
+        shelves = []
+        for source in self._sources(self._night):
+            if not source.size or self._notes.finished.get(source.name) != source.size:
+                shelves.append(examples := Examples(source, encoder(self._base.folder, token_limit)))
+                counts = {"usable": len(examples), **examples.counts}
+                self._disk.record(self._night, "read", source=source.id, name=source.name, **counts)
+        return shelves
+
+    def _train(self, shelves: list[Examples]) -> str:
+        """Returns why there is no more to do."""
+        while True:
+            unfinished = [examples for examples in shelves if self._position(examples) < len(examples)]
+            started = time.monotonic()
+            reply = self._check_in(self._describe(unfinished, shelves))
+            if reply.HasField("finished"):
+                done = (examples.source for examples in shelves if examples not in unfinished)
+                self._notes.finished |= {source.name: source.size for source in done}
+                self._disk.save_notes()
+                return reply.finished
+            if reply.HasField("position"):
+                self._notes.positions[unfinished[0].source.name] = reply.position
+            else:
+                self._run_leg(reply, unfinished[0], time.monotonic() - started)
+
+    def _describe(self, unfinished: list[Examples], shelves: list[Examples]) -> pb.CheckInRequest:
+        request = pb.CheckInRequest(
+            round=self._night,
+            kind=self._kind,
+            memory_bytes=self._memory_bytes,
+            pace=pb.Pace(**self._notes.pace),
+            highest_version=self._notes.highest_version,
+            avoid=self._failed_server,
+        )
+        if unfinished:
+            examples, *later = unfinished
+            position = self._position(examples)
+            request.fingerprint = examples.fingerprint(position)
+            request.backlog.CopyFrom(
+                pb.Backlog(
+                    source=examples.source.id,
+                    position=position,
+                    total=len(examples),
+                    later=sum(len(other) - self._position(other) for other in later),
+                    mean_positions=examples.mean_positions,
+                    mean_answer=examples.mean_answer,
+                )
+            )
+        elif last := next(filter(len, reversed(shelves)), None):
+            request.fingerprint = last.fingerprint(len(last))  # its task may have changed during its last leg
+        return request
+
+    def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
+        while (reply := self._servers.check_in(request)).HasField("call_again_s"):
+            self._servers.rest(reply.call_again_s)
+        return reply
+
+    def _run_leg(self, reply: pb.CheckInReply, examples: Examples, waited_s: float) -> None:
+        leg, position = Leg(self._link, self._base, reply.ticket), self._position(examples)
+        ticket = leg.ticket
+        try:
+            self._accept(ticket, reply.why, waited_s)
+            request = leg.run(
+                examples.batches(position, position + ticket.max_examples, ticket.batch, ticket.max_positions)
+            )
+        except (Refused, TryAgain) as failure:
+            if isinstance(failure, Refused):
+                self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
+            self._record_steps(leg)
+            self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
+            self._servers.back_off(self._failed_legs)
+            self._failed_legs, self._failed_server = self._failed_legs + 1, ticket.server
+            return
+        self._record_steps(leg)
+        self._failed_legs, self._failed_server, self._notes.pace = 0, "", leg.pace()
+        self._disk.put_parcel(
+            Parcel(self._night, ticket.cluster, examples.source.name, position, list(reply.aggregators), request)
+        )
+        self._deliver()
+
+    def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> None:
+        plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}
+        handed = {"cluster": ticket.cluster, "version": ticket.version, "leg": ticket.leg}
+        self._disk.record(self._night, "handed", **handed, **plan, check_in_ms=round(1000 * waited_s, 1))
+        if ticket.version < self._notes.highest_version:
+            raise Refused(Reason.OLDER_VERSION, f"this device has trained on version {self._notes.highest_version}")
+        self._notes.highest_version = ticket.version
+        self._disk.save_notes()
+
+    def _record_steps(self, leg: Leg) -> None:
+        runs = []
+        for (number, version, _), group in groupby(
+            enumerate(leg.applied), lambda at: (at[1].leg, at[1].version, at[1].step - at[0])
+        ):
+            steps = [stamp.step for _, stamp in group]
+            runs.append([number, version, steps[0], len(steps)])
+        self._disk.record(
+            self._night,
+            "trained",
+            leg=leg.ticket.leg,
+            version=leg.ticket.version,
+            steps=len(leg.step_s),
+            seconds=round(sum(leg.step_s), 3),
+            applied=runs,
+            step_ms=[round(1000 * seconds) for seconds in leg.step_s],
+        )
+
+    def _deliver(self) -> None:
+        """Sends the outbox until it is answered. Only an acknowledgement moves the device past those examples."""
+        if (parcel := self._disk.parcel()) is None:
+            return
+        request, receipt, started = parcel.request, parcel.receipt, time.monotonic()
+        update = f"u{receipt.leg}"
+        work = {"examples": receipt.examples, "tokens": receipt.tokens, "steps": receipt.steps, "loss": request.loss}
+        span = {"source": source_id(parcel.source), "position": parcel.position}
+        self._disk.record(parcel.night, "sent", update=update, cluster=parcel.cluster, **span, **work)
+        sending_s = len(request.factors) / self._notes.pace.get("bytes_per_s", 1e5)
+        try:
+            reply = self._servers.hand_in(request, parcel.aggregators, sending_s)
+        except Refused as refusal:
+            self._disk.record(parcel.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
+        else:
+            waited_ms = round(1000 * (time.monotonic() - started), 1)
+            self._disk.record(parcel.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
+            self._notes.positions[parcel.source] = parcel.position + receipt.examples
+        self._disk.clear_parcel()
+
+    def _position(self, examples: Examples) -> int:
+        return self._notes.positions.get(examples.source.name, 0)

@@ -1,0 +1,75 @@
+"""A device's calls to the servers that any replica can answer. They go on, from one to the next, until one does."""
+
+import logging
+import random
+import time
+import zlib
+from collections.abc import Sequence
+from contextlib import suppress
+
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import Call, Reply, Request
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import Refused, TryAgain
+
+log = logging.getLogger(__name__)
+
+TIMEOUT_S = 8.0
+LONGEST_TIMEOUT_S = 600.0
+LONGEST_PAUSE_S = 10.0
+KEEP_LINE_S = 3.0
+
+
+class Servers:
+    def __init__(self, link: Link, coordinators: Sequence[str], device: str) -> None:
+        self._link = link
+        self._coordinators = coordinators
+        self._turn = zlib.crc32(device.encode())
+
+    def hello(self) -> pb.HelloReply:
+        return self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)
+
+    def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
+        return self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
+
+    def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str], sending_s: float) -> pb.HandInReply:
+        failures = 0
+        while True:
+            for address in aggregators:
+                try:
+                    return self._link.call(address, calls.HAND_IN, request, 2 * sending_s + _timeout_s(failures))
+                except TryAgain as error:
+                    log.info("no answer to the update: %s", error)
+            self.back_off(failures)
+            if failures % 2:
+                with suppress(Refused):  # only an aggregator's refusal answers an update
+                    aggregators = self.hello().aggregators or aggregators
+            failures += 1
+
+    def rest(self, seconds: float) -> None:
+        """A device that waits for long holds no connection, so a server's memory does not grow with the fleet."""
+        if seconds > KEEP_LINE_S:
+            self._link.hang_up()
+        time.sleep(seconds)
+
+    def back_off(self, failures: int) -> None:
+        self.rest(random.uniform(0.5, 1) * min(0.2 * 2 ** min(failures, 10), LONGEST_PAUSE_S))
+
+    def _ask_coordinator(self, call: Call[Request, Reply], request: Request, hold_s: float) -> Reply:
+        failures = 0
+        while True:
+            for _ in self._coordinators:
+                address = self._coordinators[self._turn % len(self._coordinators)]
+                try:
+                    return self._link.call(address, call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S))
+                except TryAgain as error:
+                    log.info("no answer to %s: %s", call.name, error)
+                    self._turn += 1
+            self.back_off(failures)
+            failures += 1
+
+
+def _timeout_s(failures: int) -> float:
+    """Short at first, to get past a paused server; then longer, so that a slow link gets through in the end."""
+    return min(TIMEOUT_S * (1 + failures / 2), LONGEST_TIMEOUT_S)

@@ -1,0 +1,64 @@
+"""Runs the engine on a thread of its own, giving it as many legs' passes at once as it likes."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NoReturn, TypeVar
+
+from fleettune.model.arrays import Floats
+from fleettune.model.batch import Layout
+from fleettune.model.engine import Engine
+from fleettune.model.halves import Prediction, ServerHalf
+
+T = TypeVar("T")
+Queue = deque[tuple[Any, asyncio.Future[Any]]]
+
+
+class Batcher:
+    def __init__(self, engine: Engine) -> None:
+        self.engine = engine
+        self.busy_s = 0.0
+        self._thread = ThreadPoolExecutor(1, "engine")
+        self._forwards: Queue = deque()
+        self._backwards: Queue = deque()
+        self._queued = asyncio.Event()
+
+    async def forward(self, half: ServerHalf, hidden_TD: Floats, layout: Layout, keep_graph: bool) -> Prediction:
+        return await self._enqueue(self._forwards, (half, hidden_TD, layout, keep_graph))
+
+    async def backward(self, half: ServerHalf, gradient_AD: Floats) -> Floats:
+        return await self._enqueue(self._backwards, (half, gradient_AD))
+
+    async def compute(self, work: Callable[..., T], *arguments: Any) -> T:
+        """Any other work for the engine's thread."""
+        return await asyncio.get_running_loop().run_in_executor(self._thread, self._timed, work, arguments)
+
+    async def run(self) -> NoReturn:
+        while True:
+            await self._queued.wait()
+            self._queued.clear()
+            # Backward passes first: each frees a graph, and there is at most one for each forward pass.
+            while queue := self._backwards or self._forwards:
+                passes: Callable[..., list[Any]] = (
+                    self.engine.backward if queue is self._backwards else self.engine.forward
+                )
+                batch = [queue.popleft() for _ in range(min(len(queue), self.engine.width))]
+                results = await self.compute(passes, [job for job, _ in batch])
+                for (_, future), result in zip(batch, results, strict=True):
+                    if not future.done():
+                        future.set_result(result)
+
+    def _enqueue(self, queue: Queue, job: object) -> asyncio.Future[Any]:
+        future = asyncio.get_running_loop().create_future()
+        queue.append((job, future))
+        self._queued.set()
+        return future
+
+    def _timed(self, work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
+        started = time.perf_counter()
+        try:
+            return work(*arguments)
+        finally:
+            self.busy_s += time.perf_counter() - started

@@ -1,0 +1,106 @@
+"""One leg as its split server sees it: which request is due next, the work counted, and the last reply."""
+
+import asyncio
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+from google.protobuf.message import Message
+
+from fleettune.model.batch import Layout
+from fleettune.model.halves import ServerHalf
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.tensors import check_stamp
+
+T = TypeVar("T")
+
+
+class Seat:
+    half: ServerHalf
+
+    def __init__(self, ticket: pb.Ticket, held_bytes: int) -> None:
+        self.ticket = ticket
+        self.held_bytes = held_bytes
+        self.graph_bytes = 0
+        self.begun = False
+        self.receipt = pb.Receipt(leg=ticket.leg, device=ticket.device)
+        self.in_flight: Layout | None = None
+        """The batch that has gone forward and awaits its gradient."""
+        self.opened_at = self._heard_at = self._stepping_since = time.monotonic()
+        self._request: Message | None = None
+        self._reply: asyncio.Task[Any] | None = None
+
+    @property
+    def stamp(self) -> pb.Stamp:
+        return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=self.receipt.steps)
+
+    async def once(self, request: Message, accept: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        """Answers a request, and a repeat of it with the same reply and no more work.
+
+        `accept` checks the request and may refuse it; the work that it returns goes on even if the caller hangs up.
+        """
+        self._heard_at = time.monotonic()
+        if self._reply is None or type(request) is not type(self._request) or request != self._request:
+            if self.working:
+                raise TryAgain("the last request is still being worked on")
+            self._reply, self._request = asyncio.create_task(accept()), request
+            self._reply.add_done_callback(self._answered)
+        return await asyncio.shield(self._reply)
+
+    @property
+    def working(self) -> bool:
+        return self._reply is not None and not self._reply.done()
+
+    def is_overdue(self, now: float) -> bool:
+        return now > self.opened_at + self.ticket.seconds + 1
+
+    def is_abandoned(self, now: float) -> bool:
+        ticket = self.ticket
+        silent = now > self._heard_at + ticket.patience_s
+        return not self.working and (silent or now > self.opened_at + ticket.seconds + 4 * ticket.patience_s)
+
+    def check_forward(self, request: pb.ForwardRequest, token_limit: int) -> Layout:
+        ticket = self.ticket
+        check_stamp(request.stamp, self.stamp)
+        if self.in_flight is not None:
+            raise Refused(Reason.STALE_STAMP, f"step {self.receipt.steps} has gone forward with other activations")
+        if len(request.lengths) > min(ticket.batch, ticket.max_examples - self.receipt.examples):
+            raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
+        if not request.lengths or len(request.lengths) != len(request.answers):
+            raise Refused(Reason.MALFORMED, "a batch needs one length and one answer length for each example")
+        layout = Layout(tuple(request.lengths), tuple(request.answers))
+        if not all(
+            1 <= answer <= length < token_limit for length, answer in zip(layout.lengths, layout.answers, strict=True)
+        ):
+            raise Refused(Reason.MALFORMED, "an example is over the token limit, or its answer does not fit in it")
+        if layout.positions > ticket.max_positions:
+            raise Refused(Reason.OVER_TICKET, "more positions than the ticket allows")
+        return layout
+
+    def check_backward(self, request: pb.BackwardRequest) -> Layout:
+        check_stamp(request.stamp, self.stamp)
+        if self.in_flight is None:
+            raise Refused(Reason.STALE_STAMP, f"step {self.receipt.steps} has not gone forward")
+        return self.in_flight
+
+    def check_close(self, request: pb.CloseRequest) -> None:
+        check_stamp(request.stamp, self.stamp)
+        if not self.receipt.steps:
+            raise Refused(Reason.STEP_MISMATCH, "a leg with no step has no update")
+
+    def begin(self, half: ServerHalf) -> None:
+        self.half, self.begun, self._stepping_since = half, True, time.monotonic()
+
+    def count_step(self, layout: Layout) -> None:
+        self.in_flight, self.graph_bytes = None, 0
+        self.receipt.steps += 1
+        self.receipt.examples += len(layout.lengths)
+        self.receipt.tokens += layout.tokens
+        self.receipt.answer_tokens += layout.answer_positions
+        self.receipt.seconds = time.monotonic() - self._stepping_since
+
+    def _answered(self, reply: asyncio.Task[Any]) -> None:
+        self._heard_at = time.monotonic()
+        if reply.cancelled() or reply.exception():
+            self._request = None

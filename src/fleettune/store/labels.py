@@ -1,0 +1,23 @@
+"""A blob's label says what it belongs to, so that the ledger alone can tell when it is garbage."""
+
+from typing import NamedTuple
+
+HALF = "half"
+"""Numbered by its leg."""
+SNAPSHOT = "snapshot"
+"""Numbered by the last record in it."""
+VERSION = "version-"
+"""Followed by the cluster's name, and numbered by its generation: a version's weights, or its carry."""
+
+
+class Label(NamedTuple):
+    kind: str
+    number: int
+
+    def __str__(self) -> str:
+        return f"{self.kind}.{self.number}"
+
+    @classmethod
+    def of(cls, key: str) -> "Label":
+        kind, number, *_ = key.split(".")
+        return cls(kind, int(number) if number.isdecimal() else 0)
