@@ -8,6 +8,7 @@ import click
 from fleettune.errors import UserError
 
 COMMANDS = {
+    "audit": "fleettune.audit.commands",
     "leakage": "fleettune.audit.commands",
     "score": "fleettune.audit.commands",
     "workload": "fleettune.emulator.workloads.commands",

@@ -8,6 +8,27 @@ import click
 
 @click.command()
 @click.argument("run", type=click.Path(path_type=Path))
+@click.option("--json", "as_json", is_flag=True, help="Print every finding, for a script.")
+def audit(run: Path, as_json: bool) -> None:
+    """Check the run in the folder RUN against each of the five promises.
+
+    It compares what the devices recorded with the ledger and the servers' logs, and says what it could not check.
+    The exit status is 0 if no promise was broken, and otherwise 1.
+    """
+    import msgspec
+
+    from fleettune.audit.verdict import audit_run, describe
+
+    verdicts = audit_run(run)
+    if as_json:
+        click.echo(msgspec.json.encode([msgspec.structs.asdict(each) | {"outcome": each.outcome} for each in verdicts]))
+    else:
+        click.echo("\n".join(describe(verdicts)))
+    raise SystemExit(int(any(verdict.breaches for verdict in verdicts)))
+
+
+@click.command()
+@click.argument("run", type=click.Path(path_type=Path))
 @click.option("--workload", type=click.Path(path_type=Path), help="Where the run's workload is, if it has moved.")
 @click.option("--night", type=click.IntRange(min=1), help="Score only this night.")
 @click.option("--sample", type=click.IntRange(min=1), help="Train the references on at most this many examples a task.")

@@ -35,6 +35,11 @@ class Event(msgspec.Struct, omit_defaults=True, gc=False):
     step_ms: list[float] = []
     check_in_ms: float | None = None
     ms: float | None = None
+    what: str = ""
+    """The emulator's lines, with the event `injected`, say what it did to the device and how that was answered."""
+    answer: str = ""
+    same: bool | None = None
+    disk: str = ""
 
 
 _decode = msgspec.json.Decoder(Event).decode

@@ -48,7 +48,8 @@ class Run:
 
 def figures(run: Run) -> Figures:
     nights = [_night(run, night) for night in run.emulation.nights]
-    return {"workload": run.emulation.name, "cores": run.emulation.cores, "nights": nights}
+    emulation = run.emulation
+    return {"name": emulation.name, "workload": emulation.workload, "cores": emulation.cores, "nights": nights}
 
 
 def _night(run: Run, measured: Night) -> Figures:

@@ -232,13 +232,13 @@ def _publish(state: State, record: r.Publish) -> Verdict:
 
 def _typical_step_s(works: list[r.Work]) -> float:
     """The median over steps, not over legs, so that many slow devices doing little do not set the pace."""
-    works = sorted(works, key=lambda work: work.seconds / work.steps)
+    works = sorted(works, key=lambda work: work.seconds / max(work.steps, 1))
     steps_to_median = sum(work.steps for work in works) / 2
     for work in works:
         steps_to_median -= work.steps
         if steps_to_median <= 0:
             break
-    return work.seconds / work.steps
+    return work.seconds / max(work.steps, 1)
 
 
 def _renumber(state: State, record: r.Republish | r.Rollback) -> Verdict:

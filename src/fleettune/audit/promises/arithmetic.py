@@ -1,0 +1,112 @@
+"""Redoes every merge on the probes, which are linear: what holds for the matrices must hold for them.
+
+An update's probe is taken as it arrives, a version's from the matrices that were published, and an exported
+adapter's here from its file. So the chain runs from each acknowledgement to the files that the user takes away.
+"""
+
+import re
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.linalg import norm
+from safetensors.numpy import load_file
+
+from fleettune.audit import lines
+from fleettune.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
+from fleettune.model.adapter import Factors
+from fleettune.model.probe import SIZE, probe
+
+PROBE_SPREAD = 4.0
+"""How far the norm of a probe may stray from the norm of its matrices."""
+STORAGE_ERROR = 2e-3
+"""The share of a version's norm that rounding may change, beyond what recompression reports."""
+
+
+class Probes(NamedTuple):
+    version: np.ndarray
+    momentum: np.ndarray
+    residual: np.ndarray
+
+
+_NOTHING = Probes(*np.zeros((3, SIZE)))
+
+
+def check_run(evidence: Evidence) -> Findings:
+    probes: dict[tuple[str, int] | None, Probes] = {None: _NOTHING}
+    for line in evidence.ledger.of(lines.Version):
+        if (before := probes.get(line.origin)) is None:
+            yield Breach(f"{_name(line)} starts from a version that does not exist", [line])
+            before = _NOTHING
+        if sums := line.arithmetic:
+            after = Probes(*(np.array(vector, float) for vector in (sums.version, sums.momentum, sums.residual)))
+            yield from _check_merge(evidence, line, sums, before, after)
+        else:
+            after = before if line.cause in ("republish", "restore") else _NOTHING._replace(version=before.version)
+            if line.blob != (origin.blob if line.origin and (origin := evidence.versions.get(line.origin)) else ""):
+                yield Breach(f"{_name(line)} has new weights but no updates", [line])
+        probes[line.cluster, line.version] = after
+    yield from _check_exports(evidence, probes)
+
+
+def _check_merge(
+    evidence: Evidence, line: lines.Version, sums: lines.Arithmetic, before: Probes, after: Probes
+) -> Findings:
+    weights_U, total = np.array(line.weights, float), np.array(sums.sum, float)
+    if any(name not in evidence.updates for name in line.updates):
+        return  # already a breach by its ids
+    if not (weights_U > 0).all():
+        yield Breach(f"{_name(line)} names an update but gives it no weight", [line])
+        return
+    probes_US = np.array([np.frombuffer(evidence.updates[name].probe, "<f4") for name in line.updates])
+    terms_US = weights_U[:, None] * probes_US
+    moved = sums.residual_decay * before.residual + sums.momentum_gain * after.momentum + sums.sum_gain * total
+    target = after.version + after.residual
+    cut_off = PROBE_SPREAD * ((line.dropped or 0.0) + STORAGE_ERROR) * norm(target)
+    sum_tolerance, tolerance = sums.sum_tolerance or 0.0, sums.state_tolerance or 0.0
+    identities = [
+        ("its sum is not that of the updates that it names", total - terms_US.sum(axis=0), sum_tolerance),
+        ("it lost or changed the momentum", after.momentum - sums.momentum_decay * before.momentum - total, tolerance),
+        ("it is not its parent plus its step", target - before.version - moved, tolerance),
+        ("recompression cut off more than it reports", after.residual, cut_off + tolerance),
+    ]
+    for what, error, allowed in identities:
+        if not norm(error) <= allowed:
+            yield Breach(f"{_name(line)}: {what} (off by {norm(error):.3g}, where {allowed:.3g} is allowed)", [line])
+    # The aggregator states its own tolerance, so say where that is too wide to prove anything.
+    for _ in range(np.count_nonzero(norm(terms_US, axis=1) <= 2 * sum_tolerance)):
+        yield Unchecked("updates too small, beside the rest of their version, for a probe to show their absence")
+    yield Checked("merges redone on probes", 1)
+
+
+def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, Probes]) -> Findings:
+    exports = list(evidence.run.glob("adapters/night-*/*/adapter_model.safetensors"))
+    if not exports:
+        yield Unchecked("the exported adapters: the run has none")
+        return
+    nights = {path: int(path.parents[1].name.removeprefix("night-")) for path in exports}
+    for path, night in nights.items():
+        versions = [line for line in evidence.versions.values() if line.cluster == path.parent.name]
+        candidates = [line for line in versions if line.night <= night][-1:]
+        if night == max(nights.values()):
+            candidates += versions[-1:]  # with what was carried past the last night
+        found = _probe_of_export(path)
+        published = [probes[line.cluster, line.version].version for line in candidates]
+        if not any(norm(found - version) <= 1e-4 * norm(version) for version in published):
+            folder = path.parent.relative_to(evidence.run)
+            yield Breach(f"{folder} is not that night's last version", [*candidates])
+    yield Checked("exported adapters", len(exports))
+
+
+def _probe_of_export(path: Path) -> np.ndarray:
+    tensors = load_file(path)
+    adapter = {
+        (int(match[1]), match[2]): Factors(a_RI, tensors[name.replace("lora_A", "lora_B")].T)
+        for name, a_RI in tensors.items()
+        if (match := re.search(r"layers\.(\d+)\.\w+\.(\w+)_proj\.lora_A", name))
+    }
+    return probe(adapter)
+
+
+def _name(line: lines.Version) -> str:
+    return f"version {line.version} of {line.cluster}"

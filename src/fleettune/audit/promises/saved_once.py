@@ -1,0 +1,65 @@
+"""Promise 1, by ids and by ranges of examples. `arithmetic` checks that the sums agree with the ids."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import pairwise
+
+from fleettune.audit import lines
+from fleettune.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
+from fleettune.audit.history import Event
+from fleettune.audit.promises import arithmetic
+
+PROMISE = "Every acknowledged update is in exactly one version, never lost and never counted twice."
+
+
+def check_run(evidence: Evidence) -> Findings:
+    for update in evidence.ledger.of(lines.Update):
+        if (last := evidence.updates[update.update]) is not update:
+            yield Breach(f"{update.update} was saved more than once", [update, last])
+    for name, update in evidence.updates.items():
+        versions = evidence.merged_in.get(name, [])
+        if len(versions) != 1:
+            yield Breach(f"{name} was saved, and is in {len(versions)} versions", [update, *versions])
+        elif versions[0].cluster != update.cluster:
+            yield Breach(f"{name} was trained in {update.cluster} and merged elsewhere", [update, *versions])
+        elif versions[0].sequence < update.sequence:
+            yield Breach(f"{name} was merged before it was saved", [update, *versions])
+    for name, versions in evidence.merged_in.items():
+        if name not in evidence.updates:
+            yield Breach(f"{name} is in a version but was never saved", [*versions])
+    for updates in evidence.updates_of.values():
+        yield from _overlaps(updates)
+    yield Checked("saved updates", len(evidence.updates))
+    yield from arithmetic.check_run(evidence)
+
+
+def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:
+    sent = {event.update: event for event in history if event.event == "sent"}
+    acknowledged = {event.update: event for event in history if event.event == "acked"}
+    for name, ack in acknowledged.items():
+        if (update := evidence.updates.get(name or "")) is None or update.device != device:
+            yield Breach(f"{name} was acknowledged, but the ledger has not saved it for this device", [ack])
+    usable: dict[int | None, int] = defaultdict(int)
+    for event in history:
+        if event.event == "read":
+            usable[event.source] = max(usable[event.source], event.usable)
+    for update in evidence.updates_of.get(device, []):
+        if (sending := sent.get(update.update)) is None:
+            yield Breach(f"{update.update} was saved, but its device never sent it", [update])
+        elif _examples(sending) != _examples(update):
+            yield Breach(f"{update.update} was saved with other examples than were sent", [sending, update])
+        elif update.source not in usable:
+            yield Unchecked("updates from a file that the device did not record reading")
+        elif update.position + update.examples > usable[update.source]:
+            yield Breach(f"{update.update} counts examples that its device does not have", [update])
+    yield Checked("acknowledgements", len(acknowledged))
+
+
+def _examples(record: Event | lines.Update) -> tuple[object, ...]:
+    return record.cluster, record.source, record.position, record.examples
+
+
+def _overlaps(updates: Sequence[lines.Update]) -> Findings:
+    for first, second in pairwise(sorted(updates, key=lambda update: (update.source, update.position))):
+        if first.source == second.source and second.position < first.position + first.examples:
+            yield Breach(f"{first.update} and {second.update} count the same examples", [first, second], first.device)
