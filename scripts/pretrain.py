@@ -1,16 +1,16 @@
-"""Pre-train the shipped small model: `python scripts/pretrain.py CORPUS.jsonl.gz OUT [--steps N]`.
+"""Pre-train the shipped small model on CPU cores, one process each, from the corpus that scripts/corpus.py gathers:
 
-The corpus comes from scripts/corpus.py. The default length is meant for a GPU.
+OMP_NUM_THREADS=1 torchrun --standalone --nproc-per-node 16 scripts/pretrain.py CORPUS.jsonl.gz OUT
 """
 
 import argparse
 import gzip
 import json
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import torch
+import torch.distributed as dist
 import torch.nn.functional as F
 from safetensors.torch import save_file
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
@@ -21,8 +21,9 @@ LAYERS, WIDTH, HEADS, MLP_WIDTH, VOCAB, CONTEXT = 6, 128, 4, 384, 4096, 256
 HEAD_DIM = WIDTH // HEADS
 EOS, EOS_ID = "<|endoftext|>", 0
 ROPE_THETA, NORM_EPSILON = 10_000.0, 1e-5
-RATE, WEIGHT_DECAY, MOMENTUM, WARMUP_STEPS = 4e-3, 0.1, 0.95, 200
-DRILL_SHARE, RENAMED_SHARE, ECHO_TOKENS = 0.125, 0.2, 8
+RATE, WEIGHT_DECAY, MOMENTUM, WARMUP_STEPS = 8e-3, 0.1, 0.95, 100
+PLAIN_ROWS, DRILL_ROWS = 3, 1  # for each process and step
+RENAMED_SHARE, ECHO_TOKENS = 0.2, 8
 MATRICES = {
     "self_attn.q_proj": (WIDTH, WIDTH),
     "self_attn.k_proj": (WIDTH, WIDTH),
@@ -81,8 +82,8 @@ def drill(tokens_BT: Tensor) -> Tensor:
 
 
 def rotate(heads_BHTE: Tensor) -> Tensor:
-    frequency = ROPE_THETA ** (-torch.arange(0, HEAD_DIM, 2, device=heads_BHTE.device) / HEAD_DIM)
-    angle = torch.arange(heads_BHTE.shape[2], device=heads_BHTE.device)[:, None] * frequency
+    frequency = ROPE_THETA ** (-torch.arange(0, HEAD_DIM, 2) / HEAD_DIM)
+    angle = torch.arange(heads_BHTE.shape[2])[:, None] * frequency
     first, second = heads_BHTE.chunk(2, dim=-1)
     turned = [first * angle.cos() - second * angle.sin(), second * angle.cos() + first * angle.sin()]
     return torch.cat(turned, dim=-1).to(heads_BHTE.dtype)
@@ -92,7 +93,7 @@ def mean_loss(weights: Weights, tokens_BT: Tensor) -> Tensor:
     def norm(hidden_BTD: Tensor, gain_D: Tensor) -> Tensor:
         return F.rms_norm(hidden_BTD, (WIDTH,), gain_D, NORM_EPSILON)
 
-    with torch.autocast(tokens_BT.device.type, torch.bfloat16):
+    with torch.autocast("cpu", torch.bfloat16):
         hidden_BTD = F.embedding(tokens_BT[:, :-1], weights["embed_tokens"])
         for q, k, v, o, gate, up, down, before, after in zip(*(weights[n] for n in (*MATRICES, *NORMS)), strict=True):
             heads = F.linear(norm(hidden_BTD, before), torch.cat([q, k, v])).unflatten(-1, (3, HEADS, HEAD_DIM))
@@ -116,38 +117,26 @@ def orthogonalise(update_LOI: Tensor) -> Tensor:
     return x
 
 
-def as_cuda_graph(step: Callable[[], Tensor]) -> Callable[[], Tensor]:
-    """At this size a step is mostly kernel launches, so record it once and replay it."""
-    side = torch.cuda.Stream()
-    side.wait_stream(torch.cuda.current_stream())
-    with torch.cuda.stream(side):
-        for _ in range(3):
-            step()
-    torch.cuda.synchronize()
-    graph = torch.cuda.CUDAGraph()
-    with torch.cuda.graph(graph, stream=side):
-        loss = step()
-
-    def replay() -> Tensor:
-        graph.replay()
-        return loss
-
-    return replay
+def average_gradients(weights: Weights) -> None:
+    flat = torch.cat([weight.grad.flatten() for weight in weights.values()]) / dist.get_world_size()
+    dist.all_reduce(flat)
+    for weight, gradient in zip(weights.values(), flat.split([w.numel() for w in weights.values()]), strict=True):
+        weight.grad = gradient.view_as(weight)
 
 
-def train(weights: Weights, stream: Tensor, heldout_BT: Tensor, steps: int, rows: int) -> None:
-    """Muon on the matrices and AdamW on the rest, with one rate that warms up and then falls to zero."""
-    on_gpu, rate = stream.is_cuda, torch.tensor(0.0)
+def train(weights: Weights, stream: Tensor, steps: int) -> None:
+    """Muon on the matrices and AdamW on the rest, with one rate that warms up, holds, and falls to zero."""
+    rate = torch.tensor(0.0)
     gains = {"params": [weights[name] for name in (*NORMS, "norm")], "weight_decay": 0.0}
     groups = [{"params": [weights["embed_tokens"]]}, gains]
-    adam = torch.optim.AdamW(groups, rate, (0.9, 0.99), weight_decay=WEIGHT_DECAY, fused=True, capturable=on_gpu)
+    adam = torch.optim.AdamW(groups, rate, (0.9, 0.99), weight_decay=WEIGHT_DECAY, fused=True)
     momenta = {name: torch.zeros_like(weights[name]) for name in MATRICES}
-    loss_of = torch.compile(mean_loss) if on_gpu else mean_loss
-    drills = int(rows * DRILL_SHARE)
-
-    def step() -> Tensor:
-        loss = loss_of(weights, torch.cat([windows(stream, rows - drills), drill(windows(stream, drills))]))
+    loss_of, began = torch.compile(mean_loss), time.monotonic()
+    for step in range(1, steps + 1):
+        rate.fill_(RATE * min(step / WARMUP_STEPS, 1, (1 - step / steps) / 0.7))
+        loss = loss_of(weights, torch.cat([windows(stream, PLAIN_ROWS), drill(windows(stream, DRILL_ROWS))]))
         loss.backward()
+        average_gradients(weights)
         with torch.no_grad():
             adam.step()
             for name, momentum in momenta.items():
@@ -157,16 +146,8 @@ def train(weights: Weights, stream: Tensor, heldout_BT: Tensor, steps: int, rows
                 weights[name] -= rate * (like_adam * direction + WEIGHT_DECAY * weights[name])
         for weight in weights.values():
             weight.grad = None
-        return loss.detach()
-
-    run, began = as_cuda_graph(step) if on_gpu else step, time.monotonic()
-    for done in range(1, steps + 1):
-        rate.fill_(RATE * min(done / WARMUP_STEPS, 1, (1 - done / steps) / 0.7))
-        loss = run()
-        if done % max(steps // 20, 1) == 0:
-            with torch.no_grad():
-                losses = f"train {loss:.3f}, held out {mean_loss(weights, heldout_BT):.3f}"
-            print(f"step {done}, {time.monotonic() - began:.0f} s: {losses}", flush=True)
+        if step % 100 == 0 and dist.get_rank() == 0:
+            print(f"step {step}, {time.monotonic() - began:.0f} s: loss {loss:.3f}", flush=True)
 
 
 def save(weights: Weights, tokenizer: Tokenizer, folder: Path) -> None:
@@ -198,24 +179,24 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("corpus", type=Path)
     parser.add_argument("out", type=Path)
-    parser.add_argument("--steps", type=int, default=20_000)
-    parser.add_argument("--rows", type=int, default=128)
+    parser.add_argument("--steps", type=int, default=1530)
     arguments = parser.parse_args()
+    dist.init_process_group("gloo")
+    rank, processes = dist.get_rank(), dist.get_world_size()
 
     with gzip.open(arguments.corpus, "rt") as corpus:
         texts = [json.loads(line)["text"] for line in corpus]
-    tokenizer = train_tokenizer(texts)
-    stream = token_stream(tokenizer, [text for index, text in enumerate(texts) if index % 100])
-    heldout = token_stream(tokenizer, texts[::100])
-    print(f"{len(stream):,} tokens to train on, {len(heldout):,} held out", flush=True)
-
-    device = "cuda" if torch.cuda.is_available() else "cpu"
+    tokenizer = train_tokenizer(texts)  # the same in every process
+    heldout, lessons = texts[::100], [text for index, text in enumerate(texts) if index % 100]
     torch.manual_seed(0)
-    torch.set_default_device(device)
     weights = initial_weights()
-    heldout_BT = windows(heldout.to(device), 4 * arguments.rows)
-    train(weights, stream.to(device), heldout_BT, arguments.steps, arguments.rows)
-    save(weights, tokenizer, arguments.out)
+    torch.manual_seed(1 + rank)
+    train(weights, token_stream(tokenizer, lessons[rank::processes]), arguments.steps)
+    if rank == 0:
+        save(weights, tokenizer, arguments.out)
+        with torch.no_grad():
+            print(f"held-out loss {mean_loss(weights, windows(token_stream(tokenizer, heldout), 256)):.3f}")
+    dist.destroy_process_group()
 
 
 if __name__ == "__main__":
