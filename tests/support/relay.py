@@ -19,7 +19,11 @@ class Relay:
     def cut(self) -> None:
         self._is_whole.clear()
 
-    def heal(self) -> None:
+    def heal(self, dropping: bool = False) -> None:
+        """With `dropping`, the connections that were cut are reset, and what they held back is never delivered."""
+        if dropping and not self._is_whole.is_set():
+            for connection in self._connections:
+                connection.cancel()
         self._is_whole.set()
 
     async def close(self) -> None:

@@ -63,9 +63,10 @@ class Trio:
         self.processes: dict[int, subprocess.Popen] = {}
         self.stores: list[Store] = []
 
-    async def connect(self) -> Store:
-        """A client, which is closed with the trio."""
-        self.stores.append(store := await Store.connect([self.addresses], self.credentials_folder))
+    async def connect(self, only: int | None = None) -> Store:
+        """A client, which is closed with the trio. With `only`, it reads from that one replica."""
+        addresses = self.addresses if only is None else [self.addresses[only]] * 3
+        self.stores.append(store := await Store.connect([addresses], self.credentials_folder))
         return store
 
     def start(self, *indices: int, gated: bool = True) -> None:
@@ -97,9 +98,9 @@ class Trio:
                 for relay in relays:
                     relay.cut()
 
-    def heal(self) -> None:
+    def heal(self, dropping: bool = False) -> None:
         for relay in itertools.chain(*self.relays.values()):
-            relay.heal()
+            relay.heal(dropping)
 
     def copy_disk(self, index: int, to: Path) -> Path:
         """Of a node that is killed or paused."""
@@ -112,24 +113,45 @@ class Trio:
         if copy is not None:
             shutil.copytree(copy, self.nodes[index].folder)
 
-    async def info(self, stream: str) -> dict:
+    @asynccontextmanager
+    async def stream(self, name: str) -> AsyncIterator[Stream]:
         links = [Link(Address.parse(text), tls_context(self.credentials_folder)) for text in self.addresses]
         try:
-            return await Stream(stream, links, 1.0).call("INFO", {})
+            yield Stream(name, links, 1.0)
         finally:
             await asyncio.gather(*(link.close() for link in links))
 
-    async def leader(self, stream: str) -> int:
-        return int((await self.info(stream))["cluster"]["leader"][-1])
+    async def call(self, name: str, verb: str, request: dict) -> dict:
+        async with self.stream(name) as stream:
+            return await stream.call(verb, request)
+
+    async def leader(self, name: str) -> int:
+        async with self.stream(name) as stream:
+            return await stream.find_leader()
+
+    async def make_leader(self, index: int) -> None:
+        """Of every stream."""
+        async with asyncio.timeout(120):
+            for stream in self.nodes[0].streams:
+                while await self.leader(stream) != index:
+                    await self.wait_until_level()
+                    await self.call(stream, "LEADER.STEPDOWN", {"placement": {"preferred": f"store-0-{index}"}})
+                    await asyncio.sleep(0.5)
 
     async def wait_until_level(self) -> None:
         """Until all three nodes serve, and have caught up."""
         async with asyncio.timeout(120):
             for stream in self.nodes[0].streams:
-                while not _is_level(await self.info(stream)):
+                while not _is_level(await self.call(stream, "INFO", {})):
                     await asyncio.sleep(0.1)
 
+    def server(self, index: int) -> psutil.Process | None:
+        """The node's NATS server, if its gate has started it."""
+        return next(iter(self._tree(index)[1:]), None)
+
     def _tree(self, index: int) -> list[psutil.Process]:
+        if self.processes[index].poll() is not None:
+            return []
         gate = psutil.Process(self.processes[index].pid)
         return [gate, *gate.children()]
 

@@ -50,16 +50,11 @@ class Blobs:
             denials = 0
             for link in random.sample(stream.links, len(stream.links)):
                 try:
-                    data = await self._read(stream, link, key)
+                    return await self._read(stream, link, key)
                 except NoAnswer:
-                    continue
+                    pass
                 except BlobMissing:
                     denials += 1
-                    continue
-                if await _digest(data) == key[-64:]:
-                    return data
-                logger.warning("store node %s:%d has a damaged copy of %s", link.address.host, link.address.port, key)
-                denials += 1
             waited = time.monotonic() - started
             if denials == len(stream.links) or (denials and waited > _REPLICA_LAG_S):
                 raise BlobMissing(f"The store has no sound copy of {key}.")
@@ -74,6 +69,7 @@ class Blobs:
         """Every key with a chunk in the store, so also those whose `put` never finished."""
         keys: set[str] = set()
         for stream in self._streams:
+            await stream.barrier()
             offset, total = 0, 1
             while offset < total:
                 page = await stream.call("INFO", {"subjects_filter": f"{BLOB_PREFIX}.>", "offset": offset})
@@ -81,6 +77,18 @@ class Blobs:
                 keys.update(subject.partition(".")[2].rpartition(".")[0] for subject in subjects)
                 offset, total = offset + len(subjects), page["total"] if subjects else 0
         return sorted(keys)
+
+    async def scrub(self) -> list[str]:
+        suspects = []
+        for key in await self.keys():
+            stream = self._stream_of(key)
+            for link in stream.links:
+                try:
+                    await self._read(stream, link, key)
+                except (NoAnswer, BlobMissing):
+                    suspects.append((link.address, key))
+        kept = set(await self.keys())
+        return [f"{address} cannot supply the blob {key}" for address, key in suspects if key in kept]
 
     def _stream_of(self, key: str) -> Stream:
         if not _KEY.fullmatch(key):
@@ -101,7 +109,11 @@ class Blobs:
             return int(count)
 
         await _for_each(range(1, await read(0)), read)
-        return b"".join(chunks[index] for index in sorted(chunks))
+        data = b"".join(chunks[index] for index in sorted(chunks))
+        if await _digest(data) != key[-64:]:
+            logger.warning("store node %s has a damaged copy of %s", link.address, key)
+            raise BlobMissing(key)
+        return data
 
 
 async def _for_each(indices: Sequence[int], action: Callable[[int], Awaitable[object]]) -> None:

@@ -53,6 +53,10 @@ class Store:
             raise
         return store
 
+    async def scrub(self) -> list[str]:
+        """Read every replica in full, and say what each lacks. NATS neither looks for a flipped bit nor mends one."""
+        return [*await self.log.scrub(), *await self.blobs.scrub()]
+
     async def close(self) -> None:
         await asyncio.gather(*(link.close() for stream in self._streams for link in stream.links))
 
@@ -60,6 +64,7 @@ class Store:
 async def _wait_for_leader(stream: Stream) -> None:
     while True:
         try:
-            return await stream.find_leader(_COMPLAIN_AFTER_S)
+            await stream.find_leader(_COMPLAIN_AFTER_S)
+            return
         except StoreUnavailable as error:
             logger.warning("%s Still waiting.", error)

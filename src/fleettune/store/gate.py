@@ -78,11 +78,11 @@ class Gate:
         return decide(me, peers, len(self._node.streams))
 
     async def _barrier(self) -> bool:
-        """Commit a write that changes nothing. With this node stopped, both peers then hold every earlier write."""
+        """A write that commits while this node is stopped proves that both peers hold every earlier one."""
         links = [Link(address, self._tls) for address in self._node.peers]
         try:
             for name in self._node.streams:
-                await Stream(name, links, _BARRIER_S).call("PURGE", {"filter": "nothing"}, _BARRIER_S)
+                await Stream(name, links, _BARRIER_S).barrier(_BARRIER_S)
         except StoreUnavailable:
             return False
         finally:

@@ -48,6 +48,13 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
         return Decision(Step.START_AFTER_BARRIER, "both peers are running")
     if any(peer.is_running for peer in heard):
         return Decision(Step.WAIT, "one peer is running and the other is not yet")
+    holders = [report for report in (me, *heard) if report.positions]
+    if len(holders) == 1 and len(holders[0].positions) == stream_count:
+        return Decision(
+            Step.WAIT,
+            f"two disks are empty, so acknowledged writes may be lost; to go on with what node {holders[0].index} "
+            "holds, stop all three and copy its data folder to another node",
+        )
     chosen = tuple(report.spell for report in first_to_start([me, *heard], stream_count))
     if me.spell in chosen:
         return Decision(Step.START, "all three are stopped, and this disk is among the newest", chosen)

@@ -36,6 +36,9 @@ class Address:
             raise UserError(f"{text!r} is not the address of a store node: write host:port.")
         return cls(host, int(port))
 
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
     @property
     def route_port(self) -> int:
         return self.port + 1

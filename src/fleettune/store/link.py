@@ -68,7 +68,7 @@ class Link:
 
     async def send(self, subject: str, data: bytes, reply: str = "", headers: dict[str, str] | None = None) -> None:
         if self._client is None or not self._client.is_connected:
-            raise NoAnswer(f"{self.address.host}:{self.address.port} is down ({self.trouble})")
+            raise NoAnswer(f"{self.address} is down ({self.trouble})")
         try:
             await self._client.publish(subject, data, reply, headers)
         except (NatsError, OSError) as error:
@@ -104,9 +104,9 @@ class Link:
         finally:
             timer.cancel()
         if reply is None:
-            raise NoAnswer(f"{self.address.host}:{self.address.port} did not answer")
+            raise NoAnswer(f"{self.address} did not answer")
         if status_of(reply) == _NO_RESPONDER:
-            raise NoAnswer(f"{self.address.host}:{self.address.port} is not serving the stream")
+            raise NoAnswer(f"{self.address} is not serving the stream")
         return reply
 
     def _on_reply(self, message: Msg) -> None:
@@ -136,7 +136,7 @@ class Link:
 
     async def _dial(self, client: Client) -> None:
         await client.connect(
-            f"tls://{self.address.host}:{self.address.port}",
+            f"tls://{self.address}",
             tls=self._tls,
             tls_hostname=STORE_NAME,
             tls_handshake_first=True,
@@ -153,7 +153,7 @@ class Link:
 
     async def _on_error(self, error: Exception) -> None:
         self.trouble = str(error) or type(error).__name__
-        logger.debug("store node %s:%d: %s", self.address.host, self.address.port, self.trouble)
+        logger.debug("store node %s: %s", self.address, self.trouble)
 
 
 def _as_callback(listener: Listener) -> Callable[[Msg], Awaitable[None]]:

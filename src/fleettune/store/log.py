@@ -9,7 +9,7 @@ import json
 import logging
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import NamedTuple
@@ -55,10 +55,21 @@ class Log:
             raise ValueError(f"an entry of {len(data)} bytes is over the limit of {LARGEST_ENTRY}")
         await self._stream.write(LOG_SUBJECT, data, {"Nats-Msg-Id": secrets.token_urlsafe(12)})
 
+    async def reinstate(self, entry: Entry) -> None:
+        """Put an entry from a backup at its old number, with its old time. Waits for the entry before it."""
+        headers = {
+            "Nats-Msg-Id": f"restored-{entry.sequence}",
+            "Nats-Expected-Last-Sequence": str(entry.sequence - 1),
+            _ORIGINAL_TIME: repr(entry.time),
+        }
+        await self._stream.write(LOG_SUBJECT, entry.data, headers)
+
     async def last_sequence(self) -> int:
+        """A hint: it is old only if the leader is deposed between the two calls."""
+        await self._stream.barrier()
         return int((await self._stream.call("INFO", {}))["state"]["last_seq"])
 
-    async def follow(self, after: int) -> AsyncIterator[Entry]:
+    async def follow(self, after: int) -> AsyncGenerator[Entry, None]:
         follower = _Follower()
         self._followers.add(follower)
         try:
@@ -81,6 +92,17 @@ class Log:
                     may_be_behind = not await _stirs(follower)
         finally:
             self._followers.remove(follower)
+
+    async def scrub(self) -> list[str]:
+        last, findings = await self.last_sequence(), []
+        await asyncio.sleep(_QUIET_S)  # a healthy replica is only a moment behind
+        for link in self._stream.links:
+            after = 0
+            while after < last and (entries := await self._read_from(link, after)):
+                after += len(entries)
+            if after < last:
+                findings.append(f"{link.address} cannot supply entry {after + 1} of the log")
+        return findings
 
     async def _listen(self) -> None:
         if not self._is_listening:
@@ -110,7 +132,7 @@ class Log:
         entries: list[Entry] = []
         for entry in map(_entry, batch):
             if entry.sequence != (expected := after + len(entries) + 1):
-                logger.warning("store node %s:%d lacks entry %d", link.address.host, link.address.port, expected)
+                logger.warning("store node %s lacks entry %d of the log", link.address, expected)
                 break
             entries.append(entry)
         return entries

@@ -2,13 +2,14 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 from typing import Any
 
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.layout import BLOB_PREFIX, BLOB_STREAM, LOG_ECHO, LOG_STREAM, LOG_SUBJECT, REPLICAS
 from fleettune.store.link import Link
 from fleettune.store.server import StoreNode
-from fleettune.store.stream import Stream
+from fleettune.store.stream import RETRY_PAUSE_S, Stream
 from fleettune.store.tls import tls_context
 
 logger = logging.getLogger(__name__)
@@ -50,10 +51,13 @@ async def provision(node: StoreNode) -> None:
 
 async def _apply(stream: Stream, settings: dict[str, Any]) -> None:
     while True:
-        for verb in ("CREATE", "UPDATE"):  # creating succeeds too if the stream exists with these very settings
-            try:
-                await stream.call(verb, settings, patience=0)
-                return
-            except StoreUnavailable as error:
-                logger.debug("%s", error)
-        await asyncio.sleep(0.1)
+        with suppress(StoreUnavailable):  # it succeeds too if the stream exists with these very settings
+            await stream.call("CREATE", settings, patience=0)
+            return
+        with suppress(StoreUnavailable):
+            quota = (await stream.call("INFO", {}, patience=0))["config"]["max_bytes"]
+            if quota > settings["max_bytes"]:  # NATS would meet a lower quota by dropping the oldest messages
+                logger.warning("The %s stream keeps its quota of %d bytes: a quota only grows.", stream.name, quota)
+            await stream.call("UPDATE", settings | {"max_bytes": max(quota, settings["max_bytes"])}, patience=0)
+            return
+        await asyncio.sleep(RETRY_PAUSE_S)

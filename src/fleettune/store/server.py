@@ -90,6 +90,7 @@ def configuration(node: StoreNode) -> dict[str, Any]:
             "listen": f"{node.listen_host}:{node.address.route_port}",
             "routes": [f"tls://{peer.host}:{peer.route_port}" for peer in node.peers],
             "no_advertise": True,
+            "advertise": "127.0.0.1:1",  # nowhere: peers pass this on, and must dial only what they were given
             "tls": tls,
             "permissions": {"import": local_only, "export": local_only},
             "ping_interval": "2s",

@@ -48,10 +48,20 @@ class Stream:
     async def call(self, verb: str, request: dict[str, Any], patience: float = PATIENCE_S) -> dict[str, Any]:
         return await self.write(f"$JS.API.STREAM.{verb}.{self.name}", json.dumps(request).encode(), None, patience)
 
-    async def find_leader(self, patience: float = PATIENCE_S) -> None:
-        """Wait for a leader, and write straight to its node from now on, which saves two hops."""
+    async def barrier(self, patience: float = PATIENCE_S) -> None:
+        """Commit a write that changes nothing.
+
+        A deposed leader goes on answering questions for seconds, but cannot commit. So this also moves the client to a
+        node that is in touch with the real one.
+        """
+        await self.call("PURGE", {"filter": "nothing"}, patience)
+
+    async def find_leader(self, patience: float = PATIENCE_S) -> int:
+        """Wait for a leader that can commit, and write straight to its node from now on, which saves two hops."""
+        await self.barrier(patience)
         leader = (await self.call("INFO", {}, patience))["cluster"]["leader"]
-        self._favourite = int(leader.rpartition("-")[2]) % len(self.links)
+        self._favourite = int(leader.rpartition("-")[2])
+        return self._favourite
 
     def _pick(self) -> int:
         order = [(self._favourite + step) % len(self.links) for step in range(len(self.links))]

@@ -1,0 +1,88 @@
+"""One replica's disk has a flipped bit."""
+
+import asyncio
+import os
+from pathlib import Path
+
+import pytest
+
+from fleettune.store.client import Store
+from tests.support.store import running_trio
+from tests.support.store_traffic import read_log
+
+
+def flip_a_bit(folder: Path, marker: bytes, offset: int) -> None:
+    """In every file that holds the marker: the stream's, and the Raft log's."""
+    places = [(path, path.read_bytes().find(marker)) for path in folder.rglob("*.blk")]
+    assert any(place >= 0 for _, place in places)
+    for path, place in places:
+        if place >= 0:
+            with path.open("r+b") as file:
+                byte = os.pread(file.fileno(), 1, place + offset)[0]
+                os.pwrite(file.fileno(), bytes([byte ^ 4]), place + offset)
+
+
+@pytest.mark.parametrize("moment", ["while it runs", "after a crash", "after a clean stop", "after all crash"])
+@pytest.mark.parametrize("offset", [3, -58], ids=["in the data", "in the framing"])
+async def test_a_flipped_bit_is_never_read_and_hides_nothing(tmp_path, moment, offset):
+    async with running_trio(tmp_path) as trio:
+        await trio.make_leader(0)
+        store = await trio.connect()
+        writes = [b"entry-%04d-" % number + bytes(50) for number in range(200)]
+        for data in writes:
+            await store.log.append(data)
+        blobs = [b"blob-%04d-" % number + os.urandom(30_000) for number in range(10)]
+        keys = [await store.blobs.put("half.1", data) for data in blobs]
+        await trio.wait_until_level()
+
+        stopped = {"while it runs": [], "after all crash": [0, 1, 2]}.get(moment, [0])
+        if moment == "after a clean stop":
+            trio.processes[0].terminate()
+            trio.processes[0].wait()
+        trio.kill(*stopped)
+        for marker in (b"entry-0100-", b"blob-0005-"):
+            flip_a_bit(trio.nodes[0].data_folder, marker, offset)
+        trio.start(*stopped)
+        await asyncio.sleep(2 if stopped else 12)  # a running server must first drop the block from its cache
+        await trio.make_leader(0)
+
+        await store.log.append(b"last")
+        keys.append(await store.blobs.put("half.2", b"last"))
+        for _ in range(6):  # each client begins at a replica of its own choosing
+            reader = await trio.connect()
+            assert [entry.data for entry in await read_log(reader)] == [*writes, b"last"]
+            assert [await reader.blobs.get(key) for key in keys] == [*blobs, b"last"]
+        for index in (1, 2):
+            sound = await trio.connect(only=index)
+            assert [entry.data for entry in await read_log(sound)] == [*writes, b"last"]
+
+
+async def test_a_scrub_finds_the_damaged_node_and_emptying_it_mends_it(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        for number in range(20):
+            await store.log.append(b"entry-%04d" % number)
+        key = await store.blobs.put("version.1", b"blob-" + bytes(1000))
+        await store.blobs.put("version.2", b"another")
+        await trio.wait_until_level()
+        trio.processes[1].terminate()
+        trio.processes[1].wait()
+        for marker in (b"entry-0010", b"blob-"):
+            flip_a_bit(trio.nodes[1].data_folder, marker, 3)
+        trio.start(1)
+        damaged = trio.addresses[1]
+        await scrub_until(
+            store, [f"{damaged} cannot supply entry 11 of the log", f"{damaged} cannot supply the blob {key}"]
+        )
+
+        trio.kill(1)
+        trio.swap_disk(1, None)
+        trio.start(1)
+        await scrub_until(store, [])
+
+
+async def scrub_until(store: Store, findings: list[str]) -> None:
+    """A node that is still on its way back supplies nothing at all."""
+    async with asyncio.timeout(90):
+        while await store.scrub() != findings:
+            await asyncio.sleep(0.5)

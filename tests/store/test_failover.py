@@ -1,0 +1,42 @@
+"""The leader of both streams fails under load. That may cost time, and nothing else."""
+
+import asyncio
+
+import pytest
+
+from tests.support.store import running_trio
+from tests.support.store_traffic import crash_at_random, traffic_on
+
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "cut off", "cut from its peers"])
+async def test_everything_goes_on_without_the_leader(tmp_path, fault):
+    async with running_trio(tmp_path, relayed="cut" in fault) as trio:
+        await trio.make_leader(1)
+        async with traffic_on(await trio.connect()) as traffic:
+            match fault:
+                case "killed":
+                    trio.kill(1)
+                case "paused":
+                    trio.pause(1)
+                case _:
+                    trio.cut_off(1, from_clients=fault == "cut off")
+            await asyncio.sleep(0.5)
+            await traffic.wait_for_progress()
+            assert await trio.leader("LOG") != 1
+            match fault:
+                case "killed":
+                    trio.start(1)
+                case "paused":
+                    trio.resume(1)
+                case _:
+                    trio.heal()
+            await trio.wait_until_level()
+        print("longest pauses:", {kind: round(pause, 1) for kind, pause in traffic.longest_pauses().items()})
+        await traffic.check(trio)
+
+
+async def test_random_crashes_with_old_and_empty_disks_lose_nothing(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        async with traffic_on(await trio.connect()) as traffic:
+            await crash_at_random(trio, traffic, seed=1, crashes=4)
+        await traffic.check(trio)
