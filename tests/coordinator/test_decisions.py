@@ -1,0 +1,128 @@
+"""Plans, seats and the round's clock."""
+
+import datetime
+from collections import Counter
+
+import pytest
+
+from fleettune.coordinator import pacing, rounds
+from fleettune.coordinator.census import Census
+from fleettune.coordinator.pacing import Candidate, Floor
+from fleettune.coordinator.planning import Forecast, Pace, Planner, smallest_plan_bytes
+from fleettune.coordinator.settings import Settings
+from fleettune.model.base import SMALL_MODEL
+from fleettune.model.codec import Codec
+from fleettune.model.config import ModelConfig
+from fleettune.model.recipe import Recipe
+from fleettune.store.ledger.records import CloseRound
+from fleettune.store.presence import Member
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Refused
+from tests.support.states import PLAN, Script
+
+CONFIG = ModelConfig.load(SMALL_MODEL)
+SCANNER_BYTES = int(1.25 * smallest_plan_bytes(CONFIG, Recipe(), 192))
+QUICK = Pace(3e10, 0.001, 1e8)
+
+
+def plan(memory_bytes: float, pace: Pace = QUICK, left_s: float = 3600):
+    backlog = pb.Backlog(total=3000, mean_positions=48, mean_answer=8)
+    return Planner(CONFIG, Recipe(), 192, Codec.INT8).plan(int(memory_bytes), pace, backlog, left_s, 5e10).plan
+
+
+def test_scanners_tablets_and_boxes_get_different_cuts_and_ranks():
+    plans = [plan(SCANNER_BYTES * gigabytes) for gigabytes in (1, 8, 24)]
+    assert [(each.cut, each.rank) for each in plans] == [(1, 4), (2, 8), (3, 16)]
+
+
+def test_less_memory_means_a_smaller_batch_and_then_a_refusal():
+    assert plan(SCANNER_BYTES * 0.6).batch < Recipe().batch
+    with pytest.raises(Refused, match="too_small: one layer needs"):
+        plan(SCANNER_BYTES / 20)
+
+
+def test_a_slow_processor_gets_a_shallower_cut_and_a_slow_link_fewer_bits():
+    assert plan(SCANNER_BYTES * 24, Pace(2e8, 0.001, 1e8)).cut == 2
+    assert plan(SCANNER_BYTES, Pace(3e10, 0.05, 1e4)).codec == Codec.INT4
+    assert plan(SCANNER_BYTES, Pace(1e7, 0.05, 1e7)).codec == Codec.INT8
+
+
+def queue(cluster: str, duties: list[float], avoid: str = "") -> list[Candidate]:
+    return [
+        Candidate(f"{cluster}-{index}", cluster, avoid, 0, lambda duty=duty: Forecast(PLAN, 1.0, duty, 10))
+        for index, duty in enumerate(duties)
+    ]
+
+
+def seated(script: Script, queues: dict, now: float = 0, servers: int = 4, seats: int = 48, remaining=None):
+    members = [Member("split", f"s{index}", "", 1, seats=seats) for index in range(servers)]
+    floor = Floor.of(script.state, members, (), now)
+    return list(pacing.choose(script.state, floor, queues, remaining or dict.fromkeys(queues, 1), 1.5, now))
+
+
+def test_the_fewest_legs_that_keep_each_server_busy_are_seated_in_order():
+    choices = seated(Script(), {"c1": queue("c1", [0.5] * 99)})
+    assert [choice.candidate.device for choice in choices] == [f"c1-{index}" for index in range(12)]
+    assert set(Counter(choice.server.name for choice in choices).values()) == {3}
+    assert len(seated(Script(), {"c1": queue("c1", [0.125] * 99)})) == 48
+
+
+def test_clusters_share_the_servers_by_their_examples_and_a_rare_one_is_not_starved():
+    queues = {name: queue(name, [0.5] * 99) for name in ("c1", "c2")}
+    for remaining, expected in ({"c1": 3, "c2": 1}, [9, 3]), ({"c1": 999, "c2": 1}, [11, 1]):
+        counts = Counter(choice.candidate.cluster for choice in seated(Script(), queues, remaining=remaining))
+        assert [counts["c1"], counts["c2"]] == expected
+
+
+def test_slow_devices_cannot_take_every_seat_from_quick_ones():
+    choices = seated(Script(), {"c1": queue("c1", [0.01] * 50 + [0.8] * 5)}, servers=1, seats=8)
+    assert sum(choice.forecast.server_s == 0.8 for choice in choices) == 2
+    assert len(seated(Script(), {"c1": queue("c1", [0.01] * 50)}, servers=1, seats=8)) == 8
+
+
+def test_a_silent_leg_frees_its_seat_and_a_late_version_does_not_stop_the_cluster():
+    script = Script("silent")
+    script.seat("silent", duty=1.5)
+    waiting = {"c1": queue("c1", [0.5])}
+    assert not seated(script, waiting, now=5, servers=1)
+    assert not seated(script, waiting, now=10.5, servers=2)
+    assert seated(script, waiting, now=12, servers=1)
+
+
+def test_a_device_is_kept_from_the_server_that_failed_it():
+    assert {seated(Script(), {"c1": queue("c1", [0.5], avoid="s0")}, servers=2)[0].server.name for _ in range(20)} == {
+        "s1"
+    }
+
+
+def test_cycles_lengthen_with_the_fleet_to_fit_the_store():
+    assert pacing.cycle_length(2, 20, 500_000, 50, 14_400) == 2
+    assert pacing.cycle_length(2, 4000, 500_000, 50, 14_400) == 40
+
+
+def test_a_round_closes_when_all_are_done_or_unheard_or_its_window_ends():
+    script = Script("a", "b")
+
+    def why(now: float, busy_until: float = 0) -> str | None:
+        return rounds.why_close(script.state, Census.of(script.state), now, busy_until, grace_s=30)
+
+    script.sight("a", 8)
+    script.hand_in(script.seat("a"), at=5)
+    assert why(34) is None
+    assert why(36) == "1 devices have been unheard for 30 s"
+    assert why(999, busy_until=999) is None
+    assert why(1000, busy_until=999) == "its window has ended"
+    script.sight("b", 0, at=6)
+    assert why(6) == "every device is done"
+
+
+def test_the_schedule_opens_one_round_a_night_for_what_is_left_of_its_window():
+    script, settings = Script(), Settings(opens_at=datetime.time(23), window_s=4 * 3600)
+    script.write(CloseRound(1, ""), at=900)
+
+    def window(now: float, hour: int) -> float | None:
+        return rounds.window_to_open(script.state, settings, now, datetime.datetime(2027, 1, 5, hour))
+
+    assert window(3600, hour=0) is None
+    assert window(80_000, hour=22) is None
+    assert window(90_000, hour=0) == 3 * 3600
