@@ -186,6 +186,8 @@ def _is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
 
 def _check(request: pb.CheckInRequest, token_limit: int) -> None:
     backlog, pace = request.backlog, request.pace
+    if not request.round or not request.kind:
+        raise Refused(Reason.MALFORMED, "a check-in names its round and the device's kind")
     if len(request.kind) > 32 or len(request.avoid) > 64:
         raise Refused(Reason.MALFORMED, "a label is too long")
     if not all(

@@ -87,7 +87,7 @@ def is_seating(cluster: Cluster, now: float) -> bool:
     left_s = cluster.cycle_ends - now
     if left_s > 0:
         return left_s >= JOIN_SHARE * cluster.cycle_s
-    return -left_s > max(1.0, cluster.cycle_s / 10)
+    return not cluster.cycle_ends or -left_s > max(1.0, cluster.cycle_s / 10)
 
 
 def choose(

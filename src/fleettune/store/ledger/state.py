@@ -83,6 +83,7 @@ class Cluster(Struct):
     term: int = 0
     pending: dict[int, Saved] = {}
     cycle_ends: float = 0.0
+    """0 once the cycle has its version."""
     cycle_s: float = 0.0
     merged_through: float = 0.0
     step_s: float = 0.0
