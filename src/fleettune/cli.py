@@ -1,4 +1,4 @@
-"""The `fleettune` command. Each area's commands are imported only when asked for, so a device needs none of the rest."""
+"""The `fleettune` command. An area's commands are imported only when asked for, so a device needs no others."""
 
 from importlib import import_module
 from typing import Any
@@ -11,6 +11,8 @@ COMMANDS = {
     "audit": "fleettune.audit.commands",
     "leakage": "fleettune.audit.commands",
     "score": "fleettune.audit.commands",
+    "demo": "fleettune.emulator.commands",
+    "emulate": "fleettune.emulator.commands",
     "workload": "fleettune.emulator.workloads.commands",
 }
 """Each command, and the module that defines it under that name."""

@@ -1,0 +1,61 @@
+"""`fleettune emulate` and `fleettune demo`."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import click
+
+from fleettune.errors import UserError
+
+_PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
+
+
+@click.command()
+@click.argument("workload", type=_PATH)
+@click.option("--out", type=_PATH, required=True, metavar="RUN", help="A new folder for all that the run leaves.")
+@click.option("--model", type=_PATH, help="A Hugging Face folder or a GGUF file.  [default: the small model]")
+@click.option("--split-servers", "split", type=click.IntRange(1, 128), help="[default: about one for each core]")
+@click.option("--aggregators", "aggregator", type=click.IntRange(1, 20), help="[default: 2]")
+@click.option("--coordinators", "coordinator", type=click.IntRange(1, 10), help="[default: 2]")
+@click.option("--seats", type=_COUNT, help="For each split server.")
+@click.option("--codec", type=click.Choice(["exact", "half", "int8", "int4"]), help="How a step's tensors travel.")
+@click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any cluster file setting.")
+@click.option("--random-faults", type=click.IntRange(min=0), default=0, help="Add this many, over all the nights.")
+@click.option("--seed", default=0, help="Of the random faults.")
+@click.option("--capture/--no-capture", default=True, help="Search all that devices send for the workload's canaries.")
+@click.option("--cluster", "cluster_file", type=_PATH, help="Run this machine's share of the machines in this file.")
+@click.option("--machine", help="This machine's host in that file.  [default: its host name]")
+def emulate(seats: int | None, codec: str | None, assignments: tuple[str, ...], **given: Any) -> None:
+    """Take the fleet in the folder WORKLOAD through its nights, with every node a real process."""
+    from fleettune.emulator import emulation
+
+    counts = {role: given.pop(role) for role in ("split", "aggregator", "coordinator")}
+    if given["cluster_file"] and any(counts.values()):
+        raise UserError("With --cluster, the file says how many servers there are: set the numbers there.")
+    named = [f"{key}={value}" for key, value in (("split.seats", seats), ("coordinator.codec", codec)) if value]
+    options = emulation.Options(counts=counts, assignments=[*named, *assignments], **given)
+    if report := emulation.emulate(options):
+        _summarise(report, options.out)
+
+
+@click.command()
+@click.option("--out", type=_PATH, help="A new folder for the workload and the run.  [default: runs/demo-<time>]")
+def demo(out: Path | None) -> None:
+    """Train a small made-up fleet for a night, and show what its adapters have learnt."""
+    from fleettune.emulator import demo
+
+    workload, run = demo.prepare(out)
+    _summarise(demo.train(workload, run), run, demo.lessons(workload, run))
+
+
+def _summarise(report: Mapping[str, Any], run: Path, lessons: str = "") -> None:
+    click.echo()
+    for night in report["nights"]:
+        merged = sum(device["outcome"] == "merged" for device in night["devices"].values())
+        click.echo(
+            f"Night {night['night']}: {night['examples_merged']:,} examples and {night['tokens_merged']:,} tokens "
+            f"merged in {night['seconds']:.1f} s; {merged:,} of {len(night['devices']):,} devices in full."
+        )
+    click.echo(f"{lessons}\nReport:    {run / 'report.html'}\nAdapters:  {run / 'adapters'}")
+    click.echo(f"To check the promises:  fleettune audit {run}")

@@ -1,0 +1,69 @@
+"""All that the machines of an emulation tell each other. Each message is a whole state, so a lost one is harmless."""
+
+from enum import IntEnum
+from typing import NamedTuple
+
+from msgspec import Struct
+
+CUE_SUBJECT, PROGRESS_SUBJECT = "emulation.cue", "emulation.progress"
+REPEAT_S = 0.5
+
+
+class Phase(IntEnum):
+    PREPARING = 0
+    OPEN = 1
+    CLOSED = 2
+    SETTLED = 3
+
+
+class Stage(NamedTuple):
+    night: int
+    phase: Phase
+
+
+START = Stage(0, Phase.SETTLED)
+GATHERING, OVER = Stage(10**6, Phase.PREPARING), Stage(10**6, Phase.SETTLED)
+
+
+class Strike(Struct, frozen=True):
+    fault: int
+    """Its place in the workload's list."""
+    server: str
+
+
+class Cue(Struct, frozen=True):
+    """From the conducting machine: where the emulation stands, and which of this night's faults are due."""
+
+    stage: Stage = START
+    strikes: tuple[Strike, ...] = ()
+
+
+class Fired(Struct, frozen=True):
+    strike: Strike
+    t: float
+
+
+class Usage(Struct, frozen=True):
+    cpu_seconds: dict[str, float] = {}
+    peak_mb: dict[str, float] = {}
+
+
+class Progress(Struct, frozen=True):
+    """From every machine: how far it has followed, and its figures for that night."""
+
+    host: str
+    boot: int
+    cores: int
+    stage: Stage
+    examples: int
+    trained: int
+    finished: int
+    ended: dict[str, str]
+    """Devices whose process has ended, with the reason."""
+    usage: Usage
+    fired: list[Fired]
+    taken: list[Strike]
+    ailing: list[str]
+    """Servers that are under a fault."""
+    crashes: dict[str, int]
+    """How often each server has ended of its own accord."""

@@ -1,0 +1,104 @@
+"""An emulated device's process, from its fork to its end."""
+
+import resource
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from fleettune.device.examples import Source, jsonl_source
+from fleettune.device.program import Device
+from fleettune.emulator.cues import Phase
+from fleettune.emulator.devices import behaviours, links, tap
+from fleettune.emulator.devices.board import Board
+from fleettune.emulator.disks import copy_disk
+from fleettune.emulator.share import Share
+from fleettune.emulator.spec import DeviceSpec
+from fleettune.model.base import BaseModel
+from fleettune.wire.identity import Credentials
+from fleettune.wire.link import GrpcLink, Link
+
+
+@dataclass(frozen=True)
+class Life:
+    """What all of a machine's devices have in common."""
+
+    share: Share
+    board: Board
+    base: BaseModel
+    coordinators: list[str]
+    fixed_bytes: int
+    bytes_per_mb: float
+    tap: int | None
+
+    def old_disk(self, spec: DeviceSpec) -> Path:
+        return self.share.scratch / "devices" / spec.id
+
+    def live(self, index: int, credentials: Credentials) -> None:
+        spec, row = self.share.devices[index], self.board.rows[index]
+        memory_bytes = int(spec.memory_mb * self.bytes_per_mb)
+        resource.setrlimit(resource.RLIMIT_DATA, (self.fixed_bytes + memory_bytes,) * 2)
+        if spec.clock_skew_s:
+            true_time = time.time
+            time.time = lambda: true_time() + spec.clock_skew_s
+
+        def data(night: int) -> Path:
+            return self.share.workload.data_folder(spec) / f"night-{night}.jsonl"
+
+        def sources(night: int) -> list[Source]:
+            return [jsonl_source(data(night))] if data(night).is_file() else []
+
+        setting = links.Setting(spec, self.share.device_folder(spec), self.board, row)
+        setting.folder.mkdir(parents=True, exist_ok=True)
+        restarted_on = int(row["ready"])
+        link = self._link(GrpcLink(credentials), setting, restarted_on)
+        device = Device(
+            credentials, self.coordinators, setting.folder, self.base, sources, memory_bytes, spec.kind, link
+        )
+        for night in range(max(1, restarted_on), self.share.workload.nights + 1):
+            setting.night = night
+            if night == restarted_on or self._join(setting, data(night)):
+                device.night(after=night - 1)
+                link.hang_up()
+            row["finished"] = night
+
+    def _join(self, setting: links.Setting, data: Path) -> bool:
+        """Waits for the device's time to call. False if the round is over by then."""
+        spec, row = setting.spec, setting.row
+        setting.wait_for(Phase.PREPARING)
+        if spec.restart_disk == "old":
+            copy_disk(setting.folder, self.old_disk(spec))
+        row["examples"], row["trained"] = _count_lines(data), 0
+        row["ready"] = setting.night
+        setting.wait_for(Phase.OPEN)
+        return not setting.wait_for(Phase.CLOSED, spec.join_s)
+
+    def _link(self, link: Link, setting: links.Setting, restarted_on: int) -> Link:
+        """From the socket inwards."""
+        spec = setting.spec
+        if self.tap is not None:
+            link = links.Tapped(link, setting, tap.sender(self.tap, spec.id))
+        if spec.slowdown > 1 or spec.rtt_ms or spec.mbit_s:
+            link = links.Slow(link, setting)
+        if spec.lost_acks or spec.lost_replies or spec.deaf_at is not None:
+            link = links.Lossy(link, setting)
+        match spec.behaviour:
+            case "duplicate":
+                link = behaviours.Duplicate(link, setting)
+            case "late":
+                link = behaviours.Late(link, setting)
+            case "replay":
+                link = behaviours.Replay(link, setting)
+            case "nan" | "huge":
+                link = behaviours.Poisonous(link, setting, self.base.config)
+        if spec.silent_at is not None:
+            link = links.Silent(link, setting)
+        if spec.restart_at is not None:
+            link = links.Restarting(link, setting, restarted_on)
+        return links.Counting(link, setting)
+
+
+def _count_lines(path: Path) -> int:
+    if not path.is_file():
+        return 0
+    with path.open("rb") as file:
+        return sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 16), b""))

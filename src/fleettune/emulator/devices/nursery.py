@@ -1,0 +1,127 @@
+"""The parent of a machine's devices. It loads what they have in common, then forks them, so that they share it.
+
+It never uses gRPC itself, whose threads would not survive a fork.
+"""
+
+import ctypes
+import gc
+import json
+import os
+import socket
+import sys
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from fleettune.coordinator.planning import smallest_plan_bytes
+from fleettune.device.examples import Examples, Source, encoder
+from fleettune.emulator.devices.board import OVER_CAP_CODE, RESTART_CODE, Board
+from fleettune.emulator.devices.life import Life
+from fleettune.emulator.disks import replace_disk
+from fleettune.emulator.meter import status_bytes
+from fleettune.emulator.share import Share
+from fleettune.launch.children import die_with
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.base import BaseModel
+from fleettune.model.halves import DeviceHalf
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import HELLO
+from fleettune.wire.identity import Authority, Credentials
+from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import TryAgain
+
+_SCANNER_MB, _SCANNER_HEADROOM = 1024, 1.25
+"""Memory is scaled so that a scanner has this much more than the smallest plan needs, whatever the model."""
+_THREAD_STACK_BYTES = 256 << 10
+_HEAP_BYTES = 8 << 20
+"""The part of the fixed cost that cannot be measured beforehand: buffers, examples, and threads that come later."""
+
+
+def raise_devices(share: Share, board: Board, tap: int | None) -> None:
+    cluster, authority = share.cluster, Authority.load(share.cluster.keys)
+    credentials = [authority.issue("device", spec.id) for spec in share.devices]
+    _shrink_thread_stacks()
+    _warm(BaseModel(cluster.model), cluster.token_limit)
+    gc.collect()
+    fixed_bytes = status_bytes(os.getpid(), "VmData") + _connection_bytes(credentials[0]) + _HEAP_BYTES
+    # The weights that every device needs are shared too, but come out of its own allowance.
+    _warm(base := BaseModel(cluster.model), cluster.token_limit)
+    scanner_bytes = _SCANNER_HEADROOM * smallest_plan_bytes(base.config, cluster.recipe, cluster.token_limit)
+    coordinators = [server.address for server in cluster.of_role("coordinator")]
+    life = Life(share, board, base, coordinators, fixed_bytes, scanner_bytes / _SCANNER_MB, tap)
+    gc.freeze()
+
+    living: dict[int, int] = {}
+
+    def start(index: int) -> None:
+        pid = board.rows["pid"][index] = _fork(partial(life.live, index, credentials[index]))
+        living[pid] = index
+
+    for index in range(len(share.devices)):
+        start(index)
+    while living:
+        pid, status = os.wait()
+        index, code = living.pop(pid), os.waitstatus_to_exitcode(status)
+        spec, row = share.devices[index], board.rows[index]
+        row["pid"] = 0
+        if code != RESTART_CODE:
+            row["exit_code"] = code
+            continue
+        if spec.restart_disk != "same":
+            replace_disk(share.device_folder(spec), life.old_disk(spec) if spec.restart_disk == "old" else None)
+        start(index)
+
+
+def _fork(work: Callable[[], None]) -> int:
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    code = 1
+    try:
+        die_with(parent)
+        work()
+        code = 0
+    except MemoryError:
+        code = OVER_CAP_CODE
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(code)
+
+
+def _warm(base: BaseModel, token_limit: int) -> None:
+    """Runs what every device will, so that no device pays for the imports, tables and buffers that this leaves."""
+    examples = Examples(Source("", lambda: [("Warm up.", "Done.")] * 64), encoder(base.folder, token_limit))
+    examples.fingerprint(0)
+    half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0)
+    half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))
+
+
+def _connection_bytes(credentials: Credentials) -> int:
+    """What gRPC's threads and tables add on this machine, found by a child that dials a port where nobody listens."""
+    reading, writing = os.pipe()
+
+    def dial() -> None:
+        before = status_bytes(os.getpid(), "VmData")
+        with socket.socket() as unanswered, suppress(TryAgain):
+            unanswered.bind(("127.0.0.1", 0))
+            GrpcLink(credentials).call(f"127.0.0.1:{unanswered.getsockname()[1]}", HELLO, pb.HelloRequest(), 5)
+        os.write(writing, b"%d" % (status_bytes(os.getpid(), "VmData") - before))
+
+    os.waitpid(_fork(dial), 0)
+    os.close(writing)
+    with os.fdopen(reading, "rb") as pipe:
+        return int(pipe.read())
+
+
+def _shrink_thread_stacks() -> None:
+    """A thread's whole stack counts against the cap, and the usual 8 MB each would dwarf everything else."""
+    libc, attributes = ctypes.CDLL(None), ctypes.create_string_buffer(128)
+    libc.pthread_attr_init(attributes)
+    libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(_THREAD_STACK_BYTES))
+    libc.pthread_setattr_default_np(attributes)
+
+
+if __name__ == "__main__":
+    raise_devices(Share.from_arguments(*sys.argv[1:4]), Board(json.loads(sys.argv[4])), json.loads(sys.argv[5]))

@@ -1,0 +1,23 @@
+"""A node's disk, put back to an earlier state. Logs and histories are witnesses, and are left as they are."""
+
+import shutil
+from pathlib import Path
+
+_witnesses = shutil.ignore_patterns("*.log", "*.log.*", "history.jsonl")
+
+
+def copy_disk(folder: Path, copy: Path) -> None:
+    shutil.rmtree(copy, ignore_errors=True)
+    shutil.copytree(folder, copy, ignore=_witnesses)
+
+
+def replace_disk(folder: Path, copy: Path | None) -> None:
+    """With no copy, the disk is empty."""
+    names = [path.name for path in folder.iterdir()]
+    for name in set(names) - _witnesses(folder, names):
+        if (folder / name).is_dir():
+            shutil.rmtree(folder / name)
+        else:
+            (folder / name).unlink()
+    if copy is not None:
+        shutil.copytree(copy, folder, dirs_exist_ok=True)

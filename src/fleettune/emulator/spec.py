@@ -1,0 +1,138 @@
+"""A workload folder's two descriptions, `workload.toml` and `devices.csv`, read and checked."""
+
+import csv
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Literal, Self
+
+from pydantic import BaseModel, ConfigDict, Field, NonNegativeFloat, PositiveFloat, PositiveInt, model_validator
+
+from fleettune.errors import UserError
+from fleettune.launch.reading import read_toml, validated
+
+Share = Annotated[float, Field(ge=0, le=1)]
+Role = Literal["split", "aggregator", "coordinator", "store"]
+Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew"]
+
+POINTS: dict[str, tuple[str, ...]] = {
+    "split": ("saving", "saved"),
+    "aggregator": ("saving", "saved", "acknowledging", "merging", "publishing", "published", "deleting"),
+    "coordinator": ("seating", "seated", "regrouped", "closing", "closed"),
+    "store": (),
+}
+"""The moments in each role's work at which a fault can be made to strike."""
+
+
+class _Checked(BaseModel):
+    model_config = ConfigDict(extra="forbid", frozen=True, allow_inf_nan=False)
+
+
+class Fault(_Checked):
+    night: PositiveInt
+    at: Share
+    role: Role
+    count: PositiveInt = 1
+    action: Action
+    for_s: NonNegativeFloat | None = None
+    point: str | None = None
+    direction: Literal["both", "in", "out"] = "both"
+    by_s: float = 3600.0
+    alone: bool = False
+    """Waits until every server of the role is back from earlier faults."""
+
+    @model_validator(mode="after")
+    def _suits_its_role(self) -> Self:
+        if self.point is not None and self.point not in POINTS[self.role]:
+            fix = f"choose from {', '.join(POINTS[self.role])}" if POINTS[self.role] else "leave `point` out"
+            raise ValueError(f"the role {self.role} has no point {self.point!r}: {fix}")
+        if self.action == "clock_skew" and self.role == "store":
+            raise ValueError("a store node's clock cannot be skewed without root: choose another role")
+        return self
+
+
+class DeviceSpec(_Checked):
+    """A row of `devices.csv`."""
+
+    id: str = Field(pattern=r"^[A-Za-z0-9-]+$", max_length=57)
+    kind: str
+    memory_mb: PositiveFloat
+    slowdown: float = Field(default=1.0, ge=1)
+    rtt_ms: NonNegativeFloat = 0.0
+    mbit_s: NonNegativeFloat = 0.0
+    join_s: NonNegativeFloat = 0.0
+    silent_at: Share | None = None
+    silent_for_s: NonNegativeFloat | None = None
+    behaviour: Literal["duplicate", "late", "replay", "nan", "huge"] | None = None
+
+    lost_acks: float = Field(default=0.0, ge=0, lt=1)
+    lost_replies: float = Field(default=0.0, ge=0, lt=1)
+    deaf_at: Share | None = None
+    deaf_for_s: NonNegativeFloat = 10.0
+    restart_at: Share | None = None
+    restart_point: Literal["step", "sending", "acknowledged"] = "step"
+    restart_disk: Literal["same", "old", "empty"] = "same"
+    clock_skew_s: float = 0.0
+
+    @property
+    def is_normal(self) -> bool:
+        return self.slowdown == 1 and self.silent_at is None and self.behaviour is None
+
+
+class _Header(_Checked):
+    name: str
+    nights: PositiveInt
+    window_s: PositiveFloat
+    faults: list[Fault] = []
+
+    @model_validator(mode="after")
+    def _faults_fall_on_its_nights(self) -> Self:
+        if (last := max((fault.night for fault in self.faults), default=0)) > self.nights:
+            raise ValueError(f"a fault is set for night {last}: move it, or raise `nights` from {self.nights}")
+        return self
+
+
+@dataclass(frozen=True)
+class Workload:
+    folder: Path
+    name: str
+    nights: int
+    window_s: float
+    faults: list[Fault]
+    devices: list[DeviceSpec]
+
+    @classmethod
+    def read(cls, folder: Path) -> Self:
+        path = folder / "workload.toml"
+        if not path.is_file():
+            raise UserError(f"{folder} has no workload.toml: name a workload, or write one with `fleettune workload`.")
+        header = validated(_Header, read_toml(path), str(path))
+        devices = _read_devices(folder / "devices.csv")
+        return cls(folder.resolve(), header.name, header.nights, header.window_s, header.faults, devices)
+
+    @property
+    def last_join_s(self) -> float:
+        return max((device.join_s for device in self.devices if device.join_s < self.window_s), default=0.0)
+
+    def data_folder(self, device: DeviceSpec) -> Path:
+        return self.folder / "data" / device.id
+
+
+def _read_devices(path: Path) -> list[DeviceSpec]:
+    devices = []
+    try:
+        with path.open(newline="", encoding="utf-8-sig") as file:
+            for row in (rows := csv.DictReader(file)):
+                place = f"{path}, line {rows.line_num}"
+                if None in row:
+                    raise UserError(f"{place}: there are more values than columns: remove the extra ones.")
+                given = {column.strip(): value.strip() for column, value in row.items() if value and value.strip()}
+                devices.append(validated(DeviceSpec, given, place))
+    except (OSError, UnicodeDecodeError, csv.Error) as error:
+        raise UserError(f"Cannot read {path} ({error}): a workload needs it, as CSV in UTF-8.") from None
+    if not devices:
+        raise UserError(f"{path} lists no device: add a row for each.")
+    name, count = Counter(device.id for device in devices).most_common(1)[0]
+    if count > 1:
+        raise UserError(f"{path} lists {name} {count} times: give each device its own id.")
+    return devices

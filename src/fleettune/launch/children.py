@@ -1,0 +1,67 @@
+"""Child processes that cannot outlive their parent, however it ends."""
+
+import asyncio
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import Any
+
+_PR_SET_PDEATHSIG = 1
+_WATCH_S = 0.05
+_ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+
+_prctl = ctypes.CDLL(None).prctl
+
+
+def die_with(parent: int) -> None:
+    """Call in the child. It is killed when the thread that started it ends."""
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+class Child:
+    """A Python module that runs on one core, in a process group of its own, which Ctrl-C does not reach."""
+
+    def __init__(self, module_and_arguments: Sequence[object], environment: Mapping[str, str] = {}, **how: Any) -> None:
+        parent = os.getpid()
+        self._process = subprocess.Popen(
+            [sys.executable, "-m", *map(str, module_and_arguments)],
+            env={"GRPC_VERBOSITY": "ERROR", **os.environ, **_ONE_THREAD, **environment},
+            stdin=subprocess.DEVNULL,
+            start_new_session=True,
+            preexec_fn=lambda: die_with(parent),
+            **how,
+        )
+        self.pid = self._process.pid
+
+    @property
+    def exit_code(self) -> int | None:
+        return self._process.poll()
+
+    async def wait(self) -> int:
+        while (code := self.exit_code) is None:
+            await asyncio.sleep(_WATCH_S)
+        return code
+
+    def signal_group(self, number: int) -> None:
+        if self.exit_code is None:
+            with suppress(ProcessLookupError):
+                os.killpg(self.pid, number)
+
+    def kill(self) -> None:
+        self.signal_group(signal.SIGKILL)
+        self._process.wait()
+
+    async def stop(self, patience_s: float) -> None:
+        """Asks it to end, and kills it if it has not in that time."""
+        self._process.terminate()
+        try:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self.wait(), patience_s)
+        finally:
+            self.kill()

@@ -1,0 +1,93 @@
+"""Runs one server of a cluster file: `python -m fleettune.launch.serve CLUSTER_FILE NAME`."""
+
+import asyncio
+import logging
+import os
+import resource
+import signal
+import sys
+from contextlib import suppress
+from dataclasses import dataclass
+from importlib import import_module
+from pathlib import Path
+
+import uvloop
+
+from fleettune.errors import UserError, first_user_error
+from fleettune.launch.cluster import Cluster, Server
+from fleettune.launch.logs import log_to_stderr
+from fleettune.model.base import BaseModel
+from fleettune.store.client import Store
+from fleettune.store.context import Context
+from fleettune.store.node import StoreNode, run_store_node
+from fleettune.wire.identity import Authority
+from fleettune.wire.seal import Seal
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Wiring:
+    """Where a server listens and where it dials the store, for when something stands in between."""
+
+    port: int
+    store: list[list[str]]
+
+
+def serve(cluster_file: Path, name: str, wiring: Wiring | None = None) -> None:
+    """SIGTERM drains the server. A mistake that only the operator can mend ends it with `os.EX_CONFIG`."""
+    log_to_stderr()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    try:
+        cluster = Cluster.load(cluster_file)
+        if (server := cluster.servers.get(name)) is None:
+            raise UserError(f"{cluster_file} has no server {name!r}: choose from {', '.join(cluster.servers)}.")
+        uvloop.run(_run(cluster, server, wiring or Wiring(server.port, cluster.store_addresses)))
+    except* UserError as errors:
+        log.error("%s", first_user_error(errors))
+        os._exit(os.EX_CONFIG)
+
+
+async def _run(cluster: Cluster, server: Server, wiring: Wiring) -> None:
+    log.info("starting %s at %s", server.name, server.address)
+    authority, keys = Authority.load(cluster.keys), cluster.folder(server) / "keys"
+    credentials = authority.issue(server.role, server.name, hosts=[server.host] if server.role == "store" else [])
+    credentials.save(keys)
+    task, loop = asyncio.current_task(), asyncio.get_running_loop()
+    assert task is not None
+    loop.add_signal_handler(signal.SIGTERM, task.cancel)
+    with suppress(asyncio.CancelledError):
+        if server.role == "store":
+            return await run_store_node(_store_node(cluster, server, wiring, keys))
+        role = import_module(f"fleettune.{server.role}.server")
+        context = Context(
+            credentials=credentials,
+            seal=Seal(authority.seal_key),
+            address=server.address,
+            listen=f"{server.listen_host}:{wiring.port}",
+            base=BaseModel(cluster.model),
+            store=await Store.connect(wiring.store, keys),
+            recipe=cluster.recipe,
+            token_limit=cluster.token_limit,
+            stopping=asyncio.Event(),
+        )
+        loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
+        try:
+            await role.run(context, getattr(cluster, server.role))
+        finally:
+            await context.store.close()
+
+
+def _store_node(cluster: Cluster, server: Server, wiring: Wiring, keys: Path) -> StoreNode:
+    group, index = divmod(cluster.of_role("store").index(server), len(wiring.store[0]))
+    addresses = list(wiring.store[group])
+    addresses[index] = f"{server.host}:{wiring.port}"
+    first, second, third = addresses
+    max_bytes = int(cluster.store.max_gb * 2**30)
+    folder = cluster.folder(server)
+    return StoreNode(server.name, folder, keys, group, index, (first, second, third), server.listen_host, max_bytes)
+
+
+if __name__ == "__main__":
+    serve(Path(sys.argv[1]), sys.argv[2])
