@@ -86,7 +86,7 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
         device.sighting, device.excuse, device.strikes = None, None, 0
     for cluster in state.clusters.values():
         cluster.earlier_nights += cluster.trained > 0
-        cluster.trained, cluster.cycle_ends = 0, 0.0
+        cluster.trained, cluster.cycle_ends, cluster.step_s = 0, 0.0, 0.0
     return None
 
 
@@ -156,8 +156,8 @@ def _seat(state: State, record: r.Seating) -> Verdict:
         return BEHIND
 
     if state.time >= cluster.cycle_ends:
-        cluster.cycle_ends, cluster.cycle_s = min(state.time + record.cycle_s, state.round.ends_at), record.cycle_s
-    ends = max(cluster.cycle_ends, min(state.time + record.at_least_s, state.round.ends_at))
+        cluster.cycle_ends, cluster.cycle_s = min(state.time + record.cycle_s, state.round.last_call), record.cycle_s
+    ends = max(cluster.cycle_ends, min(state.time + record.at_least_s, state.round.last_call))
     leg = Leg(state.number, record, cluster.head, state.time, cluster.cycle_ends, ends)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     _void_leg(state, device)
@@ -232,13 +232,13 @@ def _publish(state: State, record: r.Publish) -> Verdict:
 
 def _typical_step_s(works: list[r.Work]) -> float:
     """The median over steps, not over legs, so that many slow devices doing little do not set the pace."""
-    works = sorted(works, key=lambda work: work.seconds / work.steps)
+    works = sorted(works, key=lambda work: work.seconds / max(work.steps, 1))
     steps_to_median = sum(work.steps for work in works) / 2
     for work in works:
         steps_to_median -= work.steps
         if steps_to_median <= 0:
             break
-    return work.seconds / work.steps
+    return work.seconds / max(work.steps, 1)
 
 
 def _renumber(state: State, record: r.Republish | r.Rollback) -> Verdict:

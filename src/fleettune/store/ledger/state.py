@@ -24,6 +24,11 @@ class Round(Struct):
     def ends_at(self) -> float:
         return self.opened_at + self.window_s
 
+    @property
+    def last_call(self) -> float:
+        """No leg runs past this, so that its update is in before the round closes."""
+        return self.ends_at - min(self.window_s / 20, 60)
+
 
 class Version(Struct, frozen=True):
     number: int
@@ -78,6 +83,7 @@ class Cluster(Struct):
     term: int = 0
     pending: dict[int, Saved] = {}
     cycle_ends: float = 0.0
+    """0 once the cycle has its version."""
     cycle_s: float = 0.0
     merged_through: float = 0.0
     step_s: float = 0.0
