@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
+from statistics import harmonic_mean
 
 import click
 import numpy as np
@@ -26,7 +27,10 @@ VERSION_RANK, SERVER_RANK, RATE = 32, 16, 1e-3
 
 
 class Clock(Counter):
-    """Processor seconds by purpose."""
+    """Processor seconds by purpose, and the core's rate meanwhile: a neighbour on the same core can halve it."""
+
+    def __init__(self) -> None:
+        self.rates: list[float] = []
 
     @contextmanager
     def on(self, purpose: str) -> Iterator[None]:
@@ -42,15 +46,13 @@ class Clock(Counter):
 
 
 def matrix_rate() -> float:
-    """The core's float32 rate in numpy's BLAS, at its best over large and small products."""
-    best = 0.0
-    for rows, inner, columns, repeats in (2048, 2048, 2048, 3), (384, 128, 384, 200):
-        a, b, out = (np.ones(shape, np.float32) for shape in ((rows, inner), (inner, columns), (rows, columns)))
-        for _ in range(repeats):
-            started = time.perf_counter()
-            np.matmul(a, b, out=out)
-            best = max(best, 2 * rows * inner * columns / (time.perf_counter() - started))
-    return best
+    """The core's float32 rate in numpy's BLAS over the next few milliseconds, on a product that stays in the cache."""
+    a, b, out = (np.ones(shape, np.float32) for shape in ((384, 128), (128, 384), (384, 384)))
+    np.matmul(a, b, out=out)
+    started = time.thread_time()
+    for _ in range(20):
+        np.matmul(a, b, out=out)
+    return 20 * 2 * a.size * b.shape[1] / (time.thread_time() - started)
 
 
 def random_version(config: ModelConfig, random: np.random.Generator) -> Adapter:
@@ -73,6 +75,7 @@ def train(engine: Engine, version: Adapter, legs: list[list[Batch]], cut: int, r
         devices = [DeviceHalf(engine.base, version, cut, rank, RATE) for _ in legs]
     for batches in zip(*legs, strict=True):
         gradients = []
+        clock.rates.append(matrix_rate())
         for device, server, batch in zip(devices, servers, batches, strict=True):
             with clock.on("device step"):
                 hidden_TD = device.forward(batch)
@@ -124,11 +127,11 @@ def main(
 
     train(engine, version, [legs[0][:1]], cut, rank, keep_graph)  # reads the weights
     clocks = [train(engine, version, legs, cut, rank, keep_graph) for _ in range(repeats)]
-    peak = matrix_rate()
-    click.echo(f"{build} kernels, cut {cut}, batch {batch}; the core multiplies at {peak / 1e9:.0f} GFLOP/s")
+    rates = ", ".join(f"{harmonic_mean(clock.rates) / 1e9:.0f}" for clock in clocks)
+    click.echo(f"{build} kernels, cut {cut}, batch {batch}; the core multiplied at {rates} GFLOP/s")
     for side, flops in useful.items():
         parts = {part: np.median([x[f"{side} {part}"] for x in clocks]) for part in ("step", "codec", "set-up")}
-        shares = sorted(flops / clock[f"{side} step"] / peak for clock in clocks)
+        shares = sorted(flops / clock[f"{side} step"] / harmonic_mean(clock.rates) for clock in clocks)
         times = ", ".join(f"{part} {1e3 * seconds / len(layouts):.2f}" for part, seconds in parts.items())
         click.echo(
             f"{side}: {tokens / sum(parts.values()):,.0f} tokens/s; ms a step: {times}; "

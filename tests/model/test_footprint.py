@@ -39,6 +39,7 @@ def packed_version(config, layers):
     return pack(of_layers(initial_adapter(config, VERSION_RANK), layers), VERSION_CODEC)
 
 
+@pytest.mark.usefixtures("build")
 @pytest.mark.parametrize(("cut", "rank", "examples"), [(1, 4, 2), (1, 4, 8), (2, 8, 16), (2, 32, 4)])
 def test_a_device_peaks_where_the_planner_expects(folder, cut, rank, examples):
     base = BaseModel(folder)

@@ -29,14 +29,9 @@ class Layout:
         return self.positions + len(self.lengths)
 
     @cached_property
-    def places_T(self) -> Indices:
-        """Each position's place in its own example."""
-        return np.concatenate([np.arange(length) for length in self.lengths])
-
-    @cached_property
     def answer_rows_A(self) -> Indices:
-        first_answer_T = np.repeat(np.subtract(self.lengths, self.answers), self.lengths)
-        return np.flatnonzero(self.places_T >= first_answer_T)
+        prompt_positions_so_far = np.cumsum(np.subtract(self.lengths, self.answers))
+        return np.arange(self.answer_positions) + np.repeat(prompt_positions_so_far, self.answers)
 
 
 @dataclass(frozen=True)

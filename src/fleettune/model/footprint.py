@@ -3,20 +3,22 @@
 import math
 
 from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.projection import folds
 from fleettune.model.weights import TILE, is_kept
 
 _FLOAT = 4
+_USUAL_RANK = 16  # the fused kernels also keep each product with a first factor, a fifteenth of a graph at this rank
 
 
 def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, positions: int) -> int:
-    """A device's peak above the runtime's fixed cost."""
+    """A device's peak above the runtime's fixed cost, in the numpy kernels. The fused ones need a little less."""
     tables = [(config.vocab, config.width)] * (1 if config.tied_head else 2)
     matrices = [config.shape(projection) for projection in PROJECTIONS]
     weights = sum(math.prod(shape) for shape in tables + matrices * cut if is_kept(shape))
     tiles = 0 if all(map(is_kept, matrices)) else 5 * TILE // 2
-    factors = cut * _direction(config) * (version_rank + 3 * rank)
-    backward = positions * (cut * _graph(config) + 4 * config.mlp_width + 3 * config.width) + tiles
-    return _FLOAT * (weights + factors + max(backward, 3 * cut * rank * _direction(config)))
+    leg = cut * (_start(config, version_rank) + 3 * rank * _direction(config))
+    backward = positions * (cut * _graph(config) + 3 * config.mlp_width + 2 * config.width) + tiles
+    return _FLOAT * (weights + leg + max(backward, 3 * cut * rank * _direction(config)))
 
 
 def seat_bytes(config: ModelConfig, cut: int, rank: int, positions: int) -> int:
@@ -25,27 +27,36 @@ def seat_bytes(config: ModelConfig, cut: int, rank: int, positions: int) -> int:
 
 
 def graph_bytes(config: ModelConfig, cut: int, positions: int) -> int:
-    """What it holds besides, between a step's two trips, if it keeps the graph."""
-    return _FLOAT * positions * ((config.layers - cut) * _graph(config) - config.width)
+    """What it holds besides, between a step's two trips, if it keeps the graph and every position is an answer."""
+    between_factors = len(PROJECTIONS) * _USUAL_RANK if folds(config) else 0
+    return _FLOAT * positions * ((config.layers - cut) * (_graph(config) + between_factors) - config.width)
 
 
 def start_bytes(config: ModelConfig, version_rank: int) -> int:
-    """What it holds for each version that legs start from."""
-    return _FLOAT * config.layers * version_rank * _direction(config)
+    """What it holds for each version that legs start from. No leg runs the first layer there."""
+    return _FLOAT * (version_rank * _direction(config) + (config.layers - 1) * _start(config, version_rank))
 
 
 def device_flops(config: ModelConfig, cut: int, rank: int) -> float:
     """For each position, forward and backward. Attention's own products, a few percent, are left out."""
-    return cut * _layer_flops(config, rank)
+    return cut * _flops(config, rank, PROJECTIONS) - _flops(config, 0, ("q", "k", "v")) / 2
 
 
 def server_flops(config: ModelConfig, cut: int, rank: int, answer_share: float) -> float:
-    """The same for the server half, whose head runs only at the answer positions."""
-    return (config.layers - cut) * _layer_flops(config, rank) + answer_share * 4 * config.vocab * config.width
+    """The same for the server half, where the head and most of the last layer run only at the answer positions."""
+    everywhere = (config.layers - cut - 1) * _flops(config, rank, PROJECTIONS) + _flops(config, rank, ("k", "v"))
+    at_answers = _flops(config, rank, ("q", "o", "gate", "up", "down")) + 4 * config.vocab * config.width
+    return everywhere + answer_share * at_answers
 
 
-def _layer_flops(config: ModelConfig, rank: int) -> float:
-    return 4 * sum(math.prod(config.shape(projection)) for projection in PROJECTIONS) + 6 * rank * _direction(config)
+def _flops(config: ModelConfig, rank: int, projections: tuple[str, ...]) -> int:
+    return sum(4 * math.prod(config.shape(name)) + 6 * rank * sum(config.shape(name)) for name in projections)
+
+
+def _start(config: ModelConfig, version_rank: int) -> int:
+    """The values in one layer of a version, with its two folded copies of each matrix."""
+    folded = 2 * sum(math.prod(config.shape(projection)) for projection in PROJECTIONS) if folds(config) else 0
+    return version_rank * _direction(config) + folded
 
 
 def _direction(config: ModelConfig) -> int:

@@ -20,9 +20,10 @@ class Folded(NamedTuple):
     """A small matrix with the version's frozen directions added in, so that they cost a step nothing."""
 
     matrix_OI: Floats
+    matrix_IO: Floats  # again, so that each direction reads its own in order
 
     def forward(self, x_TI: Floats) -> Floats:
-        return x_TI @ self.matrix_OI.T
+        return x_TI @ self.matrix_IO
 
     def backward(self, gradient_TO: Floats) -> Floats:
         return gradient_TO @ self.matrix_OI
@@ -48,6 +49,7 @@ class Shared(NamedTuple):
 
 
 class Projection(NamedTuple):
+    key: tuple[int, str]  # in an adapter
     frozen: Folded | Shared
     bias_O: Floats | None
     trained: Factors
@@ -70,9 +72,9 @@ class Start:
         if (layer, projection) not in self._frozen:
             a_RI, b_RO = (factor[self.rank :] for factor in self.version[layer, projection])
             weight = self.base.matrix(layer, projection)
-            self._frozen[layer, projection] = (
-                Folded(np.add(weight.values, b_RO.T @ a_RI, dtype=np.float32))
-                if folds(self.base.config)
-                else Shared(weight, Factors(a_RI, b_RO))
-            )
+            if folds(self.base.config):
+                matrix_OI = np.add(weight.values, b_RO.T @ a_RI, dtype=np.float32)
+                self._frozen[layer, projection] = Folded(matrix_OI, matrix_OI.T.copy())
+            else:
+                self._frozen[layer, projection] = Shared(weight, Factors(a_RI, b_RO))
         return self._frozen[layer, projection]

@@ -4,11 +4,10 @@ from functools import cache
 
 import numpy as np
 
-from fleettune.model.arrays import Floats, Indices
+from fleettune.model.arrays import Floats
 from fleettune.model.config import ModelConfig
 
 
-@cache
 def rope_frequencies(config: ModelConfig) -> Floats:
     frequencies = config.rope_theta ** -(np.arange(0, config.head_dim, 2) / config.head_dim)
     if scaling := config.rope_scaling:
@@ -18,7 +17,10 @@ def rope_frequencies(config: ModelConfig) -> Floats:
     return frequencies.astype(np.float32)
 
 
-def rope_angles(config: ModelConfig, places_T: Indices) -> tuple[Floats, Floats]:
-    """The cosine and sine by which each position turns each pair of a head's values."""
-    angles = np.arange(places_T.max() + 1, dtype=np.float32)[:, None] * rope_frequencies(config)
-    return np.cos(angles).take(places_T, axis=0), np.sin(angles).take(places_T, axis=0)
+@cache
+def rope_angles(config: ModelConfig, places: int) -> tuple[Floats, Floats]:
+    """The cosine and sine by which each of an example's first places, or more, turns each pair of a head's values."""
+    if places.bit_count() > 1:
+        return rope_angles(config, 1 << places.bit_length())
+    angles = np.arange(places, dtype=np.float32)[:, None] * rope_frequencies(config)
+    return np.cos(angles), np.sin(angles)

@@ -6,27 +6,26 @@ from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
-from fleettune.model.layer import Graph, Layer
+from fleettune.model.layer import Graph, LastLayer, Layer
 from fleettune.model.optimizer import Optimizer
 from fleettune.model.projection import Start
-from fleettune.model.rope import rope_angles
 
 
 class Stack:
     def __init__(self, start: Start, layers: range, rate: float) -> None:
-        self._config = start.base.config
         self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
         self._parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
         self._trained = self._as_factors(self._parameters)
         self._optimizer = Optimizer(self._parameters, rate)
-        self._layers = [Layer(start, index, self._trained) for index in layers]
+        last = start.base.config.layers - 1
+        self._layers = [(LastLayer if i == last else Layer)(start, i, self._trained) for i in layers]
 
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
         """The model's last layer gives only the answer positions."""
-        angles, graphs = rope_angles(self._config, layout.places_T), []
+        graphs = []
         hidden_TD = np.ascontiguousarray(hidden_TD, np.float32)
         for layer in self._layers:
-            hidden_TD, graph = layer.forward(hidden_TD, layout, angles)
+            hidden_TD, graph = layer.forward(hidden_TD, layout)
             if keep_graph:
                 graphs.append(graph)
             del graph  # or it would live through the next layer

@@ -1,15 +1,13 @@
 """The kernels in C: this side picks the build for the processor and makes room for the results."""
 
-from array import array
 from collections.abc import Sequence
 from importlib import import_module
 from importlib.util import find_spec
-from itertools import chain
 from types import ModuleType
 
 import numpy as np
 
-from fleettune.model.arrays import Factors, Floats
+from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.config import ModelConfig
 from fleettune.model.kernels.interface import Group, Heads
 from fleettune.model.projection import Folded, folds
@@ -33,40 +31,35 @@ def runnable() -> dict[str, "Fused"]:
 class Fused:
     def __init__(self, native: ModuleType) -> None:
         self._native = native
-        self.rotate, self.adam_step, self.encode_blocks = native.rotate, native.adam_step, native.encode_blocks
+        self.adam_step, self.encode_blocks = native.adam_step, native.encode_blocks
 
     def project(self, group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], bytes]:
         outputs = tuple(self._empty(len(x), each.trained.b_RO.shape[1]) for each in group.projections)
         return outputs, self._native.project(_flatten(group), x, start, outputs)
 
     def project_gradient(
-        self,
-        group: Group,
-        x: Floats,
-        saved: bytes,
-        gradients: Sequence[Floats],
-        into: Sequence[Factors],
-        sum_: Floats | None,
-    ) -> None:
-        self._native.project_gradient(_flatten(group, into), x, saved, tuple(gradients), sum_)
+        self, group: Group, x: Floats, saved: bytes, gradients: Sequence[Floats], into: Adapter, start: Floats | None, wanted: bool
+    ) -> Floats:
+        out = self._empty(*x.shape) if wanted else None
+        self._native.project_gradient(_flatten(group, into), x, saved, tuple(gradients), start, out)
+        return x[:0] if out is None else out
 
     def mlp(self, group: Group, x_TD: Floats) -> tuple[Floats, bytes]:
         out_TD = self._empty(*x_TD.shape)
         return out_TD, self._native.mlp(_flatten(group), x_TD, out_TD)
 
     def mlp_gradient(
-        self, group: Group, x_TD: Floats, saved: bytes, gradient_TD: Floats, into: Sequence[Factors]
+        self, group: Group, x_TD: Floats, saved: bytes, gradient_TD: Floats, into: Adapter
     ) -> Floats:
         self._native.mlp_gradient(_flatten(group, into), x_TD, saved, gradient_TD, out_TD := self._empty(*x_TD.shape))
         return out_TD
 
-    def attend(self, q: Floats, k: Floats, v: Floats, heads: Heads) -> Floats:
-        self._native.attend((q, k, v), _counts(heads), heads.width, out := self._empty(*q.shape))
+    def attend(self, qkv: Sequence[Floats], heads: Heads) -> Floats:
+        self._native.attend(tuple(qkv), heads, out := self._empty(*qkv[0].shape))
         return out
 
-    def attend_gradient(self, q: Floats, k: Floats, v: Floats, heads: Heads, gradient: Floats) -> Sequence[Floats]:
-        gradients = self._empty(*q.shape), self._empty(*k.shape), self._empty(*v.shape)
-        self._native.attend((q, k, v), _counts(heads), heads.width, gradient, gradients)
+    def attend_gradient(self, qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
+        self._native.attend(tuple(qkv), heads, gradient, gradients := tuple(self._empty(*x.shape) for x in qkv))
         return gradients
 
     def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
@@ -86,13 +79,9 @@ class Fused:
         return np.ndarray((rows, columns), np.float32, memory, 4 * self._native.misalignment(memory))
 
 
-def _flatten(group: Group, into: Sequence[Factors] = ()) -> tuple:
+def _flatten(group: Group, into: Adapter | None = None) -> tuple:
     parts = []
-    for index, (frozen, bias_O, trained) in enumerate(group.projections):
+    for key, frozen, bias_O, trained in group.projections:
         assert isinstance(frozen, Folded)
-        parts.append((frozen.matrix_OI, bias_O, *trained, *(into[index] if into else ())))
+        parts.append((frozen.matrix_IO, bias_O, *trained, *into[key]) if into else (frozen.matrix_OI, bias_O, *trained))
     return *(group.norm or (None, 0.0)), *parts
-
-
-def _counts(heads: Heads) -> bytes:
-    return array("q", chain.from_iterable(zip(heads.keys, heads.queries, strict=True))).tobytes()

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any, NamedTuple, Protocol
 
-from fleettune.model.arrays import Factors, Floats
+from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.projection import Projection
 from fleettune.model.weights import Weight
 
@@ -23,9 +23,14 @@ class Group(NamedTuple):
 class Heads(NamedTuple):
     """How to read attention's tensors. An example's queries are its last positions."""
 
-    keys: tuple[int, ...]
+    keys: tuple[int, ...]  # of each example
     queries: tuple[int, ...]
-    width: int
+    cosine: Floats  # RoPE's, for each place in an example and each pair of a head's values
+    sine: Floats
+
+    @property
+    def width(self) -> int:
+        return 2 * self.sine.shape[1]
 
 
 class Kernels(Protocol):
@@ -33,31 +38,22 @@ class Kernels(Protocol):
         """Each projection of the normed input. A group of one may be added to `start`."""
 
     def project_gradient(
-        self,
-        group: Group,
-        x: Floats,
-        saved: Any,
-        gradients: Sequence[Floats],
-        into: Sequence[Factors],
-        sum_: Floats | None,
-    ) -> None:
-        """Writes the factors' gradients, and adds the input's to `sum_` if there is one."""
+        self, group: Group, x: Floats, saved: Any, gradients: Sequence[Floats], into: Adapter, start: Floats | None, wanted: bool
+    ) -> Floats:
+        """Writes the factors' gradients, and returns `start` plus the input's, or no rows if that is not wanted."""
 
     def mlp(self, group: Group, x_TD: Floats) -> tuple[Floats, Any]:
         """The input plus down(silu(gate) * up)."""
 
     def mlp_gradient(
-        self, group: Group, x_TD: Floats, saved: Any, gradient_TD: Floats, into: Sequence[Factors]
+        self, group: Group, x_TD: Floats, saved: Any, gradient_TD: Floats, into: Adapter
     ) -> Floats:
         """Writes the factors' gradients, and returns the input's."""
 
-    def rotate(self, x: Floats, cosine: Floats, sine: Floats) -> None:
-        """RoPE on every head, in place. Its gradient is the same turn backwards: negate the sine."""
+    def attend(self, qkv: Sequence[Floats], heads: Heads) -> Floats:
+        """Turns the queries and keys by RoPE, in place. Then causal attention within each example."""
 
-    def attend(self, q: Floats, k: Floats, v: Floats, heads: Heads) -> Floats:
-        """Causal attention within each example."""
-
-    def attend_gradient(self, q: Floats, k: Floats, v: Floats, heads: Heads, gradient: Floats) -> Sequence[Floats]:
+    def attend_gradient(self, qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
         """Works the weights out again, so that a graph's size does not depend on its examples' lengths."""
 
     def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:

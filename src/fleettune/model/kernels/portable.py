@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from fleettune.model.arrays import Factors, Floats
+from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.kernels.interface import Group, Heads, Norm
 from fleettune.model.projection import Projection
 from fleettune.model.weights import Weight
@@ -21,15 +21,17 @@ def project(group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Flo
 
 
 def project_gradient(
-    group: Group, x: Floats, saved: None, gradients: Sequence[Floats], into: Sequence[Factors], sum_: Floats | None
-) -> None:
+    group: Group, x: Floats, saved: None, gradients: Sequence[Floats], into: Adapter, start: Floats | None, wanted: bool
+) -> Floats:
     normed = rms_norm(x, group.norm) if group.norm else x
-    thin = [_factor_gradients(p, normed, *rest) for p, *rest in zip(group.projections, gradients, into, strict=True)]
-    if sum_ is not None:
-        normed = np.zeros_like(x)
-        for projection, gradient_TO, gradient_TR in zip(group.projections, gradients, thin, strict=True):
-            normed += _backward(projection, gradient_TO, gradient_TR)
-        sum_ += rms_norm_gradient(x, group.norm, normed) if group.norm else normed
+    total = np.zeros_like(x if wanted else x[:0])
+    for projection, gradient_TO in zip(group.projections, gradients, strict=True):
+        gradient_TR = _factor_gradients(projection, normed, gradient_TO, into)
+        if wanted:
+            total += _backward(projection, gradient_TO, gradient_TR)
+    if wanted and group.norm:
+        total = rms_norm_gradient(x, group.norm, total)
+    return start + total if wanted and start is not None else total
 
 
 def mlp(group: Group, x_TD: Floats) -> tuple[Floats, Sequence[Floats]]:
@@ -41,13 +43,13 @@ def mlp(group: Group, x_TD: Floats) -> tuple[Floats, Sequence[Floats]]:
 
 
 def mlp_gradient(
-    group: Group, x_TD: Floats, saved: Sequence[Floats], gradient_TD: Floats, into: Sequence[Factors]
+    group: Group, x_TD: Floats, saved: Sequence[Floats], gradient_TD: Floats, into: Adapter
 ) -> Floats:
     """Works in the memory of what was saved: these are a step's widest tensors."""
     (gate_TF, up_TF), down = saved, group.projections[2]
     silu_TF = _sigmoid(gate_TF)
     silu_TF *= gate_TF
-    gradient_TR = _factor_gradients(down, silu_TF * up_TF, gradient_TD, into[2])
+    gradient_TR = _factor_gradients(down, silu_TF * up_TF, gradient_TD, into)
     up_TF *= _sigmoid(gate_TF)
     gate_TF += 1
     gate_TF -= silu_TF
@@ -56,9 +58,7 @@ def mlp_gradient(
     gate_TF *= product_TF
     np.multiply(silu_TF, product_TF, out=up_TF)
     del silu_TF, product_TF
-    sum_TD = gradient_TD.copy()
-    project_gradient(Group(group.norm, group.projections[:2]), x_TD, None, saved, into[:2], sum_TD)
-    return sum_TD
+    return project_gradient(Group(group.norm, group.projections[:2]), x_TD, None, saved, into, gradient_TD, True)
 
 
 def rms_norm(x_TD: Floats, norm: Norm) -> Floats:
@@ -72,21 +72,16 @@ def rms_norm_gradient(x_TD: Floats, norm: Norm, gradient_TD: Floats) -> Floats:
     return scaled_TD
 
 
-def rotate(x: Floats, cosine: Floats, sine: Floats) -> None:
-    halves = x.reshape(len(x), -1, 2, cosine.shape[1])
-    first, second, cosine, sine = halves[:, :, 0], halves[:, :, 1], cosine[:, None], sine[:, None]
-    first[:], second[:] = first * cosine - second * sine, second * cosine + first * sine
-
-
-def attend(q: Floats, k: Floats, v: Floats, heads: Heads) -> Floats:
-    out = np.empty_like(q)
+def attend(qkv: Sequence[Floats], heads: Heads) -> Floats:
+    (q, k, v), out = qkv, np.empty_like(qkv[0])
+    _rotate(q, k, heads, heads.sine)
     for q_LK, out_LK, k_LK, v_LK in _by_example((q, out), (k, v), heads):
         out_LK[:] = _attention_weights(q_LK, k_LK) @ v_LK
     return out
 
 
-def attend_gradient(q: Floats, k: Floats, v: Floats, heads: Heads, gradient: Floats) -> Sequence[Floats]:
-    dq, dk, dv = np.empty_like(q), np.empty_like(k), np.empty_like(v)
+def attend_gradient(qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
+    (q, k, v), (dq, dk, dv) = qkv, map(np.empty_like, qkv)
     for q_LK, gradient_LK, dq_LK, k_LK, v_LK, dk_LK, dv_LK in _by_example((q, gradient, dq), (k, v, dk, dv), heads):
         weights_LL = _attention_weights(q_LK, k_LK)
         slopes_LL = gradient_LK @ v_LK.mT
@@ -96,6 +91,7 @@ def attend_gradient(q: Floats, k: Floats, v: Floats, heads: Heads, gradient: Flo
         dq_LK[:] = slopes_LL @ k_LK
         dk_LK[:] = (slopes_LL.mT @ q_LK).sum(axis=1, keepdims=True)
         dv_LK[:] = (weights_LL.mT @ gradient_LK).sum(axis=1, keepdims=True)
+    _rotate(dq, dk, heads, -heads.sine)
     return dq, dk, dv
 
 
@@ -142,11 +138,11 @@ def _forward(projection: Projection, x_TI: Floats) -> Floats:
     return y_TO
 
 
-def _factor_gradients(projection: Projection, x_TI: Floats, gradient_TO: Floats, into: Factors) -> Floats:
+def _factor_gradients(projection: Projection, x_TI: Floats, gradient_TO: Floats, into: Adapter) -> Floats:
     """Returns the gradient between the two factors."""
     gradient_TR = gradient_TO @ projection.trained.b_RO.T
-    np.matmul(gradient_TR.T, x_TI, out=into.a_RI)
-    np.matmul((x_TI @ projection.trained.a_RI.T).T, gradient_TO, out=into.b_RO)
+    np.matmul(gradient_TR.T, x_TI, out=into[projection.key].a_RI)
+    np.matmul((x_TI @ projection.trained.a_RI.T).T, gradient_TO, out=into[projection.key].b_RO)
     return gradient_TR
 
 
@@ -154,6 +150,14 @@ def _backward(projection: Projection, gradient_TO: Floats, gradient_TR: Floats) 
     gradient_TI = projection.frozen.backward(gradient_TO)
     gradient_TI += gradient_TR @ projection.trained.a_RI
     return gradient_TI
+
+
+def _rotate(q: Floats, k: Floats, heads: Heads, sines: Floats) -> None:
+    for x, counts in (q, heads.queries), (k, heads.keys):
+        places = np.concatenate([np.arange(keys - count, keys) for keys, count in zip(heads.keys, counts, strict=True)])
+        halves = x.reshape(len(x), -1, 2, heads.width // 2)
+        first, second, cosine, sine = halves[:, :, 0], halves[:, :, 1], heads.cosine[places, None], sines[places, None]
+        first[:], second[:] = first * cosine - second * sine, second * cosine + first * sine
 
 
 def _by_example(asked: Sequence[Floats], keyed: Sequence[Floats], heads: Heads) -> Iterator[list[Floats]]:

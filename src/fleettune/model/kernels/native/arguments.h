@@ -5,6 +5,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "attention.h"
 #include "layer.h"
 
 #define PARSE(tuple, ...) if (!PyArg_ParseTuple(tuple, __VA_ARGS__)) return 0
@@ -40,11 +41,13 @@ static int several(PyObject *tuple, void *matrices) {
     return 1;
 }
 
-/* (weight, bias, a, b), and for a backward pass also where the gradients of a and b go. */
+/* (weight, bias, a, b), and for a backward pass also where the gradients of a and b go. That pass gives the weight
+   transposed, so that both read their own copy from start to end. */
 static int projection(PyObject *tuple, Projection *p) {
     *p = (Projection){NONE};
     PARSE(tuple, "O&O&O&O&|O&O&", readable, &p->weight, readable, &p->bias, readable, &p->a, readable, &p->b,
           writable, &p->a_gradient, writable, &p->b_gradient);
+    if (p->a_gradient.values) p->weight = transposed(p->weight);
     const Index outputs = p->weight.rows, inputs = p->weight.columns, rank = p->a.rows;
     REQUIRE(outputs % LANES == 0 && inputs % LANES == 0 && (!p->bias.values || has_shape(p->bias, 1, outputs)));
     REQUIRE(rank > 0 && has_shape(p->a, rank, inputs) && has_shape(p->b, rank, outputs));
@@ -62,7 +65,24 @@ static int group_of(PyObject *tuple, void *address) {
     group->count = PyTuple_Size(tuple) - 2;
     for (Index i = 0; i < group->count; i++)
         if (!projection(parts[i], &group->projections[i])) return 0;
+    group->errands = (Errands){0};
+    for (Index i = 0; i < group->count; i++) group->projections[i].errands = &group->errands;
     REQUIRE(!gain.values || has_shape(gain, 1, group->projections[0].weight.columns));
+    return 1;
+}
+
+/* Fills in the heads' counts and longest, if the two tuples describe q and k exactly. */
+static int count_positions(Heads *heads, PyObject *keys, PyObject *queries, Matrix q, Matrix k) {
+    heads->longest = 0;
+    for (Index i = 0; i < heads->examples; i++) {
+        Index *counts = heads->counts[i];
+        if (!PyArg_Parse(PyTuple_GetItem(keys, i), "n", &counts[0])) return 0;
+        if (!PyArg_Parse(PyTuple_GetItem(queries, i), "n", &counts[1])) return 0;
+        REQUIRE(0 < counts[1] && counts[1] <= counts[0] && counts[0] <= heads->sines.rows);
+        k.rows -= counts[0], q.rows -= counts[1];
+        if (counts[0] > heads->longest) heads->longest = counts[0];
+    }
+    REQUIRE(q.rows == 0 && k.rows == 0);
     return 1;
 }
 

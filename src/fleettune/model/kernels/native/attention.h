@@ -12,16 +12,17 @@
 #define EACH_QUERY(i) _Pragma("omp simd") for (int i = 0; i < QUERIES; i++)
 typedef float Across[QUERIES];
 
-static void rotate(Matrix heads, Matrix cosines, Matrix sines) {
+/* RoPE on every head of an example's last positions. Its gradient is the same turn in the other direction. */
+static void rotate(Matrix heads, Matrix cosines, Matrix sines, Index length, float direction) {
     const Index half = cosines.columns;
     for (Index i = 0; i < heads.rows; i++) {
-        const float *cosine = row(cosines, i), *sine = row(sines, i);
+        const float *cosine = row(cosines, length - heads.rows + i), *sine = row(sines, length - heads.rows + i);
         for (float *x = row(heads, i); x < row(heads, i) + heads.columns; x += 2 * half)
 #pragma omp simd
             for (Index j = 0; j < half; j++) {
-                float first = x[j], second = x[half + j];
-                x[j] = first * cosine[j] - second * sine[j];
-                x[half + j] = second * cosine[j] + first * sine[j];
+                const float first = x[j], second = x[half + j];
+                x[j] = first * cosine[j] - second * (sine[j] * direction);
+                x[half + j] = second * cosine[j] + first * (sine[j] * direction);
             }
     }
 }
@@ -84,18 +85,30 @@ static void attend_head_gradient(Matrix q, Matrix k, Matrix v, Matrix gradient, 
     }
 }
 
+typedef struct {
+    Index examples, longest;
+    Index (*counts)[2]; /* each example's keys and queries */
+    Matrix cosines, sines;
+} Heads;
+
 /* Every head of every example: forward into out, or backward from it if there are gradients to fill. */
-static void attend(const Matrix *qkv, const int64_t *counts, Index examples, Index head_dim, Matrix out,
-                   const Matrix *gradients, float *scratch) {
-    const Index heads = qkv[0].columns / head_dim, sharers = qkv[0].columns / qkv[1].columns;
-    for (Index key = 0, query = 0; examples--; key += *counts++, query += *counts++)
-        for (Index head = 0; head < heads; head++) {
-#define KEYS(m) part(m, key, counts[0], head / sharers * head_dim, head_dim)
-#define ASKED(m) part(m, query, counts[1], head * head_dim, head_dim)
-            if (gradients[0].values)
-                attend_head_gradient(ASKED(qkv[0]), KEYS(qkv[1]), KEYS(qkv[2]), ASKED(out), ASKED(gradients[0]),
-                                     KEYS(gradients[1]), KEYS(gradients[2]), head % sharers > 0, scratch);
-            else
-                attend_head(ASKED(qkv[0]), KEYS(qkv[1]), KEYS(qkv[2]), ASKED(out), scratch);
+static void attend(const Matrix *qkv, Heads heads, Matrix out, const Matrix *gradients, float *scratch) {
+    const Index width = 2 * heads.sines.columns, sharers = qkv[0].columns / qkv[1].columns;
+    for (Index i = 0, key = 0, query = 0; i < heads.examples; key += heads.counts[i][0], query += heads.counts[i++][1]) {
+        const Index keys = heads.counts[i][0], queries = heads.counts[i][1];
+#define KEYED(m) part(m, key, keys, head / sharers * width, width)
+#define ASKED(m) part(m, query, queries, head * width, width)
+        if (gradients[0].values) {
+            for (Index head = 0; head < qkv[0].columns / width; head++)
+                attend_head_gradient(ASKED(qkv[0]), KEYED(qkv[1]), KEYED(qkv[2]), ASKED(out), ASKED(gradients[0]),
+                                     KEYED(gradients[1]), KEYED(gradients[2]), head % sharers > 0, scratch);
+            rotate(rows_of(gradients[0], query, queries), heads.cosines, heads.sines, keys, -1);
+            rotate(rows_of(gradients[1], key, keys), heads.cosines, heads.sines, keys, -1);
+        } else {
+            rotate(rows_of(qkv[0], query, queries), heads.cosines, heads.sines, keys, 1);
+            rotate(rows_of(qkv[1], key, keys), heads.cosines, heads.sines, keys, 1);
+            for (Index head = 0; head < qkv[0].columns / width; head++)
+                attend_head(ASKED(qkv[0]), KEYED(qkv[1]), KEYED(qkv[2]), ASKED(out), scratch);
         }
+    }
 }

@@ -16,7 +16,9 @@ static void predict(Matrix head, Matrix hidden, Matrix mean_rows, float *log_sum
         for (Index word = 0; word < head.rows; word += WORDS) {
             Matrix rows = rows_of(head, word, LESSER(WORDS, head.rows - word));
             Matrix logits = {spare, rows.rows, x.columns, BLOCK, 1};
-            multiply(rows, x, NONE, logits);
+            Errands errands = {0};
+            fetch_rows_soon(&errands, head, word + WORDS, WORDS);
+            multiply_all(&(Product){rows, x, &errands}, 1, &NONE, &logits);
             EACH_POSITION(t) last_peak[t] = peak[t];
             for (Index i = 0; i < rows.rows; i++)
                 EACH_POSITION(t) peak[t] = row(logits, i)[t] > peak[t] ? row(logits, i)[t] : peak[t];

@@ -9,6 +9,7 @@
 typedef struct {
     Matrix weight, bias, a, b;
     Matrix a_gradient, b_gradient;
+    Errands *errands;
     Matrix a_sum, b_sum; /* the same over the blocks so far, turned over so that the rank lies across the lanes */
 } Projection;
 
@@ -17,6 +18,7 @@ typedef struct {
     Norm norm;
     Index count;
     Projection projections[3];
+    Errands errands;
 } Group;
 
 INLINE Index blocks_in(Matrix x) { return (x.rows + BLOCK - 1) / BLOCK; }
@@ -38,10 +40,16 @@ static Index group_saves(const Group *group, Matrix x, bool is_mlp) {
     return features * BLOCK * blocks_in(x);
 }
 
+/* The first projection's product starts at once, so fetching begins a little way in, to stay ahead of it. */
+static void fetch_weight_soon(const Projection *p, bool is_first) {
+    const Index head_start = is_first * 2048;
+    fetch_soon(p->errands, p->weight.values + head_start, p->weight.rows * p->weight.columns - head_start);
+}
+
 static void project_block(const Projection *p, Matrix x, float **saved, Matrix start, Matrix y) {
     Matrix thin = take_block(saved, p->a.rows, x.columns);
     multiply(p->a, x, NONE, thin);
-    multiply_two(p->weight, x, transposed(p->b), thin, start, y);
+    multiply_all((Product[]){{p->weight, x, p->errands}, {transposed(p->b), thin, p->errands}}, 2, &start, &y);
     for (Index i = 0; i < p->bias.columns; i++) EACH_POSITION(t) row(y, i)[t] += p->bias.values[i];
 }
 
@@ -49,8 +57,7 @@ static void project_block(const Projection *p, Matrix x, float **saved, Matrix s
 static void add_outer(Matrix wide, Matrix thin, Matrix sum, float *scratch) {
     Matrix turned = dense(scratch, thin.columns, sum.down);
     transpose(thin, turned.values, turned.down);
-    wide.down = BLOCK, wide.across = 1; /* which they are already, but as constants they save the tile its pointers */
-    multiply_tiles(wide, turned, NONE, NONE, sum, sum);
+    multiply(wide, turned, sum, sum);
 }
 
 /* Adds to b's gradient and, unless x_gradient is NONE, gives the input's. Returns what `add_outer` needs for a's. */
@@ -58,7 +65,8 @@ static Matrix unproject_block(const Projection *p, Matrix gradient, float **save
                               float **scratch) {
     Matrix thin = take_block(saved, p->a.rows, gradient.columns), thin_gradient = take_block(scratch, thin.rows, thin.columns);
     multiply(p->b, gradient, NONE, thin_gradient);
-    if (x_gradient.values) multiply_two(transposed(p->weight), gradient, transposed(p->a), thin_gradient, start, x_gradient);
+    const Product products[] = {{transposed(p->weight), gradient, p->errands}, {transposed(p->a), thin_gradient, p->errands}};
+    if (x_gradient.values) multiply_all(products, 2, &start, &x_gradient);
     add_outer(gradient, thin, p->b_sum, *scratch);
     return thin_gradient;
 }
@@ -79,9 +87,14 @@ static void close_sums(const Group *group) {
     }
 }
 
-static void project(const Group *group, Matrix input, Matrix start, const Matrix *outputs, float *saved, float *scratch) {
+static void project(Group *group, Matrix input, Matrix start, const Matrix *outputs, float *saved, float *scratch) {
+    Errands *errands = &group->errands;
+    for (Index i = 0; i < group->count; i++) fetch_weight_soon(&group->projections[i], i == 0);
     for (Index first = 0; first < input.rows; first += BLOCK) {
         float *spare = scratch;
+        for (Index i = 0; i < group->count; i++) fetch_rows_soon(errands, outputs[i], first, BLOCK);
+        fetch_rows_soon(errands, input, first + BLOCK, BLOCK);
+        fetch_rows_soon(errands, start, first + BLOCK, BLOCK);
         Matrix x = normalize(&spare, load_block(&spare, input, first), group->norm);
         Matrix residual = start.values ? load_block(&spare, start, first) : NONE;
         for (Index i = 0; i < group->count; i++) {
@@ -92,11 +105,17 @@ static void project(const Group *group, Matrix input, Matrix start, const Matrix
     }
 }
 
-static void project_gradient(Group *group, Matrix input, const Matrix *gradients, Matrix out,
+static void project_gradient(Group *group, Matrix input, const Matrix *gradients, Matrix start, Matrix out,
                              float *saved, float *scratch) {
+    Errands *errands = &group->errands;
     open_sums(group, &scratch);
+    for (Index i = 0; i < group->count && out.values; i++) fetch_weight_soon(&group->projections[i], i == 0);
     for (Index first = 0; first < input.rows; first += BLOCK) {
         float *spare = scratch;
+        fetch_rows_soon(errands, start, first, BLOCK);
+        fetch_rows_soon(errands, out, first, BLOCK);
+        fetch_rows_soon(errands, input, first + BLOCK, BLOCK);
+        for (Index i = 0; i < group->count; i++) fetch_rows_soon(errands, gradients[i], first + BLOCK, BLOCK);
         Matrix x = load_block(&spare, input, first), normed = normalize(&spare, x, group->norm);
         Matrix sum = out.values ? take_block(&spare, x.rows, x.columns) : NONE;
         for (Index i = 0; i < group->count; i++) {
@@ -108,16 +127,20 @@ static void project_gradient(Group *group, Matrix input, const Matrix *gradients
         }
         if (!out.values) continue;
         normalize_gradient(x, group->norm, sum);
-        add_to(sum, load_block(&spare, out, first));
+        if (start.values) add_to(sum, load_block(&spare, start, first));
         store_block(sum, out, first);
     }
     close_sums(group);
 }
 
-static void mlp(const Group *group, Matrix input, Matrix output, float *saved, float *scratch) {
+static void mlp(Group *group, Matrix input, Matrix output, float *saved, float *scratch) {
     const Projection *p = group->projections;
+    Errands *errands = &group->errands;
+    for (int i = 0; i < 3; i++) fetch_weight_soon(&p[i], i == 0);
     for (Index first = 0; first < input.rows; first += BLOCK) {
         float *spare = scratch;
+        fetch_rows_soon(errands, output, first, BLOCK);
+        fetch_rows_soon(errands, input, first + BLOCK, BLOCK);
         Matrix x = load_block(&spare, input, first), normed = normalize(&spare, x, group->norm);
         Matrix gate = take_block(&saved, p->weight.rows, x.columns), up = take_block(&saved, gate.rows, x.columns);
         Matrix product = take_block(&spare, gate.rows, x.columns);
@@ -133,9 +156,17 @@ static void mlp(const Group *group, Matrix input, Matrix output, float *saved, f
 
 static void mlp_gradient(Group *group, Matrix input, Matrix gradients, Matrix out, float *saved, float *scratch) {
     const Projection *p = group->projections;
+    Errands *errands = &group->errands;
+    const Index each_block = group_saves(group, input, true) / blocks_in(input);
     open_sums(group, &scratch);
+    fetch_weight_soon(&p[2], true);
     for (Index first = 0; first < input.rows; first += BLOCK) {
         float *spare = scratch;
+        fetch_soon(errands, saved, each_block);
+        fetch_rows_soon(errands, input, first, BLOCK);
+        fetch_rows_soon(errands, out, first, BLOCK);
+        fetch_rows_soon(errands, gradients, first + BLOCK, BLOCK);
+        for (int i = 0; i < 2 && first == 0; i++) fetch_weight_soon(&p[i], false);
         Matrix gradient = load_block(&spare, gradients, first);
         const Index features = p->weight.rows, positions = gradient.columns;
         const float *gate = take_block(&saved, features, positions).values, *up = take_block(&saved, features, positions).values;

@@ -3,7 +3,6 @@
    Every shape is checked here, so a wrong call raises and never touches memory that is not its own. The kernels
    start no thread and keep no state, so they are safe across a fork, and they run without the GIL. */
 #include "arguments.h"
-#include "attention.h"
 #include "flat.h"
 #include "head.h"
 
@@ -39,13 +38,14 @@ KERNEL(project) {
 
 KERNEL(project_gradient) {
     Group group;
-    Matrix x, gradients[3], out;
+    Matrix x, gradients[3], start, out;
     PyObject *saved;
-    PARSE(arguments, "O&O&SO&O&", group_of, &group, readable, &x, &saved, several, gradients, writable, &out);
-    REQUIRE(maps(&group, x, gradients) && (!out.values || alike(out, x)));
+    PARSE(arguments, "O&O&SO&O&O&", group_of, &group, readable, &x, &saved, several, gradients, readable, &start,
+          writable, &out);
+    REQUIRE(maps(&group, x, gradients) && (!start.values || alike(start, x)) && (!out.values || alike(out, x)));
     REQUIRE(wants_gradients(&group) && PyBytes_Size(saved) == bytes_for(group_saves(&group, x, false)));
     float *from = floats_in(saved);
-    RUN(NOTHING, group_scratch(&group, true), project_gradient(&group, x, gradients, out, from, scratch));
+    RUN(NOTHING, group_scratch(&group, true), project_gradient(&group, x, gradients, start, out, from, scratch));
 }
 
 KERNEL(mlp) {
@@ -69,31 +69,27 @@ KERNEL(mlp_gradient) {
     RUN(NOTHING, group_scratch(&group, true), mlp_gradient(&group, x, gradient, out, from, scratch));
 }
 
-/* Forward into out, or with gradients backward from it. counts holds each example's keys, then its queries. */
-KERNEL(attend) {
-    Matrix qkv[3], out, gradients[3] = {NONE};
-    Py_ssize_t head_dim, size;
-    const int64_t *counts;
-    PARSE(arguments, "O&y#nO&|O&", several, qkv, &counts, &size, &head_dim, writable, &out, several, gradients);
-    const Matrix q = qkv[0], k = qkv[1], v = qkv[2];
-    REQUIRE(alike(out, q) && alike(v, k) && head_dim > 0 && head_dim % LANES == 0);
-    REQUIRE(k.columns > 0 && k.columns % head_dim == 0 && q.columns % k.columns == 0);
-    REQUIRE(!gradients[0].values || (alike(gradients[0], q) && alike(gradients[1], k) && alike(gradients[2], v)));
-    const Index examples = size / (2 * sizeof *counts);
-    Index keys = 0, queries = 0, longest = 0;
-    for (const int64_t *each = counts; each < counts + 2 * examples; keys += *each++, queries += *each++) {
-        REQUIRE(0 < each[1] && each[1] <= each[0] && each[0] <= k.rows);
-        longest = each[0] > longest ? each[0] : longest;
-    }
-    REQUIRE(keys == k.rows && queries == q.rows);
-    RUN(NOTHING, attention_scratch(longest, head_dim), attend(qkv, counts, examples, head_dim, out, gradients, scratch));
+static PyObject *run_attend(const Matrix *qkv, Heads heads, Matrix out, const Matrix *gradients) {
+    RUN(NOTHING, attention_scratch(heads.longest, 2 * heads.sines.columns), attend(qkv, heads, out, gradients, scratch));
 }
 
-KERNEL(rotate) {
-    Matrix x, cosine, sine;
-    PARSE(arguments, "O&O&O&", writable, &x, readable, &cosine, readable, &sine);
-    REQUIRE(alike(cosine, sine) && x.rows == sine.rows && sine.columns > 0 && x.columns % (2 * sine.columns) == 0);
-    RUN(NOTHING, 0, rotate(x, cosine, sine));
+/* Forward into out, or with gradients to fill, backward from it. */
+KERNEL(attend) {
+    Matrix qkv[3], out, gradients[3] = {NONE};
+    Heads heads;
+    PyObject *keys, *queries;
+    PARSE(arguments, "O&(O!O!O&O&)O&|O&", several, qkv, &PyTuple_Type, &keys, &PyTuple_Type, &queries, readable,
+          &heads.cosines, readable, &heads.sines, writable, &out, several, gradients);
+    const Matrix q = qkv[0], k = qkv[1], v = qkv[2];
+    const Index width = 2 * heads.sines.columns;
+    REQUIRE(alike(out, q) && alike(v, k) && alike(heads.cosines, heads.sines) && width > 0 && width % LANES == 0);
+    REQUIRE(k.columns > 0 && k.columns % width == 0 && q.columns % k.columns == 0);
+    REQUIRE(!gradients[0].values || (alike(gradients[0], q) && alike(gradients[1], k) && alike(gradients[2], v)));
+    REQUIRE((heads.examples = PyTuple_Size(keys)) == PyTuple_Size(queries));
+    if (!(heads.counts = PyMem_Calloc(heads.examples, sizeof *heads.counts))) return PyErr_NoMemory();
+    PyObject *answer = count_positions(&heads, keys, queries, q, k) ? run_attend(qkv, heads, out, gradients) : NULL;
+    PyMem_Free(heads.counts);
+    return answer;
 }
 
 KERNEL(predict) {
@@ -149,9 +145,8 @@ KERNEL(runnable) {
 
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
-    METHOD(project),       METHOD(project_gradient), METHOD(mlp),      METHOD(mlp_gradient), METHOD(attend),
-    METHOD(rotate),        METHOD(predict),          METHOD(adam_step), METHOD(encode_blocks),
-    METHOD(decode_blocks), METHOD(misalignment),     METHOD(runnable), {NULL},
+    METHOD(project), METHOD(project_gradient), METHOD(mlp), METHOD(mlp_gradient), METHOD(attend), METHOD(predict),
+    METHOD(adam_step), METHOD(encode_blocks), METHOD(decode_blocks), METHOD(misalignment), METHOD(runnable), {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "kernels", .m_methods = methods};
 

@@ -1,10 +1,10 @@
-/* out = start + a @ b + c @ d, with nothing packed or copied.
+/* out = start + a sum of products a @ b, with nothing packed or copied.
 
-   Values of a and c are broadcast one by one, so they may have any strides and need little bandwidth: the weights go
-   there. b, d, start and out are read and written in whole vectors, and their rows must have room for that. */
+   Values of a are broadcast one by one, so they may have any strides and need little bandwidth: the weights go
+   there. b, start and out are read and written in whole vectors, and their rows must have room for that. */
 #pragma once
 
-#include "matrix.h"
+#include "errands.h"
 
 #define WIDEST 3 /* vectors of sums in a row of a tile */
 #if defined(__AVX512F__) || defined(__aarch64__)
@@ -13,48 +13,65 @@
 #define TALLEST 4 /* 12 of 16 */
 #endif
 
-/* Past a's last row it repeats that row. */
-INLINE void accumulate(Vector sums[][WIDEST], Matrix a, Index i, Matrix b, Index j, int height, int vectors) {
-    const float *a_rows[8];
-    UNROLLED for (int r = 0; r < height; r++) a_rows[r] = row(a, LESSER(i + r, a.rows - 1));
-    _Pragma("GCC unroll 2") for (Index k = 0; k < a.columns; k++)
+typedef struct {
+    Matrix a, b;
+    Errands *errands; /* or NULL */
+} Product;
+
+INLINE void accumulate(Vector sums[][WIDEST], const Product *p, Index i, Index j, int height, int vectors) {
+    const Index down = p->a.down, across = p->a.across, b_down = p->b.down;
+    const float *a = row(p->a, i), *b = p->b.values + j;
+    const float *errand = vectors == WIDEST ? take_errand(p->errands, p->a.columns) : NULL;
+    for (Index turn = 0; turn < p->a.columns; turn++, a += across, b += b_down) {
+        if (errand) __builtin_prefetch(errand + turn * LINE, 0, 2);
         UNROLLED for (int r = 0; r < height; r++)
-            UNROLLED for (int v = 0; v < vectors; v++)
-                sums[r][v] += a_rows[r][k * a.across] * ((const Vector *)(row(b, k) + j))[v];
+            UNROLLED for (int v = 0; v < vectors; v++) sums[r][v] += a[r * down] * ((const Vector *)b)[v];
+    }
 }
 
-INLINE void multiply_columns(Matrix a, Matrix b, Matrix c, Matrix d, Matrix start, Matrix out, Index j, int height,
-                             int vectors) {
-    for (Index i = 0; i < out.rows; i += height) {
+/* Fills out's rows from i in whole tiles, and returns where it stopped. */
+INLINE Index multiply_tiles(const Product *products, int count, const Matrix *start, const Matrix *out, Index i, Index j,
+                            int height, int vectors) {
+    for (; i + height <= out->rows; i += height) {
         Vector sums[8][WIDEST];
+        const Index down = out->down;
+        float *to = row(*out, i) + j;
         UNROLLED for (int r = 0; r < height; r++)
             UNROLLED for (int v = 0; v < vectors; v++) {
                 sums[r][v] = (Vector){0};
-                __builtin_prefetch(row(out, i + r) + j + v * LANES);
+                if (start->values) sums[r][v] = ((const Vector *)(row(*start, i + r) + j))[v];
+                else if (vectors == WIDEST) __builtin_prefetch(to + r * down + v * LANES);
             }
-        accumulate(sums, a, i, b, j, height, vectors);
-        if (c.values) accumulate(sums, c, i, d, j, height, vectors);
+        for (const Product *p = products; p < products + count; p++) accumulate(sums, p, i, j, height, vectors);
         UNROLLED for (int r = 0; r < height; r++)
-            if (i + r < out.rows) UNROLLED for (int v = 0; v < vectors; v++) {
-                if (start.values) sums[r][v] += ((const Vector *)(row(start, i + r) + j))[v];
-                ((Vector *)(row(out, i + r) + j))[v] = sums[r][v];
-            }
+            UNROLLED for (int v = 0; v < vectors; v++) ((Vector *)(to + r * down))[v] = sums[r][v];
     }
+    return i;
 }
 
-INLINE void multiply_tiles(Matrix a, Matrix b, Matrix c, Matrix d, Matrix start, Matrix out) {
-    for (Index j = 0, vectors; j < out.columns; j += vectors * LANES) {
-        const Index left = whole_vectors(out.columns - j) / LANES;
+/* Each shape of tile is a function of its own, or the compiler runs out of registers. */
+#define TILES(height, vectors)                                                                                      \
+    static __attribute__((noinline)) Index tiles_##height##x##vectors(const Product *products, int count,           \
+                                                                      const Matrix *start, const Matrix *out,       \
+                                                                      Index i, Index j) {                           \
+        return multiply_tiles(products, count, start, out, i, j, height, vectors);                                  \
+    }
+TILES(8, 3) TILES(8, 2) TILES(8, 1) TILES(4, 3) TILES(4, 2) TILES(4, 1) TILES(2, 3) TILES(2, 2) TILES(2, 1)
+TILES(1, 3) TILES(1, 2) TILES(1, 1)
+
+static void multiply_all(const Product *products, int count, const Matrix *start, const Matrix *out) {
+    static __typeof__(tiles_1x1) *const TALL_TO_SHORT[WIDEST][4] = {
+        {tiles_8x1, tiles_4x1, tiles_2x1, tiles_1x1},
+        {tiles_8x2, tiles_4x2, tiles_2x2, tiles_1x2},
+        {tiles_8x3, tiles_4x3, tiles_2x3, tiles_1x3},
+    };
+    for (Index j = 0, vectors; j < out->columns; j += vectors * LANES) {
+        const Index left = whole_vectors(out->columns - j) / LANES;
         vectors = left == WIDEST + 1 ? 2 : LESSER(left, WIDEST);
-        if (vectors == WIDEST && out.rows <= 4) multiply_columns(a, b, c, d, start, out, j, 4, WIDEST);
-        else if (vectors == WIDEST) multiply_columns(a, b, c, d, start, out, j, TALLEST, WIDEST);
-        else if (vectors == 2) multiply_columns(a, b, c, d, start, out, j, TALLEST, 2);
-        else multiply_columns(a, b, c, d, start, out, j, 8, 1);
+        for (Index i = 0, shape = vectors > 1 && TALLEST < 8; i < out->rows; shape++)
+            i = TALL_TO_SHORT[vectors - 1][shape](products, count, start, out, i, j);
     }
 }
 
-static void multiply_two(Matrix a, Matrix b, Matrix c, Matrix d, Matrix start, Matrix out) {
-    multiply_tiles(a, b, c, d, start, out);
-}
+INLINE void multiply(Matrix a, Matrix b, Matrix start, Matrix out) { multiply_all(&(Product){a, b, NULL}, 1, &start, &out); }
 
-static void multiply(Matrix a, Matrix b, Matrix start, Matrix out) { multiply_tiles(a, b, NONE, NONE, start, out); }
