@@ -2,6 +2,7 @@
 
 import asyncio
 
+import psutil
 import pytest
 
 from tests.support.store import running_trio
@@ -32,6 +33,21 @@ async def test_everything_goes_on_without_the_leader(tmp_path, fault):
                     trio.heal()
             await trio.wait_until_level()
         print("longest pauses:", {kind: round(pause, 1) for kind, pause in traffic.longest_pauses().items()})
+        await traffic.check(trio)
+
+
+@pytest.mark.parametrize("full", [(1,), (0, 1, 2)], ids=["the leader's", "all"])
+async def test_a_disk_that_refuses_writes_acknowledges_nothing_false_and_its_node_recovers(tmp_path, full):
+    async with running_trio(tmp_path) as trio:
+        await trio.make_leader(1)
+        async with traffic_on(await trio.connect()) as traffic:
+            servers = [trio.server(index) for index in full]
+            for server in servers:
+                server.rlimit(psutil.RLIMIT_FSIZE, (0, 0))
+            await asyncio.sleep(1)
+            await traffic.wait_for_progress()
+            await trio.wait_until_level()
+            assert not any(server.is_running() for server in servers)
         await traffic.check(trio)
 
 

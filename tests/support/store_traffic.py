@@ -118,7 +118,7 @@ async def read_log(store: Store, count: int | None = None) -> list[Entry]:
 
 
 async def crash_at_random(trio: Trio, traffic: Traffic, seed: int, crashes: int) -> Counter[str]:
-    """Kill one, two or all nodes, often after one has fallen behind. One of them may return with an old or empty disk."""
+    """Kill one, two or all nodes, often after one has fallen behind. One may return with an old or empty disk."""
     draw, tally = random.Random(seed), Counter[str]()
     for _ in range(crashes):
         victim, other, third = draw.sample(NODES, 3)

@@ -18,7 +18,7 @@ from fleettune.store.tls import tls_context
 logger = logging.getLogger(__name__)
 
 _LOG_ATTEMPT_S = 1.0
-_BLOB_ATTEMPT_S = 5.0
+_BLOB_ATTEMPT_S = 3.0
 _COMPLAIN_AFTER_S = 15.0
 
 

@@ -47,7 +47,6 @@ class Gate:
 
     async def wait_for_leave_to_start(self) -> None:
         """Call while the server is stopped. On return the peers are told that it runs."""
-        self._report = None
         positions = await asyncio.to_thread(read_positions, self._node.data_folder)
         self._report = me = Report(self._node.index, secrets.token_hex(8), positions=positions)
         reason = ""
@@ -67,6 +66,10 @@ class Gate:
         while not must_stop(self._report, await self._ask_peers()):
             await asyncio.sleep(_RUNNING_POLL_S)
         logger.warning("%s: stopping the server, because both peers wait to compare disks", self._node.name)
+
+    def fall_silent(self) -> None:
+        """Call when the server has stopped."""
+        self._report = None
 
     async def _consult(self, me: Report) -> Decision:
         if (self._node.folder / _VOUCHED_FILE).exists():

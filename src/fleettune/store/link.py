@@ -128,9 +128,7 @@ class Link:
                 self._client = None
                 for replies in self._waiting.values():
                     replies.put_nowait(None)
-                with suppress(Exception):
-                    async with asyncio.timeout(_WATCH_S):
-                        await client.close()
+                await _discard(client)
             await asyncio.sleep(_REDIAL_S[min(failures, len(_REDIAL_S) - 1)])
             failures += 1
 
@@ -154,6 +152,22 @@ class Link:
     async def _on_error(self, error: Exception) -> None:
         self.trouble = str(error) or type(error).__name__
         logger.debug("store node %s: %s", self.address, self.trouble)
+
+
+async def _discard(client: Client) -> None:
+    """With unsent data and a dead or silent node, the client's own closing hangs or fails, and leaves tasks behind."""
+    subscriptions = list(client._subs.values())
+    writer = getattr(client._transport, "_io_writer", None)
+    try:
+        with suppress(Exception):
+            async with asyncio.timeout(_WATCH_S):
+                await client.close()
+    finally:
+        for subscription in subscriptions:
+            subscription._stop_processing()
+        if writer is not None:
+            with suppress(Exception):
+                writer.transport.abort()
 
 
 def _as_callback(listener: Listener) -> Callable[[Msg], Awaitable[None]]:

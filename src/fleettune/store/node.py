@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import logging
+import shutil
 import socket
 from contextlib import closing
 from typing import IO
@@ -17,6 +18,7 @@ __all__ = ["StoreNode", "run_store_node"]
 logger = logging.getLogger(__name__)
 
 _LOCK_WAIT_S = 10.0
+_LEAST_ROOM = 64 << 20
 
 
 async def run_store_node(node: StoreNode) -> None:
@@ -28,8 +30,10 @@ async def run_store_node(node: StoreNode) -> None:
         gate = Gate(node)
         with closing(await gate.listen()):
             while True:
+                await _wait_for_room(node)
                 await gate.wait_for_leave_to_start()
                 await _serve(node, gate, lock)
+                gate.fall_silent()
 
 
 async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
@@ -41,6 +45,13 @@ async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
             task.cancel()
         if server.returncode is not None:
             logger.error("%s: the server ended with code %d; see %s", node.name, server.returncode, node.server_log)
+
+
+async def _wait_for_room(node: StoreNode) -> None:
+    if shutil.disk_usage(node.folder).free < _LEAST_ROOM:
+        logger.error("%s: the disk is full; free %d MB under %s", node.name, _LEAST_ROOM >> 20, node.folder)
+    while shutil.disk_usage(node.folder).free < _LEAST_ROOM:
+        await asyncio.sleep(1)
 
 
 async def _take(lock: IO[bytes], node: StoreNode) -> None:

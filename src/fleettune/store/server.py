@@ -8,8 +8,9 @@ import shutil
 import signal
 import subprocess
 import sysconfig
+import threading
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
@@ -20,7 +21,9 @@ from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
 _PR_SET_PDEATHSIG = 1
 _STOP_S = 5.0
-_WATCH_S = 0.05
+_WATCH_S = 0.1
+_GIVING_UP = (b"Critical write error", b"JetStream out of resources")
+_LOG_BYTES = 16 << 20
 
 
 @dataclass(frozen=True)
@@ -76,9 +79,7 @@ def configuration(node: StoreNode) -> dict[str, Any]:
         "tls": tls | {"handshake_first": True},
         "max_payload": LARGEST_MESSAGE,
         "max_pending": 256 << 20,
-        "log_file": str(node.server_log.resolve()),
-        "logfile_size_limit": 16 << 20,
-        "logfile_max_num": 3,
+        "reconnect_error_reports": 60,
         "jetstream": {
             "store_dir": str(node.data_folder.resolve()),
             "sync_interval": "always",  # by default NATS acknowledges first and syncs two minutes later
@@ -103,9 +104,7 @@ def configuration(node: StoreNode) -> dict[str, Any]:
 async def running_server(node: StoreNode, lock: IO[bytes]) -> AsyncIterator[subprocess.Popen[bytes]]:
     """The server inherits `lock`, so the folder stays locked until the server is really gone."""
     path = node.folder / "nats.json"
-    text = json.dumps(configuration(node), indent=2, ensure_ascii=False)
-    if not path.exists() or path.read_text() != text:  # a full disk must not keep a node from restarting
-        path.write_text(text)
+    path.write_text(json.dumps(configuration(node), indent=2, ensure_ascii=False))
     parent, prctl = os.getpid(), ctypes.CDLL(None).prctl
 
     def die_with_parent() -> None:
@@ -113,7 +112,9 @@ async def running_server(node: StoreNode, lock: IO[bytes]) -> AsyncIterator[subp
         if os.getppid() != parent:
             os._exit(1)
 
-    server = subprocess.Popen([_binary(), "-c", path], preexec_fn=die_with_parent, pass_fds=[lock.fileno()])
+    command = [_binary(), "-c", str(path)]
+    server = subprocess.Popen(command, stderr=subprocess.PIPE, preexec_fn=die_with_parent, pass_fds=[lock.fileno()])
+    threading.Thread(target=_watch_output, args=(server, node.server_log), daemon=True).start()
     try:
         yield server
     finally:
@@ -129,6 +130,19 @@ async def running_server(node: StoreNode, lock: IO[bytes]) -> AsyncIterator[subp
 async def wait_for_exit(server: subprocess.Popen[bytes]) -> None:
     while server.poll() is None:
         await asyncio.sleep(_WATCH_S)
+
+
+def _watch_output(server: subprocess.Popen[bytes], log: Path) -> None:
+    """After a failed write NATS stops storing but stays up, for good. Ending it lets the node recover."""
+    assert server.stderr is not None
+    with server.stderr:
+        for line in server.stderr:
+            if any(sign in line for sign in _GIVING_UP):
+                server.kill()
+            with suppress(OSError), log.open("ab") as file:
+                file.write(line)
+                if file.tell() > _LOG_BYTES:
+                    log.replace(log.with_suffix(".old"))
 
 
 def _binary() -> str:
