@@ -36,26 +36,35 @@ def emulate(seats: int | None, codec: str | None, assignments: tuple[str, ...], 
     named = [f"{key}={value}" for key, value in (("split.seats", seats), ("coordinator.codec", codec)) if value]
     options = emulation.Options(counts=counts, assignments=[*named, *assignments], **given)
     if report := emulation.emulate(options):
-        _summarise(report, options.out)
+        _summarise(report)
+        _point_to(options.out)
 
 
 @click.command()
 @click.option("--out", type=_PATH, help="A new folder for the workload and the run.  [default: runs/demo-<time>]")
 def demo(out: Path | None) -> None:
     """Train a small made-up fleet for a night, and show what its adapters have learnt."""
-    from fleettune.emulator import demo
+    from fleettune.emulator import demo, emulation
 
     workload, run = demo.prepare(out)
-    _summarise(demo.train(workload, run), run, demo.lessons(workload, run))
+    report = emulation.emulate(emulation.Options(workload, run))
+    assert report is not None
+    _summarise(report)
+    for line in demo.lessons(workload, run, report["nights"][0]["devices"]):
+        click.echo(line)
+    _point_to(run)
 
 
-def _summarise(report: Mapping[str, Any], run: Path, lessons: str = "") -> None:
+def _summarise(report: Mapping[str, Any]) -> None:
     click.echo()
     for night in report["nights"]:
-        merged = sum(device["outcome"] == "merged" for device in night["devices"].values())
+        had_work = [device for device in night["devices"].values() if device["examples_usable"]]
+        in_full = sum(device["outcome"] == "merged" for device in had_work)
         click.echo(
             f"Night {night['night']}: {night['examples_merged']:,} examples and {night['tokens_merged']:,} tokens "
-            f"merged in {night['seconds']:.1f} s; {merged:,} of {len(night['devices']):,} devices in full."
+            f"merged in {night['seconds']:.1f} s; {in_full:,} of {len(had_work):,} devices with examples in full."
         )
-    click.echo(f"{lessons}\nReport:    {run / 'report.html'}\nAdapters:  {run / 'adapters'}")
-    click.echo(f"To check the promises:  fleettune audit {run}")
+
+
+def _point_to(run: Path) -> None:
+    click.echo(f"\nReport:    {run / 'report.html'}\nAdapters:  {run / 'adapters'}\nPromises:  fleettune audit {run}")

@@ -4,9 +4,9 @@ import json
 from pathlib import Path
 
 import numpy as np
-from safetensors.numpy import save
+from safetensors.numpy import load_file, save
 
-from fleettune.model.adapter import Adapter
+from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
 
 
@@ -31,3 +31,14 @@ def export_peft(adapter: Adapter, config: ModelConfig, folder: Path | str) -> No
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "adapter_model.safetensors").write_bytes(save(tensors, metadata={"format": "pt"}))
     (folder / "adapter_config.json").write_text(json.dumps(settings, indent=2) + "\n")
+
+
+def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
+    """Reads what `export_peft` wrote."""
+    tensors = load_file(Path(folder) / "adapter_model.safetensors")
+
+    def factors(name: str) -> Factors:
+        return Factors(tensors[f"{name}.lora_A.weight"], np.ascontiguousarray(tensors[f"{name}.lora_B.weight"].T))
+
+    keys = [(layer, projection) for layer in range(config.layers) for projection in PROJECTIONS]
+    return {key: factors(f"base_model.model.{module_name(*key)}") for key in keys}

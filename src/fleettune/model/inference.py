@@ -1,0 +1,43 @@
+"""The whole model with an adapter, run forward on one machine: its loss on examples, and its answer to a prompt."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fleettune.model.adapter import Adapter
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Batch
+from fleettune.model.engine import Engine
+from fleettune.model.halves import DeviceHalf, Prediction
+
+_BATCH = 8
+
+
+class Inference:
+    """Both halves of a leg that never takes a step."""
+
+    def __init__(self, base: BaseModel, adapter: Adapter) -> None:
+        self._base, self._engine = base, Engine(base)
+        self._device = DeviceHalf(base, adapter, cut=1, rank=1, rate=0.0)
+        self._server = self._engine.open(self._engine.load(adapter, rank=1), cut=1, rate=0.0)
+
+    def loss(self, examples: Sequence[tuple[np.ndarray, int]]) -> float:
+        """The mean over all their answers' tokens. An example is as `Batch.of` takes it."""
+        total = 0.0
+        for first in range(0, len(examples), _BATCH):
+            batch = Batch.of(examples[first : first + _BATCH])
+            total += self._device.loss(self._predict(batch))[0] * batch.layout.answer_positions
+        return total / sum(answer for _, answer in examples)
+
+    def answer(self, prompt: Sequence[int], most_tokens: int) -> list[int]:
+        """The likeliest token each time, up to the eos."""
+        ids, eos_id = list(prompt), self._base.config.eos_id
+        for _ in range(most_tokens):
+            (hidden_D,) = self._predict(Batch.of([(np.array([*ids, eos_id]), 1)])).hidden_AD
+            if (token := int((self._base.head.values @ hidden_D).argmax())) == eos_id:
+                break
+            ids.append(token)
+        return ids[len(prompt) :]
+
+    def _predict(self, batch: Batch) -> Prediction:
+        return self._engine.forward([(self._server, self._device.forward(batch), batch.layout, False)])[0]
