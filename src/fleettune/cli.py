@@ -9,10 +9,12 @@ from fleettune.errors import UserError
 
 COMMANDS = {
     "audit": "fleettune.audit.commands",
+    "dashboard": "fleettune.console.commands",
     "leakage": "fleettune.audit.commands",
     "score": "fleettune.audit.commands",
     "demo": "fleettune.emulator.commands",
     "emulate": "fleettune.emulator.commands",
+    "status": "fleettune.console.commands",
     "workload": "fleettune.emulator.workloads.commands",
 }
 """Each command, and the module that defines it under that name."""

@@ -61,7 +61,7 @@ def test_every_device_has_an_outcome(nights):
         "tiny": "too_small",
         "broken": "refused: not_finite",
         "empty": "nothing to train",
-        "absent": "never called",
+        "absent": "did not call while the round was open",
     }
     whole = {"cluster": "c1", "cut": 1, "rank": 4, "examples_usable": 40, "examples_merged": 40, "finished_s": 9.0}
     assert nights[0]["devices"]["whole"] == whole | {"outcome": "merged"}

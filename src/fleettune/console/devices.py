@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from fleettune.audit import lines
 from fleettune.audit.history import Event
@@ -14,8 +14,6 @@ class DeviceNight:
 
     cluster: str | None = None
     last_leg: lines.Leg | None = None
-    moves: list[tuple[float, str, str]] = field(default_factory=list)
-    """When, from which cluster and to which."""
     usable: int = 0
     merged: int = 0
     finished_at: float | None = None
@@ -27,10 +25,10 @@ class DeviceNight:
     def outcome(self) -> str:
         if self.merged:
             return "merged" if self.merged >= self.usable else "partial"
-        if self.excuse or self.setback:
-            return self.excuse or self.setback or ""
+        if reason := self.excuse or self.setback:
+            return reason
         if not self.called:
-            return "never called"
+            return "did not call while the round was open"
         if not self.usable:
             return "nothing to train"
         return "went silent" if self.last_leg else "not seated before the round closed"
@@ -41,7 +39,6 @@ class DeviceNights:
         self._nights: dict[tuple[str, int], DeviceNight] = defaultdict(DeviceNight)
         self._saved: dict[str, list[lines.Update]] = defaultdict(list)
         in_a_version = {update for version in ledger.of(lines.Version) for update in version.updates}
-        latest_cluster: dict[str, str] = {}
         for line in ledger.lines:
             if isinstance(line, lines.Update):
                 self._saved[line.device].append(line)
@@ -55,10 +52,7 @@ class DeviceNights:
                     night.last_leg = line
                 else:
                     night.excuse = line.excuse or night.excuse
-                if line.cluster:
-                    if (left := latest_cluster.get(line.device, line.cluster)) != line.cluster:
-                        night.moves.append((line.t, left, line.cluster))
-                    night.cluster = latest_cluster[line.device] = line.cluster
+                night.cluster = line.cluster or night.cluster
 
     def __getitem__(self, device_and_night: tuple[str, int]) -> DeviceNight:
         return self._nights[device_and_night]
@@ -66,20 +60,16 @@ class DeviceNights:
     def hear(self, device: str, history: Iterable[Event]) -> None:
         sizes: dict[int | None, int] = {}
         sources: dict[int, dict[int | None, int]] = defaultdict(dict)
-        seated_on: dict[str | None, int] = {}
         for event in history:
-            night = self[device, seated_on.get(event.update, event.night)]
-            night.called = True
+            night = self[device, event.night]
             if event.event == "read":
                 sizes[event.source] = event.usable
-            if event.event in ("read", "sent") and event.update not in seated_on:
+            if event.event in ("read", "sent"):
                 sources[event.night][event.source] = sizes.get(event.source, 0)
-            if event.event == "sent":
-                seated_on.setdefault(event.update, event.night)
             elif event.event == "refused":
                 night.setback = f"refused: {event.reason}"
             elif event.event == "abandoned":
-                night.setback = "lost its leg"
+                night.setback = night.setback or "lost its leg"
             elif event.event == "finished" and night.finished_at is None:
                 night.finished_at = event.t
         for number, totals in sources.items():

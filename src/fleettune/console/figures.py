@@ -11,6 +11,7 @@ from fleettune.audit.emulation import Emulation, Fault, Night
 from fleettune.audit.history import histories
 from fleettune.console.devices import DeviceNight, DeviceNights
 from fleettune.console.timings import AFTERMATH_S, Timings, longest_gap
+from fleettune.console.trends import Trends
 
 Figures = dict[str, Any]
 
@@ -27,6 +28,9 @@ class Run:
         self.updates = {line.update: line for line in self.ledger.of(lines.Update)}
         self.tasks = _true_tasks(Path(self.emulation.workload) / "truth.csv")
         self.devices = DeviceNights(self.ledger)
+        self.trends = Trends()
+        for line in self.ledger.lines:
+            self.trends.hear(line)
         self.timings: dict[int, Timings] = defaultdict(Timings)
         self.refusals: dict[int, Counter[str]] = defaultdict(Counter)
         self.lines_read: dict[int, Counter[str]] = defaultdict(Counter)
@@ -86,7 +90,7 @@ def _night(run: Run, measured: Night) -> Figures:
         "latency_ms": timings.latencies(),
         "coverage": _coverage(run.emulation, fleet),
         "clustering": _clustering(fleet, run.tasks[number]) if number in run.tasks else None,
-        "devices_moved": sum(bool(night.moves) for night in fleet.values()),
+        "devices_moved": len({move.device for move in run.trends.nights[number].moves}),
         "refusals": dict(run.refusals[number].most_common()),
         "lines": dict(run.lines_read[number]),
         "faults": [_fault(fault, ledger, timings, opened_at) for fault in measured.faults],

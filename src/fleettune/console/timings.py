@@ -60,7 +60,7 @@ class Timings:
         return max((self._given_up_at.get(leg, -math.inf) for leg in legs), default=-math.inf)
 
     def most_at_once(self, seated_at: dict[int, float]) -> int:
-        """Counts only legs that were trained to their end. The ledger's times, since devices' clocks differ."""
+        """A leg counts for as long as its steps took, from the ledger's time of seating: devices' clocks differ."""
         spans = [(seated_at[leg], seconds) for leg, seconds in self._training if leg in seated_at]
         changes = sorted([(start, 1) for start, _ in spans] + [(start + seconds, -1) for start, seconds in spans])
         return int(np.cumsum([change for _, change in changes]).max(initial=0))

@@ -53,6 +53,10 @@ class Store:
             raise
         return store
 
+    def reachable(self) -> set[str]:
+        """The addresses of the nodes that answer pings."""
+        return {str(link.address) for stream in self._streams for link in stream.links if link.is_up}
+
     async def scrub(self) -> list[str]:
         """Read every replica in full, and say what each lacks. NATS neither looks for a flipped bit nor mends one."""
         return [*await self.log.scrub(), *await self.blobs.scrub()]

@@ -1,0 +1,109 @@
+"""Where each line, tick and dot of a chart goes. `templates/panels.html` turns these into SVG."""
+
+import heapq
+import math
+import zlib
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.console import words
+from fleettune.console.trends import Trend
+from fleettune.wire.fingerprint import is_valid, project
+
+WIDTH, HEIGHT = 520, 230
+LEFT, RIGHT, TOP, BOTTOM = 46, 500, 14, 206
+MOST_POINTS = 150
+MOST_DOTS = 2000
+
+_TIME_STEPS = (0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400)
+
+Points = Sequence[tuple[float, float]]
+
+
+class Plot(NamedTuple):
+    lines: dict[str, Points]
+    x_ticks: list[tuple[float, str]]
+    y_ticks: list[tuple[float, str]]
+    marks: list[tuple[float, str]]
+
+
+class Dot(NamedTuple):
+    x: float
+    y: float
+    device: str
+    cluster: str
+    moved: bool
+
+
+def plot(
+    series: Mapping[str, Points],
+    until_s: float,
+    label: Callable[[float], str],
+    marks: Sequence[tuple[float, str]] = (),
+    reach: float = 0.0,
+) -> Plot:
+    """Values over time, from zero up to `reach` at least. `marks` are moments to draw a line at."""
+    series = {name: _thinned(points) for name, points in series.items()}
+    until_s = max(until_s, 1.0, *(points[-1][0] for points in series.values()))
+    highest = max([reach, *(value for points in series.values() for _, value in points)]) or 1.0
+    y_step = _round_step(highest / 4)
+    y_steps = math.ceil(highest / y_step)
+    x_step = next((step for step in _TIME_STEPS if step >= until_s / 6), until_s / 4)
+
+    def x(seconds: float) -> float:
+        return round(LEFT + (RIGHT - LEFT) * min(max(seconds / until_s, 0), 1), 1)
+
+    def y(value: float) -> float:
+        return round(BOTTOM - (BOTTOM - TOP) * max(value, 0) / (y_steps * y_step), 1)
+
+    return Plot(
+        lines={name: [(x(seconds), y(value)) for seconds, value in points] for name, points in series.items()},
+        x_ticks=[(x(i * x_step), words.duration(i * x_step)) for i in range(int(until_s / x_step) + 1)],
+        y_ticks=[(y(i * y_step), label(i * y_step)) for i in range(y_steps + 1)],
+        marks=[(x(seconds), text) for seconds, text in marks],
+    )
+
+
+def night_plots(
+    trend: Trend, until_s: float, examples: float, marks: Sequence[tuple[float, str]] = ()
+) -> dict[str, Plot]:
+    merges = dict(sorted(trend.merges.items(), key=lambda item: (len(item[0]), item[0])))
+    losses = {name: [(merge.at_s, merge.loss) for merge in each] for name, each in merges.items()}
+    dropped = {name: [(merge.at_s, merge.dropped) for merge in each] for name, each in merges.items()}
+    return {
+        "progress": plot({"": trend.merged}, until_s, words.brief, marks, reach=examples),
+        "loss": plot(losses, until_s, words.brief, marks),
+        "dropped": plot(dropped, until_s, words.percent, marks, reach=0.004),
+    }
+
+
+def fingerprint_map(trend: Trend) -> list[Dot]:
+    """A large fleet is shown by a sample, chosen by name so that it stays the same from one drawing to the next."""
+    valid = (device for device, fingerprint in trend.fingerprints.items() if is_valid(fingerprint))
+    devices = heapq.nsmallest(MOST_DOTS, valid, key=lambda device: zlib.crc32(device.encode()))
+    if not devices:
+        return []
+    points_N2 = project([trend.fingerprints[device] for device in devices])
+    points_N2 -= (points_N2.max(axis=0) + points_N2.min(axis=0)) / 2
+    points_N2 *= np.array([WIDTH, HEIGHT]) * 0.45 / np.maximum(np.abs(points_N2).max(axis=0), 1e-6)
+    moved = {move.device for move in trend.moves}
+    dots = [
+        Dot(round(WIDTH / 2 + x, 1), round(HEIGHT / 2 - y, 1), device, trend.clusters.get(device, ""), device in moved)
+        for device, (x, y) in zip(devices, points_N2.tolist(), strict=True)
+    ]
+    return sorted(dots, key=lambda dot: dot.moved)
+
+
+def _thinned(points: Points) -> Points:
+    """The means of runs of neighbours, between the true first and last."""
+    if len(points) <= MOST_POINTS:
+        return points
+    means = [run.mean(axis=0).tolist() for run in np.array_split(np.array(points[1:-1]), MOST_POINTS - 2)]
+    return [points[0], *means, points[-1]]
+
+
+def _round_step(at_least: float) -> float:
+    power = 10.0 ** math.floor(math.log10(at_least))
+    return next(power * factor for factor in (1, 2, 5, 10) if power * factor >= at_least * (1 - 1e-9))

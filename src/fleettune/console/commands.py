@@ -1,0 +1,68 @@
+"""The commands that look at a running cluster. Neither changes anything."""
+
+import json
+import secrets
+from pathlib import Path
+
+import click
+
+from fleettune.errors import UserError
+
+_cluster_file = click.option(
+    "--cluster", "cluster_file", type=click.Path(path_type=Path), default="cluster.toml", help="The cluster file."
+)
+
+
+@click.command(context_settings={"show_default": True})
+@_cluster_file
+@click.option("--device", metavar="NAME", help="Explain this device.")
+@click.option("--update", metavar="ID", help="Explain what became of this update, like u1234.")
+@click.option("--json", "as_json", is_flag=True, help="Print the facts for a script.")
+def status(cluster_file: Path, device: str | None, update: str | None, as_json: bool) -> None:
+    """Say what the round is waiting for, and when it will end."""
+    import asyncio
+
+    from fleettune.console import explain
+    from fleettune.console.watch import watching
+    from fleettune.launch.cluster import Cluster
+
+    async def look() -> explain.Explanation:
+        async with watching(Cluster.load(cluster_file)) as watch:
+            pass
+        if device:
+            return explain.explain_device(watch, device)
+        return explain.explain_update(watch, update) if update else explain.explain_round(watch)
+
+    if device and update:
+        raise UserError("Give --device or --update, not both.")
+    sentences, facts = asyncio.run(look())
+    click.echo(json.dumps(facts) if as_json else "\n".join(sentences))
+
+
+@click.command(context_settings={"show_default": True})
+@_cluster_file
+@click.option("--host", default="127.0.0.1", help="The address to listen on. Any but loopback needs a token.")
+@click.option("--port", type=click.IntRange(0, 65535), default=7399)
+@click.option("--token", envvar="FLEETTUNE_DASHBOARD_TOKEN", show_envvar=True, help="Made up if needed and not given.")
+def dashboard(cluster_file: Path, host: str, port: int, token: str | None) -> None:
+    """Serve a live, read-only page of the night, until interrupted.
+
+    It speaks plain HTTP. To reach it across a network that you do not trust, use an SSH tunnel or a TLS proxy.
+    """
+    import asyncio
+    from contextlib import suppress
+    from urllib.parse import quote
+
+    from fleettune.console.dashboard import Dashboard, is_loopback
+    from fleettune.console.watch import watching
+    from fleettune.launch.cluster import Cluster
+
+    token = token or (None if is_loopback(host) else secrets.token_urlsafe(24))
+
+    async def serve() -> None:
+        async with watching(Cluster.load(cluster_file)) as watch, Dashboard(watch, token).serving(host, port) as bound:
+            click.echo(f"The dashboard is at http://{host}:{bound}/" + (f"?token={quote(token)}" if token else ""))
+            await asyncio.Event().wait()
+
+    with suppress(KeyboardInterrupt):
+        asyncio.run(serve())

@@ -1,0 +1,121 @@
+"""Serves the live page. It can only be read, and its cost does not grow with the number of people who look."""
+
+import asyncio
+import hmac
+import ipaddress
+import math
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import replace
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from fleettune.console import charts
+from fleettune.console.explain import explain_device, explain_update
+from fleettune.console.overview import overview
+from fleettune.console.pages import render
+from fleettune.console.trends import Trend
+from fleettune.console.watch import Watch
+from fleettune.errors import UserError
+
+FRESH_S = 1.0
+MAP_FRESH_S = 10.0
+COOKIE = "fleettune"
+
+_HEADERS = {
+    "Cache-Control": "no-store",
+    "Content-Security-Policy": "default-src 'self'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'",
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+def is_loopback(host: str | None) -> bool:
+    try:
+        return ipaddress.ip_address(host or "").is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+class Dashboard:
+    def __init__(self, watch: Watch, token: str | None) -> None:
+        self._watch = watch
+        self._token = token
+        self._drawing = asyncio.Lock()
+        self._panels = ""
+        self._dots: list[charts.Dot] = []
+        self._drawn_at = self._mapped_at = -math.inf
+
+    @asynccontextmanager
+    async def serving(self, host: str, port: int) -> AsyncIterator[int]:
+        """Yields the port, for when 0 was asked for."""
+        app = web.Application(middlewares=[self._guard])
+        routes = {"/": self._page, "/panels": self._live, "/explain": self._explain, "/live.js": self._script}
+        app.add_routes(web.get(path, handler) for path, handler in routes.items())
+        await (runner := web.AppRunner(app, access_log=None)).setup()
+        try:
+            try:
+                await web.TCPSite(runner, host, port).start()
+            except OSError as error:
+                raise UserError(f"Cannot listen on {host}:{port} ({error.strerror}): choose another --port.") from None
+            yield runner.addresses[0][1]
+        finally:
+            await runner.cleanup()
+
+    @web.middleware
+    async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if self._token is None:
+            # Any web page can point a name of its own at 127.0.0.1, but it cannot hide that name.
+            if not is_loopback(request.url.host):
+                raise web.HTTPForbidden(text="Without a token, this dashboard answers only to localhost.")
+        elif self._is_token(request.query.get("token", "")):
+            onward = web.HTTPFound("/", headers=_HEADERS)
+            onward.set_cookie(COOKIE, self._token, httponly=True, samesite="Lax")
+            raise onward
+        elif not self._is_token(request.cookies.get(COOKIE, "")):
+            raise web.HTTPUnauthorized(text="Open the address that fleettune dashboard printed, with its token.")
+        response = await handler(request)
+        response.headers.update(_HEADERS)
+        return response
+
+    def _is_token(self, given: str) -> bool:
+        return hmac.compare_digest(given.encode(errors="replace"), (self._token or "").encode())
+
+    async def _page(self, request: web.Request) -> web.Response:
+        return web.Response(text=render("dashboard.html", panels=await self._draw()), content_type="text/html")
+
+    async def _live(self, request: web.Request) -> web.Response:
+        return web.Response(text=await self._draw(), content_type="text/html")
+
+    async def _script(self, request: web.Request) -> web.Response:
+        return web.Response(text=render("live.js"), content_type="text/javascript")
+
+    async def _explain(self, request: web.Request) -> web.Response:
+        name = request.query.get("name", "").strip()[:100]
+        is_update = name not in self._watch.state.devices and name.removeprefix("u").isdecimal()
+        try:
+            sentences = (explain_update if is_update else explain_device)(self._watch, name).sentences
+        except UserError as error:
+            sentences = [str(error)]
+        return web.Response(text=" ".join(sentences))
+
+    async def _draw(self) -> str:
+        async with self._drawing:
+            if time.monotonic() > self._drawn_at + FRESH_S:
+                trend = self._watch.trends.nights[self._watch.state.round.number]
+                if not self._dots or time.monotonic() > self._mapped_at + MAP_FRESH_S:
+                    await self._map(trend)
+                view = overview(self._watch)
+                total = view.examples_saved + view.examples_left
+                plots = charts.night_plots(trend, view.elapsed_s + (view.ends_in_s or 0), total)
+                self._panels = render("live.html", view=view, trend=trend, plots=plots, dots=self._dots)
+                self._drawn_at = time.monotonic()
+            return self._panels
+
+    async def _map(self, trend: Trend) -> None:
+        still = replace(
+            trend, fingerprints=dict(trend.fingerprints), clusters=dict(trend.clusters), moves=trend.moves[:]
+        )
+        self._dots, self._mapped_at = await asyncio.to_thread(charts.fingerprint_map, still), time.monotonic()

@@ -1,0 +1,98 @@
+"""What the ledger's lines add up to over time, for the report's charts and the dashboard's alike."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from statistics import median
+from typing import NamedTuple
+
+from fleettune.audit import lines
+
+
+class Merge(NamedTuple):
+    at_s: float
+    version: int
+    loss: float
+    """The median over its updates, since each is only a device's word."""
+    dropped: float
+    examples: int
+
+
+class Move(NamedTuple):
+    at_s: float
+    device: str
+    left: str
+    joined: str
+
+
+@dataclass
+class Trend:
+    """One night's. Times are seconds since it opened."""
+
+    opened_at: float = 0.0
+    merges: dict[str, list[Merge]] = field(default_factory=lambda: defaultdict(list))
+    merged: list[tuple[float, float]] = field(default_factory=lambda: [(0.0, 0.0)])
+    """The running total of examples."""
+    moves: list[Move] = field(default_factory=list)
+    refusals: Counter[str] = field(default_factory=Counter)
+    happenings: list[tuple[float, str]] = field(default_factory=list)
+    fingerprints: dict[str, bytes] = field(default_factory=dict)
+    clusters: dict[str, str] = field(default_factory=dict)
+    """Each device's latest."""
+
+
+class Trends:
+    def __init__(self) -> None:
+        self.nights: dict[int, Trend] = defaultdict(Trend)
+        self._unmerged: dict[str, lines.Update] = {}
+        self._clusters: dict[str, str] = {}
+
+    def hear(self, line: lines.AnyLine) -> None:
+        trend = self.nights[line.night]
+        if isinstance(line, lines.Opened):
+            trend.opened_at = line.t
+        at_s = line.t - trend.opened_at
+        match line:
+            case lines.Leg(device=device, cluster=cluster):
+                self._place(trend, at_s, device, cluster)
+            case lines.Update():
+                self._unmerged[line.update] = line
+            case lines.Sighting(device=device, cluster=cluster, fingerprint=fingerprint):
+                self._place(trend, at_s, device, cluster)
+                if fingerprint:
+                    trend.fingerprints[device] = fingerprint
+            case lines.Refusal(reason=reason):
+                trend.refusals[reason] += 1
+            case lines.Version(cause="merge"):
+                self._merge(trend, at_s, line)
+            case _ if words := _in_words(line):
+                trend.happenings.append((at_s, words))
+
+    def _place(self, trend: Trend, at_s: float, device: str, cluster: str | None) -> None:
+        if cluster:
+            if (left := self._clusters.get(device, cluster)) != cluster:
+                trend.moves.append(Move(at_s, device, left, cluster))
+            trend.clusters[device] = self._clusters[device] = cluster
+
+    def _merge(self, trend: Trend, at_s: float, line: lines.Version) -> None:
+        if updates := [self._unmerged.pop(name) for name in line.updates if name in self._unmerged]:
+            loss, examples = median(u.loss or 0.0 for u in updates), sum(u.examples for u in updates)
+            trend.merges[line.cluster].append(Merge(at_s, line.version, loss, line.dropped or 0.0, examples))
+            trend.merged.append((at_s, trend.merged[-1][1] + examples))
+
+
+def _in_words(line: lines.AnyLine) -> str | None:
+    match line:
+        case lines.Regrouped(founded=founded, ended=ended, why=why) if founded or ended:
+            changes = [f"{name} founded" for name in founded] + [f"{name} ended" for name in ended]
+            return f"{', '.join(changes)}: {why}"
+        case lines.Takeover(cluster=cluster, aggregator=aggregator, term=term) if term > 1:
+            return f"{aggregator} took over {cluster}"
+        case lines.Version(cause="rollback", cluster=cluster, origin=(_, version)):
+            return f"{cluster} was rolled back to version {version}"
+        case lines.Version(cause="restore", cluster=cluster):
+            return f"{cluster} was restored from a backup"
+        case lines.Revoked(device=device):
+            return f"{device} was revoked"
+        case lines.Closed(why=why):
+            return f"The round closed: {why}"
+    return None

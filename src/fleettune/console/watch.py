@@ -1,0 +1,103 @@
+"""A live view of a running cluster that writes nothing: the ledger as it grows, and the servers' heartbeats."""
+
+import asyncio
+import tempfile
+import time
+from collections.abc import AsyncIterator
+from contextlib import aclosing, asynccontextmanager, suppress
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from fleettune.audit import lines
+from fleettune.audit.export import transcribe
+from fleettune.console.trends import Trends
+from fleettune.errors import UserError
+from fleettune.launch.cluster import Cluster
+from fleettune.store.client import Store
+from fleettune.store.context import running
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.labels import SNAPSHOT, Label
+from fleettune.store.ledger import records
+from fleettune.store.ledger.state import State
+from fleettune.store.presence import BEAT_S, Roster
+from fleettune.wire.identity import Authority
+
+CONNECT_S = 15
+POLL_S = 1.0
+NIGHTS_REMEMBERED = 2
+
+
+class Watch:
+    def __init__(self, cluster: Cluster, state: State, rosters: dict[str, Roster]) -> None:
+        self.cluster = cluster
+        self.state = state
+        self.rosters = rosters
+        self.trends = Trends()
+        self.kinds: dict[str, str] = {}
+        self.fates: dict[int, dict[str, tuple[str, int]]] = {}
+        """By night, for each update that was merged: the cluster and the version."""
+        self.store_nodes_up: set[str] = set()
+        self.store_answered_at = time.monotonic()
+
+    def now(self) -> float:
+        """On the ledger's clock."""
+        from_coordinators = self.rosters["coordinator"].ledger_time()
+        return max(self.state.time, from_coordinators or self.state.time + time.time() - self.state.store_time)
+
+    def hear(self, line: lines.AnyLine) -> None:
+        self.trends.hear(line)
+        if isinstance(line, lines.Sighting):
+            self.kinds[line.device] = line.device_kind
+        elif isinstance(line, lines.Version):
+            self.fates.setdefault(line.night, {}).update(dict.fromkeys(line.updates, (line.cluster, line.version)))
+        elif isinstance(line, lines.Opened):
+            self.fates.pop(line.night - NIGHTS_REMEMBERED, None)
+            self.trends.nights.pop(line.night - NIGHTS_REMEMBERED, None)
+
+    async def follow(self, store: Store) -> None:
+        async with aclosing(store.log.follow(self.state.sequence)) as entries:
+            async for entry in entries:
+                for line in transcribe(self.state, entry.sequence, entry.time, records.decode(entry.data)):
+                    self.hear(line)
+
+    async def poll(self, store: Store) -> NoReturn:
+        while True:
+            self.store_nodes_up = store.reachable()
+            with suppress(StoreUnavailable, TimeoutError):
+                await asyncio.wait_for(store.log.last_sequence(), 2 * POLL_S)
+                self.store_answered_at = time.monotonic()
+            await asyncio.sleep(POLL_S)
+
+
+@asynccontextmanager
+async def watching(cluster: Cluster) -> AsyncIterator[Watch]:
+    """A view that has caught up, and has had time to hear every server."""
+    with tempfile.TemporaryDirectory() as keys:
+        Authority.load(cluster.keys).issue("operator", "console").save(Path(keys))
+        try:
+            store = await asyncio.wait_for(Store.connect(cluster.store_addresses, Path(keys)), CONNECT_S)
+        except TimeoutError:
+            nodes = ", ".join(cluster.store_addresses[0])
+            raise UserError(f"The store does not answer at {nodes}: run fleettune up on its machines.") from None
+    try:
+        rosters = {role: await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")}
+        all_heard_at = time.monotonic() + 1.5 * BEAT_S
+        watch, end = Watch(cluster, await _older_snapshot(store), rosters), await store.log.last_sequence()
+        async with running(watch.follow(store), watch.poll(store)):
+            while watch.state.sequence < end or time.monotonic() < all_heard_at:
+                await asyncio.sleep(0.05)
+            yield watch
+    except StoreUnavailable as error:
+        raise UserError(f"The store stopped answering ({error}): check its nodes, and try again.") from None
+    finally:
+        await store.close()
+
+
+async def _older_snapshot(store: Store) -> State:
+    """One is taken as each round closes, so reading on from the last but one shows the whole of the latest round."""
+    keys = sorted((key for key in await store.blobs.keys() if key.startswith(SNAPSHOT)), key=Label.of)
+    with suppress(IndexError, StoreUnavailable, msgspec.DecodeError):
+        return msgspec.msgpack.decode(await store.blobs.get(keys[-2]), type=State)
+    return State()
