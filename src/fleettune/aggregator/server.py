@@ -34,7 +34,7 @@ async def run(context: Context, settings: Settings) -> None:
     # Each slot holds an update as it travels and as matrices, and leaves one more on the shelf.
     slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (3 * update_bytes)))
     peers = await Roster.of(context.store, "aggregator")
-    async with Ledger.following(context.store) as ledger:
+    async with context.following_ledger() as ledger:
         shelf = Shelf(context, slots)
         intake = Intake(context, ledger, shelf, slots)
         async with (

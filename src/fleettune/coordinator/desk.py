@@ -6,6 +6,7 @@ import math
 import random
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from fleettune.coordinator import clustering, rounds
 from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
@@ -40,19 +41,23 @@ class Desk:
         """As the usher last counted them."""
 
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
-        await self._enrolled(name)
-        this, again_s = self._ledger.state.round, rounds.idle_call_s(self._settings, datetime.datetime.now())
+        await self.enrolled(name)
+        state, local = self._ledger.state, datetime.datetime.now()
+        this, is_due = state.round, rounds.window_to_open(state, self._settings, self._ledger.now(), local)
+        again_s = self._settings.idle_call_s if is_due else rounds.idle_call_s(self._settings, local)
         return pb.HelloReply(
             round=this.number,
             open=this.open,
             token_limit=self._planner.token_limit,
             aggregators=self._view.aggregator_addresses(),
-            call_again_s=again_s + random.uniform(0, min(again_s, 30)),
+            call_again_s=again_s + random.uniform(0, min(again_s, rounds.SPREAD_S)),
+            model=state.terms.model if state.terms else "",
+            epoch=state.epoch,
         )
 
     async def check_in(self, name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
         _check(request, self._planner.token_limit)
-        device, backlog = await self._enrolled(name), request.backlog
+        device, backlog = await self.enrolled(name), request.backlog
         await self._catch_up_if(lambda: self._is_ahead(device, request))
         state = self._ledger.state
         if request.highest_version > state.number:
@@ -77,17 +82,13 @@ class Desk:
             raise
         if _is_news(device, request, candidate.cluster):
             await self._record(name, request, candidate.cluster or None)
+        if (cut := self._cut_to_fetch_for(request)) > request.layers:
+            self._send_away(LONGEST_AWAY_S)  # the round waits for it as for any device that was asked to come back
+            return pb.CheckInReply(fetch_layers=cut)
         return await self._hold(Caller(candidate, request, asyncio.get_running_loop().create_future()))
 
     def candidate(self, name: str, request: pb.CheckInRequest) -> Candidate:
-        view, state = self._view, self._ledger.state
-
-        def forecast() -> Forecast:
-            left_s = state.round.last_call - self._ledger.now()
-            return self._planner.plan(
-                request.memory_bytes, view.pace_of(request), request.backlog, left_s, view.server_flops_per_s
-            )
-
+        forecast = partial(self._forecast, request, request.layers)
         first = forecast()
         return Candidate(name, self._cluster_of(name, request), request.avoid, first.steps * first.step_s, forecast)
 
@@ -95,6 +96,16 @@ class Desk:
     def places(self) -> int:
         """For each cluster: enough to fill this coordinator's share of the seats when a cycle begins."""
         return max(LEAST_PLACES, self.legs_at_once // max(1, len(self._view.coordinators.serving())))
+
+    def _forecast(self, request: pb.CheckInRequest, layers: int) -> Forecast:
+        view, left_s = self._view, self._ledger.state.round.last_call - self._ledger.now()
+        return self._planner.plan(
+            request.memory_bytes, view.pace_of(request), request.backlog, left_s, view.server_flops_per_s, layers
+        )
+
+    def _cut_to_fetch_for(self, request: pb.CheckInRequest) -> int:
+        """A device downloads more layers before it takes a seat, and only once a leg has shown that it is fit to."""
+        return self._forecast(request, 0).plan.cut if request.layers and request.pace.flops_per_s else 0
 
     def _cluster_of(self, name: str, request: pb.CheckInRequest) -> str:
         state = self._ledger.state
@@ -135,7 +146,7 @@ class Desk:
             or backlog.position > device.positions.get(backlog.source, 0)
         )
 
-    async def _enrolled(self, name: str) -> Device:
+    async def enrolled(self, name: str) -> Device:
         await self._catch_up_if(lambda: name not in self._ledger.state.devices)
         if (device := self._ledger.state.devices.get(name)) is None or device.revoked:
             raise Refused(

@@ -43,7 +43,8 @@ class Lead:
                 if rounds.why_close(state, self._view.census, now, busy_until, self._settings.grace_s):
                     await self._close(busy_until)
                 elif window_s := rounds.window_to_open(state, self._settings, now, datetime.datetime.now()):
-                    await ledger.propose(OpenRound(state.round.number + 1, window_s))
+                    waking_s = rounds.waking_s(self._settings, by_hand=False)
+                    await ledger.propose(OpenRound(state.round.number + 1, window_s, waking_s))
 
     async def keep_clusters(self) -> NoReturn:
         state, seen = self._ledger.state, -1

@@ -49,17 +49,24 @@ class Planner:
     codec: Codec
 
     def plan(
-        self, memory_bytes: int, pace: Pace, backlog: pb.Backlog, left_s: float, server_flops_per_s: float
+        self,
+        memory_bytes: int,
+        pace: Pace,
+        backlog: pb.Backlog,
+        left_s: float,
+        server_flops_per_s: float,
+        layers: int = 0,
     ) -> Forecast:
-        """The deepest plan that fits the memory and finishes in time; failing that, the quickest."""
-        rungs = _rungs_within(self, memory_bytes)
+        """The deepest plan that fits the memory and any limit of `layers`, and ends in time; else the quickest."""
+        fitting = _rungs_within(self, memory_bytes)
+        rungs = [rung for rung in fitting if rung.cut <= layers] if layers else fitting
         if not rungs:
             needed_mb = self.bytes_for(self.ladder()[-1]) / 1e6
             raise Refused(
                 Reason.TOO_SMALL,
                 f"one layer needs {needed_mb:.0f} MB and this device allows {memory_bytes / 1e6:.0f}: give it more",
             )
-        why = "the most that its memory allows"
+        why = "the most that its memory allows" if len(rungs) == len(fitting) else "the layers that it holds so far"
         for rung in rungs:
             forecast = self._forecast(rung, self.codec, pace, backlog, server_flops_per_s, why)
             if forecast.steps * forecast.step_s <= TIME_SHARE * left_s:

@@ -9,6 +9,9 @@ from fleettune.store.ledger.state import State
 DAY_S = 86_400
 ENOUGH_FINGERPRINTS = 2000
 QUIET_S = 1.0
+SPREAD_S = 30.0
+"""Devices that wait for a round spread their next calls over this long."""
+LONGEST_IDLE_S = 3600
 
 
 def why_close(state: State, census: Census, now: float, busy_until: float, grace_s: float) -> str | None:
@@ -49,7 +52,13 @@ def idle_call_s(settings: Settings, local: datetime.datetime) -> float:
     since_s = since_opening_time(settings, local)
     if since_s is None or since_s < settings.idle_call_s:
         return settings.idle_call_s
-    return min(DAY_S - since_s, 3600)
+    return min(DAY_S - since_s, LONGEST_IDLE_S)
+
+
+def waking_s(settings: Settings, by_hand: bool) -> float:
+    """How long after a round opens the last waiting device calls."""
+    asleep_s = LONGEST_IDLE_S if by_hand and settings.opens_at is not None else settings.idle_call_s
+    return asleep_s + SPREAD_S
 
 
 def may_regroup(state: State, census: Census, now: float) -> bool:

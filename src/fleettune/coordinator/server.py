@@ -1,7 +1,11 @@
 """The coordinator. It keeps nothing of its own that matters, so any replica can answer any device."""
 
+from contextlib import nullcontext
+
 from fleettune.coordinator.desk import Desk
+from fleettune.coordinator.door import Door
 from fleettune.coordinator.lead import Lead
+from fleettune.coordinator.library import Library
 from fleettune.coordinator.lobby import Lobby
 from fleettune.coordinator.planning import Planner
 from fleettune.coordinator.settings import Settings
@@ -9,10 +13,9 @@ from fleettune.coordinator.usher import Usher
 from fleettune.coordinator.view import View
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context, running
-from fleettune.store.ledger.replica import Ledger
 from fleettune.store.presence import Member, Roster, announce, beat
 from fleettune.wire import calls
-from fleettune.wire.serving import Handlers, serving
+from fleettune.wire.serving import Handlers, serving, serving_strangers
 
 MAX_REQUEST_BYTES = 4096
 
@@ -22,7 +25,7 @@ async def run(context: Context, settings: Settings) -> None:
     coordinators, split_servers, aggregators = [
         await Roster.of(store, role) for role in ("coordinator", "split", "aggregator")
     ]
-    async with Ledger.following(store) as ledger:
+    async with context.following_ledger() as ledger:
         view, lobby = View(ledger, coordinators, split_servers, aggregators), Lobby()
         planner = Planner(context.base.config, context.recipe, context.token_limit, Codec[settings.codec.upper()])
         desk = Desk(view, planner, settings, lobby)
@@ -30,11 +33,23 @@ async def run(context: Context, settings: Settings) -> None:
 
         def describe() -> Member:
             return context.member(
-                ledger_time=ledger.now(), waiting=len(lobby.callers), expecting_until=desk.expecting_until
+                ledger_time=ledger.now(),
+                terms=ledger.state.terms,
+                waiting=len(lobby.callers),
+                expecting_until=desk.expecting_until,
             )
 
-        handlers: Handlers = {calls.HELLO: desk.hello, calls.CHECK_IN: desk.check_in}
+        library, joining = Library(context.base, desk.enrolled), context.joining
+        handlers: Handlers = {
+            calls.HELLO: desk.hello,
+            calls.CHECK_IN: desk.check_in,
+            calls.CATALOGUE: library.catalogue,
+            calls.FETCH: library.fetch,
+        }
         async with (
+            serving_strangers(joining.listen, context.credentials, {calls.JOIN: Door(ledger, joining.signer).join})
+            if joining
+            else nullcontext(),
             serving(context.listen, context.credentials, handlers, MAX_REQUEST_BYTES),
             running(announce(store, describe), view.refresh(), usher.run(), lead.keep_time(), lead.keep_clusters()),
         ):

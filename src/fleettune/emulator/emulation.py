@@ -27,6 +27,7 @@ from fleettune.emulator.share import CLUSTER_FILE, Share
 from fleettune.emulator.spec import Workload
 from fleettune.errors import UserError, first_user_error
 from fleettune.launch.cluster import Cluster
+from fleettune.launch.keys import issue_keys
 from fleettune.launch.reading import override, read_toml
 from fleettune.launch.writing import as_toml
 from fleettune.model.base import BaseModel
@@ -79,7 +80,7 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
     else:
         port = stack.enter_context(sizing.free_ports())
         settings, folder = {"machines": [sizing.one_machine(workload, port, options.counts)]}, run
-    settings["data"] = str(run / "servers")
+    settings |= {"data": str(run / "servers"), "keys": str(run / "keys")}
     settings.setdefault("coordinator", {}).setdefault("idle_call_s", _IDLE_CALL_S)
     if options.model:
         settings["model"] = str(as_folder(options.model, Path.home() / ".cache" / "fleettune").resolve())
@@ -91,7 +92,7 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
     may_rejoin = options.cluster_file is not None and share.cluster_file.exists()
     if run.exists() and not may_rejoin and (not run.is_dir() or any(run.iterdir())):
         raise UserError(f"{options.out} is in the way: remove it, or name a new folder.")
-    authority = Authority.load(cluster.keys) if options.cluster_file else None
+    authority = Authority.load(cluster.authority) if options.cluster_file else None
     try:
         share.scratch.mkdir(parents=True, exist_ok=True)
     except OSError as error:
@@ -99,7 +100,11 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
             f"Cannot write {options.out} ({error.strerror}): name a folder that you may write to."
         ) from None
     (run / CLUSTER_FILE).write_text(as_toml(cluster))
-    (authority or Authority.create(cluster.keys)).issue("operator", "emulator").save(share.scratch / "keys")
+    authority = authority or Authority.create(cluster.authority)
+    authority.issue("operator", "emulator").save(share.scratch / "keys")
+    if not cluster.operator_keys.exists():
+        authority.issue("operator", "operator").save(cluster.operator_keys)
+    issue_keys(cluster, authority, cluster.on(share.host))
     with suppress(FileExistsError):
         (run / "base").symlink_to(cluster.model, target_is_directory=True)
     return share

@@ -8,7 +8,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Self
 
-from pydantic import BaseModel, ConfigDict, Field, NonNegativeInt, PositiveFloat, model_validator
+from pydantic import BaseModel, ConfigDict, Field, PositiveFloat, model_validator
 
 from fleettune.aggregator.settings import Settings as AggregatorSettings
 from fleettune.coordinator.settings import Settings as CoordinatorSettings
@@ -25,6 +25,8 @@ LOOPBACK = "127.0.0.1"
 _FIRST_PORT = {"store": 0, "coordinator": 30, "aggregator": 40, "split": 60}
 """Above a machine's `port`. Each role has its own range, so that adding a server moves no other."""
 _PORTS_EACH = {"store": 3}
+_DOORS_ABOVE, _MONITORS_ABOVE = 160, 200
+"""Above a server's own port."""
 
 SERVER_ROLES = tuple(_FIRST_PORT)
 
@@ -39,6 +41,15 @@ class Server:
     @property
     def address(self) -> str:
         return f"{self.host}:{self.port}"
+
+    @property
+    def door_port(self) -> int:
+        """A coordinator's, for devices that have a token and no certificate yet."""
+        return self.port + _DOORS_ABOVE
+
+    @property
+    def monitor_port(self) -> int:
+        return self.port + _MONITORS_ABOVE
 
     @property
     def ports(self) -> int:
@@ -62,12 +73,13 @@ class Machines(_Section):
     hosts: list[str] = Field(min_length=1)
     """Machines that run the same servers, by the names or addresses at which devices and servers reach them."""
     port: int = Field(default=7400, ge=1024, le=65000)
-    """Store nodes listen from here up, coordinators from 30 higher, aggregators from 40 and split servers from 60."""
+    """Store nodes listen from here up, coordinators from 30 higher, aggregators from 40 and split servers from 60.
+    Devices join from 190 higher. Each server has its /metrics and /health 200 above its own port."""
     store: int = Field(default=0, ge=0, le=10)
     """Store nodes on each machine. Every three in the file form a group, and the first group holds the ledger."""
     coordinator: int = Field(default=0, ge=0, le=10)
     aggregator: int = Field(default=0, ge=0, le=20)
-    split: NonNegativeInt = 0
+    split: int = Field(default=0, ge=0, le=130)
     """A split server uses one core."""
     emulates_devices: bool = False
     """Whether `fleettune emulate` runs a share of the workload's devices here."""
@@ -96,8 +108,10 @@ class Cluster(_Section):
     """A Hugging Face folder of the Llama family. Every path is relative to this file."""
     token_limit: int = Field(default=DEFAULT_LIMIT, ge=2)
     """A longer example loses the start of its prompt."""
+    authority: Path = Path("authority")
+    """The certificate authorities' keys, and the operator's own. They stay with the operator."""
     keys: Path = Path("keys")
-    """The certificate authority's folder. Every machine needs a copy."""
+    """A folder for each machine, with its servers' keys. Copy to each machine its own, and no other."""
     data: Path = Path("servers")
     """Each server keeps its disk and its log in a folder of its own under this one."""
     machines: list[Machines]
@@ -115,7 +129,7 @@ class Cluster(_Section):
     def of(cls, settings: dict[str, Any], folder: Path, source: str) -> Self:
         """`source` names the settings in an error, and their paths are relative to `folder`."""
         cluster = validated(cls, settings, source)
-        paths = {name: (folder / getattr(cluster, name).expanduser()).resolve() for name in ("model", "keys", "data")}
+        paths = {name: (folder / path.expanduser()).resolve() for name, path in cluster if isinstance(path, Path)}
         return cluster.model_copy(update=paths)
 
     @cached_property
@@ -144,6 +158,13 @@ class Cluster(_Section):
     def folder(self, server: Server) -> Path:
         return self.data / server.name
 
+    def keys_of(self, server: Server) -> Path:
+        return self.keys / server.host / server.name
+
+    @property
+    def operator_keys(self) -> Path:
+        return self.authority / "operator"
+
     def this_host(self, named: str | None) -> str:
         """The host that was named; else the only one, or the one with this machine's name."""
         guesses: Sequence[str] = self.hosts if len(self.hosts) == 1 else (socket.gethostname(), socket.getfqdn())
@@ -154,6 +175,20 @@ class Cluster(_Section):
             f"The cluster file has no host {named or socket.gethostname()!r}: "
             f"say which this machine is, as in --machine {self.hosts[0]}."
         )
+
+    @model_validator(mode="after")
+    def _is_in_range(self) -> Self:
+        """A setting whose default is a positive count or amount must be positive too."""
+        for section in ("coordinator", "aggregator", "split"):
+            for name, value in vars(settings := getattr(self, section)).items():
+                if type(value) in (int, float) and value <= 0 < (getattr(type(settings), name, None) or 0):
+                    raise ValueError(f"{section}.{name} is {value}: make it greater than 0")
+        for name, value in vars(self.recipe).items():
+            if type(value) in (int, float) and value < (least := int(type(value) is int)):
+                raise ValueError(f"recipe.{name} is {value}: make it at least {least}")
+        if self.recipe.server_rank > self.recipe.version_rank:
+            raise ValueError(f"a version has rank {self.recipe.version_rank}: lower recipe.server_rank to that or less")
+        return self
 
     @model_validator(mode="after")
     def _is_whole(self) -> Self:

@@ -18,9 +18,9 @@ from fleettune.launch.cluster import Cluster, Server
 from fleettune.launch.logs import log_to_stderr
 from fleettune.model.base import BaseModel
 from fleettune.store.client import Store
-from fleettune.store.context import Context
+from fleettune.store.context import Context, Joining
 from fleettune.store.node import StoreNode, run_store_node
-from fleettune.wire.identity import Authority
+from fleettune.wire.identity import Credentials, Signer, load_seal_key
 from fleettune.wire.seal import Seal
 
 log = logging.getLogger(__name__)
@@ -51,9 +51,7 @@ def serve(cluster_file: Path, name: str, wiring: Wiring | None = None) -> None:
 
 async def _run(cluster: Cluster, server: Server, wiring: Wiring) -> None:
     log.info("starting %s at %s", server.name, server.address)
-    authority, keys = Authority.load(cluster.keys), cluster.folder(server) / "keys"
-    credentials = authority.issue(server.role, server.name, hosts=[server.host] if server.role == "store" else [])
-    credentials.save(keys)
+    keys, door = cluster.keys_of(server), f"{server.listen_host}:{server.door_port}"
     task, loop = asyncio.current_task(), asyncio.get_running_loop()
     assert task is not None
     loop.add_signal_handler(signal.SIGTERM, task.cancel)
@@ -62,8 +60,8 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring) -> None:
             return await run_store_node(_store_node(cluster, server, wiring, keys))
         role = import_module(f"fleettune.{server.role}.server")
         context = Context(
-            credentials=credentials,
-            seal=Seal(authority.seal_key),
+            credentials=Credentials.load(keys),
+            seal=Seal(load_seal_key(keys)),
             address=server.address,
             listen=f"{server.listen_host}:{wiring.port}",
             base=BaseModel(cluster.model),
@@ -71,6 +69,7 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring) -> None:
             recipe=cluster.recipe,
             token_limit=cluster.token_limit,
             stopping=asyncio.Event(),
+            joining=Joining(door, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
         )
         loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:

@@ -91,7 +91,8 @@ async def supervising(servers: Sequence[Supervised], drain_s: float) -> AsyncIte
 
 def check_ports(servers: Iterable[Server]) -> None:
     for server in servers:
-        for port in range(server.port, server.port + server.ports):
+        door = [server.door_port] if server.role == "coordinator" else []
+        for port in (*range(server.port, server.port + server.ports), *door, server.monitor_port):
             try:
                 socket.create_server((server.listen_host, port)).close()
             except OSError as error:

@@ -31,6 +31,7 @@ class Weight:
     offset: int
     dtype: str
     shape: tuple[int, ...]
+    size: int  # bytes
 
     @cached_property
     def values(self) -> Floats:
@@ -89,8 +90,9 @@ def read_index(path: Path) -> dict[str, Weight]:
         if any(start + entry["data_offsets"][1] > size for entry in header.values()):
             raise UserError(f"{path} is cut short: download it again.")
         return {
-            name: Weight(path, start + entry["data_offsets"][0], entry["dtype"], tuple(entry["shape"]))
+            name: Weight(path, start + first, entry["dtype"], tuple(entry["shape"]), stop - first)
             for name, entry in header.items()
+            for first, stop in [entry["data_offsets"]]
         }
     except (OSError, ValueError, KeyError, TypeError, AttributeError) as error:
         raise UserError(f"{path} is not a readable safetensors file: download it again.") from error

@@ -21,7 +21,7 @@ from fleettune.split.room import Room
 from fleettune.split.seat import Seat
 from fleettune.split.settings import Settings
 from fleettune.split.versions import Versions
-from fleettune.store.context import Context, running
+from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.labels import HALF, Label
 from fleettune.store.presence import Member, Roster, announce, beat
@@ -35,7 +35,15 @@ DRAIN_S = 300
 
 
 async def run(context: Context, settings: Settings) -> None:
-    server = SplitServer(context, settings, Engine(context.base), await Roster.of(context.store, "coordinator"))
+    coordinators = await Roster.of(context.store, "coordinator")
+    server = SplitServer(context, settings, Engine(context.base), coordinators)
+    terms = await asyncio.to_thread(lambda: context.terms)
+    # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
+    while not (agreed := [member.terms for member in coordinators.alive() if member.terms]):
+        if context.stopping.is_set():
+            return
+        await asyncio.sleep(0.05)
+    check_terms(terms, agreed[0])
     largest = encoded_size((server.max_positions, context.base.config.width), Codec.EXACT) + 1024
     handlers: Handlers = {
         calls.OPEN: server.open,

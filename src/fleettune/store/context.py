@@ -2,17 +2,42 @@
 
 import asyncio
 import secrets
+import time
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
+import msgspec
+
+from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
+from fleettune.model.parts import identity_of
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import Terms
+from fleettune.store.ledger.replica import Ledger
 from fleettune.store.presence import Member
-from fleettune.wire.identity import Credentials
+from fleettune.wire import meters
+from fleettune.wire.identity import Credentials, Signer
 from fleettune.wire.seal import Seal
+
+
+class Joining(NamedTuple):
+    """Where a coordinator lets new devices in, and the authority with which it signs their certificates."""
+
+    listen: str
+    signer: Signer
+
+
+@dataclass
+class Vitals:
+    """What a server has last said of itself, for its health check and its metrics."""
+
+    member: Member | None = None
+    beat_at: float = 0.0
+    ledger: Ledger | None = None
 
 
 @dataclass(frozen=True)
@@ -28,6 +53,8 @@ class Context:
     token_limit: int
     stopping: asyncio.Event
     """Once it is set, the server finishes the work in hand and returns."""
+    joining: Joining | None = None
+    vitals: Vitals = field(default_factory=Vitals)
     boot: int = field(default_factory=lambda: secrets.randbits(63))
 
     @property
@@ -35,7 +62,35 @@ class Context:
         return self.credentials.name
 
     def member(self, **details: Any) -> Member:
-        return Member(self.credentials.role, self.name, self.address, self.boot, self.stopping.is_set(), **details)
+        role, draining = self.credentials.role, self.stopping.is_set()
+        member = Member(role, self.name, self.address, self.boot, draining, dict(meters.refusals), **details)
+        self.vitals.member, self.vitals.beat_at = member, time.monotonic()
+        return member
+
+    @property
+    def terms(self) -> Terms:
+        return Terms(identity_of(self.base), self.token_limit, self.recipe.version_rank, self.recipe.server_rank)
+
+    @asynccontextmanager
+    async def following_ledger(self) -> AsyncIterator[Ledger]:
+        """For a server that is on the cluster's terms. The very first one sets them."""
+        terms = await asyncio.to_thread(lambda: self.terms)
+        async with Ledger.following(self.store) as ledger:
+            while ledger.state.terms is None:
+                with suppress(StoreUnavailable):
+                    await ledger.propose(terms)
+            check_terms(terms, ledger.state.terms)
+            self.vitals.ledger = ledger
+            yield ledger
+
+
+def check_terms(own: Terms, cluster: Terms) -> None:
+    for name, mine in msgspec.structs.asdict(own).items():
+        if mine != (theirs := getattr(cluster, name)):
+            raise UserError(
+                f"This server's {name} is {mine} and the cluster's is {theirs}: give it the same "
+                f"{'model folder' if name == 'model' else 'setting'}, or begin a new cluster with `fleettune init`."
+            )
 
 
 @asynccontextmanager

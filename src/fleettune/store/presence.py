@@ -8,6 +8,7 @@ from typing import NoReturn
 import msgspec
 
 from fleettune.store.client import Store
+from fleettune.store.ledger.records import Terms
 
 BEAT_S = 1.0
 LOST_AFTER_S = 4.0
@@ -19,9 +20,13 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     address: str
     boot: int
     draining: bool = False
+    refusals: dict[str, int] = {}
+    """By reason, since this boot."""
 
     ledger_time: float = 0.0
     """From a coordinator, for split servers, which do not read the ledger."""
+    terms: Terms | None = None
+    """The ledger's, likewise."""
     waiting: int = 0
     expecting_until: float = 0.0
     """From a coordinator: the latest time at which a device that it sent away will call again."""

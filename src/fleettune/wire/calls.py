@@ -29,6 +29,9 @@ class Call(Generic[Request, Reply]):
 
 HELLO = Call("coordinator", "Hello", pb.HelloRequest, pb.HelloReply)
 CHECK_IN = Call("coordinator", "CheckIn", pb.CheckInRequest, pb.CheckInReply)
+CATALOGUE = Call("coordinator", "Catalogue", pb.CatalogueRequest, pb.CatalogueReply)
+FETCH = Call("coordinator", "Fetch", pb.FetchRequest, pb.FetchReply)
+JOIN = Call("coordinator", "Join", pb.JoinRequest, pb.JoinReply)
 OPEN = Call("split", "Open", pb.OpenRequest, pb.OpenReply)
 FORWARD = Call("split", "Forward", pb.ForwardRequest, pb.ForwardReply)
 BACKWARD = Call("split", "Backward", pb.BackwardRequest, pb.BackwardReply)

@@ -6,13 +6,19 @@ from dataclasses import dataclass
 import numpy as np
 
 VOCABULARY, FREQUENCIES, ANSWER_LENGTHS, PROMPT_WORDS, PROMPT_LENGTHS, MAPPING = PARTS = range(6)
-"""Which words the answers use, how often, and how many; the same of the prompts; which of those go with which."""
+"""Which words the answers use, how often and how many; which words the prompts use and how many; which go together."""
 
 WIDTHS = (256, 128, 20, 64, 30, 512)
-WEIGHTS = [1.0, 0.3, 0.5, 0.1, 0.4, 0.7]
-SIZE = sum(WIDTHS) + len(PARTS)
+WEIGHTS = (1.0, 0.3, 0.5, 0.1, 0.4, 0.7)
+"""How much each part counts in the likeness of two fingerprints. Those that depots sway count least."""
+
+SIZE = sum(WIDTHS) + len(PARTS) + 1
+"""An int8 for each value, a byte for each part's signal, and one for the number of examples."""
 
 _EDGES = np.cumsum((0, *WIDTHS))
+
+Sketch = tuple[np.ndarray, float]
+"""A vector, and the share of its square that other examples of the same work would repeat."""
 
 
 @dataclass(frozen=True)
@@ -20,17 +26,13 @@ class Sketches:
     """One part of N fingerprints."""
 
     directions_ND: np.ndarray  # of unit length
-    signal_N: np.ndarray  # the share of each that other examples of the same work would repeat
-
-    def __getitem__(self, rows: np.ndarray) -> "Sketches":
-        return Sketches(self.directions_ND[rows], self.signal_N[rows])
+    signal_N: np.ndarray
 
 
-def encode(parts: Sequence[tuple[np.ndarray, float]]) -> bytes:
-    """From each part's vector, of any length, and its share of signal."""
-    values = [np.rint(vector * (127 / max(np.abs(vector).max(), 1e-30))).astype(np.int8) for vector, _ in parts]
-    signals = [min(max(round(signal * 255), 1), 255) for _, signal in parts]
-    return b"".join(part.tobytes() for part in values) + bytes(signals)
+def encode(parts: Sequence[Sketch], examples: int) -> bytes:
+    values = [np.rint(vector / max(np.abs(vector).max(), 1e-9) * 127).astype(np.int8) for vector, _ in parts]
+    signals = [round(min(max(signal, 0), 1) * 255) for _, signal in parts]
+    return b"".join(part.tobytes() for part in values) + bytes([*signals, examples])
 
 
 def decode(fingerprints: Sequence[bytes]) -> list[Sketches]:
@@ -44,24 +46,35 @@ def decode(fingerprints: Sequence[bytes]) -> list[Sketches]:
     ]
 
 
+def examples_in(fingerprint: bytes) -> int:
+    return fingerprint[-1]
+
+
 def is_valid(data: bytes) -> bool:
-    return len(data) == SIZE and any(data[: WIDTHS[VOCABULARY]])
+    return len(data) == SIZE
 
 
 def points(sketches: Sequence[Sketches], parts: Sequence[int] = PARTS) -> np.ndarray:
-    """N x D, of unit length: the product of two is the weighted mean of their parts' cosines."""
+    """N x D, such that the product of two rows is the weighted mean of their parts' cosines."""
     total = sum(WEIGHTS[part] for part in parts)
     return np.hstack([sketches[part].directions_ND * (WEIGHTS[part] / total) ** 0.5 for part in parts])
 
 
 def project(fingerprints: Sequence[bytes]) -> np.ndarray:
-    """N x 2 points for a map, on which like work lies together: the first two principal components."""
+    """N x 2, for a map on which like work lies together."""
     if not fingerprints:
         return np.zeros((0, 2), np.float32)
     points_ND = points(decode(fingerprints))
     points_ND -= points_ND.mean(axis=0)
-    axes_D2 = np.linalg.eigh(points_ND.T @ points_ND).eigenvectors[:, :-3:-1]
-    return points_ND @ (axes_D2 * np.where(axes_D2.sum(axis=0) < 0, -1, 1))
+    return points_ND @ principal_axes(points_ND, 2)
+
+
+def principal_axes(centred_ND: np.ndarray, count: int) -> np.ndarray:
+    """D x count, by subspace iteration from a fixed start, so that like points get like axes."""
+    axes_DA = np.random.default_rng(0).standard_normal((centred_ND.shape[1], count), np.float32)
+    for _ in range(8):
+        axes_DA = np.linalg.qr(centred_ND.T @ (centred_ND @ axes_DA)).Q
+    return axes_DA
 
 
 def unit(vectors: np.ndarray) -> np.ndarray:

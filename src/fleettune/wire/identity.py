@@ -73,48 +73,56 @@ class Credentials:
 class Authority:
     """Both authorities' keys, and the secret with which servers seal what they pass to each other through devices."""
 
-    _servers: "_Signer"
-    _devices: "_Signer"
+    _servers: "Signer"
+    _devices: "Signer"
     seal_key: bytes = field(repr=False)
 
     @classmethod
     def create(cls, folder: Path) -> "Authority":
         if (folder / _SEAL_FILE).exists():
             raise UserError(f"{folder} already holds a certificate authority: use it, or choose another folder.")
-        authority = cls(_Signer.create(folder, "servers"), _Signer.create(folder, "devices"), secrets.token_bytes(32))
+        authority = cls(Signer.create(folder, "servers"), Signer.create(folder, "devices"), secrets.token_bytes(32))
         _write(folder / _SEAL_FILE, authority.seal_key)
         return authority
 
     @classmethod
     def load(cls, folder: Path) -> "Authority":
-        return cls(_Signer.load(folder, "servers"), _Signer.load(folder, "devices"), _read(folder / _SEAL_FILE))
+        return cls(Signer.load(folder, "servers"), Signer.load(folder, "devices"), load_seal_key(folder))
 
     def issue(self, role: str, name: str, hosts: Sequence[str] = ()) -> Credentials:
         """Make a key and its certificate. Only a store node needs `hosts`: its peers check the host that they dial."""
         key = new_key()
-        certificate = self.certify(role, name, key.public_key(), hosts)
+        signer = self._devices if role == "device" else self._servers
+        certificate = signer.certify(role, name, key.public_key(), hosts)
         return Credentials(name, role, key_pem(key), certificate, self._servers.pem, self._devices.pem)
 
-    def certify(self, role: str, name: str, key: ec.EllipticCurvePublicKey, hosts: Sequence[str] = ()) -> bytes:
-        """The certificate, as PEM, for a key that its owner keeps."""
-        if role not in ROLES:
-            raise UserError(f"There is no role {role!r}: choose one of {', '.join(ROLES)}.")
-        subject = f"{role}:{name}"
-        if not name or len(subject.encode()) > _LONGEST_SUBJECT:
-            raise UserError(f"Give the {role} {name!r} a name of 1 to {_LONGEST_SUBJECT - len(role) - 1} bytes.")
-        signer = self._devices if role == "device" else self._servers
-        builder = _draft(subject, key, signer.key, is_authority=False).issuer_name(signer.certificate.subject)
-        uses = [ExtendedKeyUsageOID.CLIENT_AUTH]
-        if role != "device":
-            uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
-            names = [dns_name(role), *hosts, *(("localhost", "127.0.0.1") if role == "store" else ())]
-            builder = builder.add_extension(x509.SubjectAlternativeName(map(_host, dict.fromkeys(names))), False)
-        builder = builder.add_extension(x509.ExtendedKeyUsage(uses), critical=False)
-        return builder.sign(signer.key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+    def equip(self, folder: Path, role: str, name: str, hosts: Sequence[str] = ()) -> None:
+        """Write all the secrets that a server of this role needs, and no others. Its certificate comes last."""
+        if role != "store":
+            _write(folder / _SEAL_FILE, self.seal_key)
+        if role == "coordinator":
+            self._devices.save(folder, "devices")
+        self.issue(role, name, hosts).save(folder)
 
 
 def new_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
+
+
+def own_key(folder: Path) -> ec.EllipticCurvePrivateKey:
+    """The key in that folder, which is made there if need be."""
+    if not (path := folder / KEY_FILE).exists():
+        _write(path, key_pem(new_key()))
+    try:
+        key = serialization.load_pem_private_key(_read(path), password=None)
+    except ValueError:
+        raise UserError(f"{path} is damaged: remove it, and join with a new token.") from None
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
+
+
+def load_seal_key(folder: Path) -> bytes:
+    return _read(folder / _SEAL_FILE)
 
 
 def key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
@@ -124,7 +132,9 @@ def key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
 
 
 @dataclass(frozen=True)
-class _Signer:
+class Signer:
+    """One of the two authorities."""
+
     key: ec.EllipticCurvePrivateKey
     certificate: x509.Certificate
 
@@ -133,16 +143,19 @@ class _Signer:
         return self.certificate.public_bytes(serialization.Encoding.PEM)
 
     @classmethod
-    def create(cls, folder: Path, kind: str) -> "_Signer":
+    def create(cls, folder: Path, kind: str) -> "Signer":
         key, subject = new_key(), f"Fleettune {kind}"
         builder = _draft(subject, key.public_key(), key, is_authority=True).issuer_name(_name(subject))
         signer = cls(key, builder.sign(key, hashes.SHA256()))
-        _write(folder / f"{kind}-ca-key.pem", key_pem(key))
-        _write(folder / f"{kind}-ca.pem", signer.pem)
+        signer.save(folder, kind)
         return signer
 
+    def save(self, folder: Path, kind: str) -> None:
+        _write(folder / f"{kind}-ca-key.pem", key_pem(self.key))
+        _write(folder / f"{kind}-ca.pem", self.pem)
+
     @classmethod
-    def load(cls, folder: Path, kind: str) -> "_Signer":
+    def load(cls, folder: Path, kind: str) -> "Signer":
         try:
             key = serialization.load_pem_private_key(_read(folder / f"{kind}-ca-key.pem"), password=None)
             certificate = x509.load_pem_x509_certificate(_read(folder / f"{kind}-ca.pem"))
@@ -150,6 +163,22 @@ class _Signer:
             raise UserError(f"The {kind}' authority in {folder} is damaged: restore the folder from a copy.") from None
         assert isinstance(key, ec.EllipticCurvePrivateKey)
         return cls(key, certificate)
+
+    def certify(self, role: str, name: str, key: ec.EllipticCurvePublicKey, hosts: Sequence[str] = ()) -> bytes:
+        """The certificate, as PEM, for a key that its owner keeps."""
+        if role not in ROLES:
+            raise UserError(f"There is no role {role!r}: choose one of {', '.join(ROLES)}.")
+        subject = f"{role}:{name}"
+        if not name or len(subject.encode()) > _LONGEST_SUBJECT:
+            raise UserError(f"Give the {role} {name!r} a name of 1 to {_LONGEST_SUBJECT - len(role) - 1} bytes.")
+        builder = _draft(subject, key, self.key, is_authority=False).issuer_name(self.certificate.subject)
+        uses = [ExtendedKeyUsageOID.CLIENT_AUTH]
+        if role != "device":
+            uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
+            names = [dns_name(role), *hosts, *(("localhost", "127.0.0.1") if role == "store" else ())]
+            builder = builder.add_extension(x509.SubjectAlternativeName(map(_host, dict.fromkeys(names))), False)
+        builder = builder.add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+        return builder.sign(self.key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
 
 
 def _draft(

@@ -46,7 +46,7 @@ class GrpcLink:
             self._close(role)
         if role not in self._channels:
             own = self._credentials
-            tls = grpc.ssl_channel_credentials(own.servers_ca_pem, own.key_pem, own.certificate_pem)
+            tls = grpc.ssl_channel_credentials(own.servers_ca_pem, own.key_pem or None, own.certificate_pem or None)
             options = [
                 ("grpc.ssl_target_name_override", f"{role}.fleettune"),
                 ("grpc.max_receive_message_length", MAX_REPLY_BYTES),

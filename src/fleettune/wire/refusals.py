@@ -7,6 +7,8 @@ class Reason(StrEnum):
     MALFORMED = "malformed"
     NOT_FINITE = "not_finite"
     NOT_ENROLLED = "not_enrolled"
+    BAD_TOKEN = "bad_token"
+    WRONG_MODEL = "wrong_model"
     FORGED = "forged"
     NOT_YOURS = "not_yours"
     EXPIRED = "expired"

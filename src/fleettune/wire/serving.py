@@ -1,6 +1,7 @@
 """The answering end: a gRPC server that knows who is calling before it reads what they send."""
 
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from typing import Any
@@ -9,6 +10,7 @@ import grpc
 from google.protobuf.message import DecodeError
 
 from fleettune.errors import UserError
+from fleettune.wire import meters
 from fleettune.wire.calls import Call
 from fleettune.wire.identity import Credentials
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -25,6 +27,8 @@ Admission = Callable[[str, Call], AbstractAsyncContextManager[object]]
 IDLE_CONNECTION_S = 30
 UNREAD_BYTES = 128 << 10
 """How much a caller may send ahead of its admission."""
+MAX_STRANGERS = 256
+STRANGER_S = 10
 
 
 @asynccontextmanager
@@ -49,13 +53,43 @@ async def serving(
             ("grpc.http2.lookahead_bytes", UNREAD_BYTES),
         ]
     )
+    tls = grpc.ssl_server_credentials(
+        [(credentials.key_pem, credentials.certificate_pem)], credentials.devices_ca_pem, require_client_auth=True
+    )
+    async with _started(server, listen, tls, handlers, admit):
+        yield
+
+
+@asynccontextmanager
+async def serving_strangers(listen: str, credentials: Credentials, handlers: Handlers) -> AsyncIterator[None]:
+    """For callers with no certificate, whose name is empty: few at once, briefly, and with little to say."""
+    server = grpc.aio.server(
+        options=[
+            ("grpc.so_reuseport", 0),
+            ("grpc.max_receive_message_length", 512),
+            ("grpc.compression_enabled_algorithms_bitset", 1),
+            ("grpc.max_concurrent_streams", 1),
+            ("grpc.max_allowed_incoming_connections", MAX_STRANGERS),
+            ("grpc.server_handshake_timeout_ms", STRANGER_S * 1000),
+            ("grpc.max_connection_age_ms", STRANGER_S * 1000),
+            ("grpc.max_connection_age_grace_ms", STRANGER_S * 1000),
+            ("grpc.http2.bdp_probe", 0),
+            ("grpc.http2.lookahead_bytes", 1024),
+        ]
+    )
+    tls = grpc.ssl_server_credentials([(credentials.key_pem, credentials.certificate_pem)])
+    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext()):
+        yield
+
+
+@asynccontextmanager
+async def _started(
+    server: grpc.aio.Server, listen: str, tls: grpc.ServerCredentials, handlers: Handlers, admit: Admission
+) -> AsyncIterator[None]:
     for call, handler in handlers.items():
         # On the wire a stream of one request is a unary call. Served as a stream, it is read only when asked for.
         method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit))
         server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(call.service, {call.name: method})])
-    tls = grpc.ssl_server_credentials(
-        [(credentials.key_pem, credentials.certificate_pem)], credentials.devices_ca_pem, require_client_auth=True
-    )
     try:
         server.add_secure_port(listen, tls)
     except RuntimeError:
@@ -68,17 +102,25 @@ async def serving(
 
 
 def _answerer(call: Call, handler: Handler, admit: Admission) -> Callable[..., Awaitable[bytes]]:
+    meter = meters.CallMeter(call)
+
     async def answer(_requests: object, context: Any) -> bytes:
-        device = context.auth_context()["x509_common_name"][0].decode().removeprefix("device:")
+        started = time.perf_counter()
+        device = context.auth_context().get("x509_common_name", [b""])[0].decode().removeprefix("device:")
         try:
             async with admit(device, call):
-                reply = await handler(device, _parse(call, await context.read()))
-            return reply.SerializeToString()
+                reply = await handler(device, _parse(call, await context.read(), meter))
+            data = reply.SerializeToString()
+            meter.bytes_out.inc(len(data))
+            meter.seconds.observe(time.perf_counter() - started)
+            return data
         except Refused as refusal:
+            meters.refusals[refusal.reason.value] += 1
             log.debug("refused %s from %s: %s", call.name, device, refusal)
             context.set_code(grpc.StatusCode.FAILED_PRECONDITION)
             context.set_details(str(refusal))
         except TryAgain as delay:
+            meter.delays.inc()
             context.set_code(grpc.StatusCode.UNAVAILABLE)
             context.set_details(str(delay))
         return b""
@@ -86,9 +128,10 @@ def _answerer(call: Call, handler: Handler, admit: Admission) -> Callable[..., A
     return answer
 
 
-def _parse(call: Call, data: object) -> Any:
+def _parse(call: Call, data: object, meter: meters.CallMeter) -> Any:
     if not isinstance(data, bytes):
         raise TryAgain("the request did not arrive whole")
+    meter.bytes_in.inc(len(data))
     try:
         return call.request.FromString(data)
     except (DecodeError, UnicodeDecodeError):

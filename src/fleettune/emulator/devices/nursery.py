@@ -35,11 +35,11 @@ _SCANNER_MB, _SCANNER_HEADROOM = 1024, 1.25
 """Memory is scaled so that a scanner has this much more than the smallest plan needs, whatever the model."""
 _THREAD_STACK_BYTES = 256 << 10
 _HEAP_BYTES = 8 << 20
-"""The part of the fixed cost that cannot be measured beforehand: buffers, examples, and threads that come later."""
+"""The part of the fixed cost that cannot be measured beforehand: buffers, and threads that come later."""
 
 
 def raise_devices(share: Share, board: Board, tap: int | None) -> None:
-    cluster, authority = share.cluster, Authority.load(share.cluster.keys)
+    cluster, authority = share.cluster, Authority.load(share.cluster.authority)
     credentials = [authority.issue("device", spec.id) for spec in share.devices]
     _shrink_thread_stacks()
     _warm(BaseModel(cluster.model), cluster.token_limit)

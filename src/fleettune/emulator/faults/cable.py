@@ -9,7 +9,7 @@ from fleettune.launch.cluster import LOOPBACK, Cluster, Server
 from fleettune.launch.serve import Wiring
 from fleettune.store.layout import Address
 
-BEHIND_RELAY = 200
+BEHIND_RELAY = 400
 """A relayed server listens this far above its port, and the relay takes its place."""
 
 

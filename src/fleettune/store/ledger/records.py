@@ -17,6 +17,39 @@ class Enroll(Record, frozen=True):
     devices: list[str]
 
 
+class Terms(Record, frozen=True):
+    """What every server must have in common for its work to be merged with the others'. The first one stands."""
+
+    model: str
+    token_limit: int
+    version_rank: int
+    server_rank: int
+
+
+class Invite(Record, frozen=True):
+    """A token, named by the hash of its secret."""
+
+    token: str
+    name: str
+    is_depot: bool
+    """If so, each device that joins is called by this name and a part of its key's hash."""
+    uses: int
+    lifetime_s: float
+
+
+class Withdraw(Record, frozen=True):
+    """Ends the tokens for this device or depot."""
+
+    name: str
+
+
+class Join(Record, frozen=True):
+    token: str
+    device: str
+    key: str
+    """The hash of its public key."""
+
+
 class Revoke(Record, frozen=True):
     device: str
 
@@ -181,11 +214,16 @@ class Restored(Record, frozen=True):
     """The log was put back from a backup, so the numbers that followed it may have been used already."""
 
     epoch: int
+    missing: list[str] = []
+    """Blobs that the log needs and the backup lacks."""
+    revoked: list[str] = []
+    """Every device that the operator ever revoked, since the backup may be older than that."""
 
 
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | Sighting | Regroup | Seating
     | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored
+    | Terms | Invite | Withdraw | Join
 )  # fmt: skip
 
 

@@ -9,6 +9,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
+from fleettune.store.ledger import enrolment, recovery
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger.state import Answer, Cluster, Device, Leg, Round, Saved, State, Version
 from fleettune.wire.refusals import Reason
@@ -37,6 +38,15 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.Enroll():
             state.devices.update({name: Device() for name in record.devices if name not in state.devices})
             return None
+        case r.Terms():
+            state.terms = state.terms or record
+            return _rejected_if(None if state.terms == record else "the cluster has other terms")
+        case r.Invite():
+            return _rejected_if(enrolment.invite(state, record))
+        case r.Withdraw():
+            return _rejected_if(enrolment.withdraw(state, record))
+        case r.Join():
+            return _rejected_if(enrolment.join(state, record))
         case r.Revoke():
             return _revoke(state, record)
         case r.OpenRound():
@@ -61,6 +71,10 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _restore(state, record)
         case _:
             assert_never(record)
+
+
+def _rejected_if(why: str | None) -> Verdict:
+    return Rejected(why) if why else None
 
 
 def _advance_clock(state: State, store_time: float, proposed_at: float | None) -> None:
@@ -259,7 +273,10 @@ def _renumber(state: State, record: r.Republish | r.Rollback) -> Verdict:
 def _restore(state: State, record: r.Restored) -> Verdict:
     if record.epoch <= state.epoch:
         return Rejected(f"the ledger is already in epoch {state.epoch}")
-    state.epoch = record.epoch
+    state.epoch, state.invitations = record.epoch, {}
+    for name in record.revoked:
+        state.devices.setdefault(name, Device()).revoked = True
+    recovery.do_without(state, set(record.missing))
     for device in state.devices.values():
         _void_leg(state, device)
     for cluster in state.clusters.values():

@@ -2,7 +2,7 @@
 
 from msgspec import Struct, field
 
-from fleettune.store.ledger.records import Seating, Sighting, Update
+from fleettune.store.ledger.records import Seating, Sighting, Terms, Update
 from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
@@ -121,12 +121,23 @@ class Device(Struct):
         return self.revoked or (self.sighting is not None and self.remaining == 0)
 
 
+class Invitation(Struct):
+    name: str
+    is_depot: bool
+    uses: int
+    expires_at: float
+    used_by: dict[str, str] = {}
+    """The hash of each key that has joined, with its device."""
+
+
 class State(Struct):
     sequence: int = 0
     epoch: int = 0
     time: float = 0.0
     store_time: float = 0.0
     round: Round = field(default_factory=Round)
+    terms: Terms | None = None
+    invitations: dict[str, Invitation] = {}
     devices: dict[str, Device] = {}
     clusters: dict[str, Cluster] = {}
     grouping: int = 0

@@ -1,0 +1,39 @@
+"""Hands the base model out to devices, a piece at a time, so that a download resumes anywhere and holds no memory."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from fleettune.model.base import BaseModel
+from fleettune.model.parts import parts_of
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+
+PIECE_BYTES = 256 << 10
+READERS = 4
+MAX_WAITING = 1024
+
+
+class Library:
+    def __init__(self, base: BaseModel, check_enrolled: Callable[[str], Awaitable[object]]) -> None:
+        self._parts = parts_of(base.folder)
+        self._check_enrolled = check_enrolled
+        self._readers = asyncio.Semaphore(READERS)
+        self._waiting = 0
+
+    async def catalogue(self, device: str, request: pb.CatalogueRequest) -> pb.CatalogueReply:
+        await self._check_enrolled(device)
+        return pb.CatalogueReply(sizes=[part.size for part in self._parts], hashes=[p.sha256 for p in self._parts])
+
+    async def fetch(self, device: str, request: pb.FetchRequest) -> pb.FetchReply:
+        await self._check_enrolled(device)
+        if request.part >= len(self._parts) or request.offset >= self._parts[request.part].size:
+            raise Refused(Reason.MALFORMED, "the model has no such piece")
+        if self._waiting >= MAX_WAITING:
+            raise TryAgain("too many devices are downloading")
+        self._waiting += 1
+        try:
+            async with self._readers:
+                data = await asyncio.to_thread(self._parts[request.part].read, request.offset, PIECE_BYTES)
+        finally:
+            self._waiting -= 1
+        return pb.FetchReply(data=data)

@@ -1,0 +1,67 @@
+"""An operator's connection to a running cluster. A server waits for the store for ever; a person should not."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fleettune.errors import UserError, first_user_error
+from fleettune.launch.cluster import Cluster
+from fleettune.store.client import Store
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import AnyRecord
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.ledger.rules import Rejected
+
+T = TypeVar("T")
+
+PATIENCE_S = 14.0
+"""Longer than the store takes to elect a leader."""
+
+
+@asynccontextmanager
+async def store_of(cluster: Cluster) -> AsyncIterator[Store]:
+    if not cluster.operator_keys.is_dir():
+        raise UserError(f"There is no {cluster.operator_keys}: run this where you ran `fleettune init`.")
+    try:
+        store = await asyncio.wait_for(Store.connect(cluster.store_addresses, cluster.operator_keys), PATIENCE_S)
+    except TimeoutError:
+        nodes = ", ".join(cluster.store_addresses[0])
+        raise UserError(f"The store does not answer at {nodes}: run `fleettune up` on its machines.") from None
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+@asynccontextmanager
+async def connected(cluster: Cluster) -> AsyncIterator[tuple[Store, Ledger]]:
+    async with AsyncExitStack() as stack:
+        store = await stack.enter_async_context(store_of(cluster))
+        yield store, await stack.enter_async_context(Ledger.following(store))
+
+
+def run(work: Coroutine[Any, Any, T]) -> T:
+    """Whatever task group a failure comes through, it comes out as one line."""
+    try:
+        return asyncio.run(work)
+    except* UserError as errors:
+        failure = first_user_error(errors)
+    except* StoreUnavailable:
+        failure = UserError("The store did not answer, so this may or may not be done: see `fleettune status`.")
+    raise failure
+
+
+def on_cluster(cluster_file: Path, work: Callable[[Cluster, Store, Ledger], Awaitable[T]]) -> T:
+    async def connect_and_work() -> T:
+        async with connected(cluster) as (store, ledger):
+            return await work(cluster, store, ledger)
+
+    cluster = Cluster.load(cluster_file)
+    return run(connect_and_work())
+
+
+async def enact(ledger: Ledger, record: AnyRecord, advice: str) -> None:
+    if isinstance(verdict := await ledger.propose(record), Rejected):
+        raise UserError(f"The ledger says that {verdict.why}: {advice}.")

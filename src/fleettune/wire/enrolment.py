@@ -1,0 +1,42 @@
+"""An enrolment token: all that a new device needs to find the cluster, recognise it, and be let in."""
+
+import base64
+import hashlib
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
+from google.protobuf.message import DecodeError
+
+from fleettune.errors import UserError
+from fleettune.wire import fleet_pb2 as pb
+
+_PREFIX = "fleettune-"
+
+
+def write_token(secret: bytes, doors: list[str], coordinators: list[str], servers_ca_pem: bytes) -> str:
+    servers_ca = x509.load_pem_x509_certificate(servers_ca_pem).public_bytes(Encoding.DER)
+    body = pb.Token(secret=secret, doors=doors, coordinators=coordinators, servers_ca=servers_ca).SerializeToString()
+    return _PREFIX + base64.urlsafe_b64encode(body + _check_digits(body)).decode().rstrip("=")
+
+
+def read_token(text: str) -> pb.Token:
+    try:
+        data = base64.urlsafe_b64decode("".join(text.split()).removeprefix(_PREFIX) + "==")
+        if data[-4:] == _check_digits(data[:-4]):
+            return pb.Token.FromString(data[:-4])
+    except (ValueError, DecodeError):
+        pass
+    raise UserError("That is not a whole token: copy all of the line that `fleettune enroll` printed.")
+
+
+def servers_ca_pem(token: pb.Token) -> bytes:
+    return x509.load_der_x509_certificate(token.servers_ca).public_bytes(Encoding.PEM)
+
+
+def digest(data: bytes) -> str:
+    """How the ledger names a token's secret or a device's key, neither of which it holds."""
+    return hashlib.sha256(data).hexdigest()[:32]
+
+
+def _check_digits(body: bytes) -> bytes:
+    return hashlib.sha256(body).digest()[:4]
