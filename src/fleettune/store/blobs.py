@@ -18,7 +18,8 @@ logger = logging.getLogger(__name__)
 _LABEL = re.compile(r"[\w-]+(\.[\w-]+)*", re.ASCII)
 _KEY = re.compile(_LABEL.pattern + r"\.[0-9a-f]{64}", re.ASCII)
 _CHUNK_COUNT = "Chunks"
-_CHUNKS_IN_FLIGHT = 16  # for all of a client's blobs together, each way
+_WRITES_IN_FLIGHT = 4  # chunks, of all of a client's blobs together; the leader holds every client's in memory
+_READS_IN_FLIGHT = 16
 _CHUNKS_OF_ONE_BLOB = 4
 _REPLICA_LAG_S = 2.0  # how long "not found" is doubted when a replica could not be asked
 
@@ -26,8 +27,8 @@ _REPLICA_LAG_S = 2.0  # how long "not found" is doubted when a replica could not
 class Blobs:
     def __init__(self, streams: Sequence[Stream]) -> None:
         self._streams = streams
-        self._writing = asyncio.Semaphore(_CHUNKS_IN_FLIGHT)
-        self._reading = asyncio.Semaphore(_CHUNKS_IN_FLIGHT)
+        self._writing = asyncio.Semaphore(_WRITES_IN_FLIGHT * len(streams))
+        self._reading = asyncio.Semaphore(_READS_IN_FLIGHT)
 
     async def put(self, label: str, data: bytes) -> str:
         """Returns the key once every chunk is synced on two replicas."""

@@ -47,6 +47,7 @@ class Store:
         )
         try:
             for each in store._streams:
+                await each.watch_elections()
                 await _wait_for_leader(each)
         except BaseException:
             await store.close()
@@ -56,6 +57,10 @@ class Store:
     def reachable(self) -> set[str]:
         """The addresses of the nodes that answer pings."""
         return {str(link.address) for stream in self._streams for link in stream.links if link.is_up}
+
+    @property
+    def is_in_reach(self) -> bool:
+        return all(sum(link.is_up for link in stream.links) > REPLICAS // 2 for stream in self._streams)
 
     async def scrub(self) -> list[str]:
         """Read every replica in full, and say what each lacks. NATS neither looks for a flipped bit nor mends one."""

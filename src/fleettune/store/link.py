@@ -21,8 +21,8 @@ logging.getLogger("asyncio").addFilter(lambda record: "eof_received() has no eff
 
 Listener = Callable[[Msg], None]
 
-_PING_S = 1
-_MISSED_PINGS = 3  # a paused node leaves its socket open; only silence gives it away
+_PING_S = 2
+_MISSED_PINGS = 2  # a paused node leaves its socket open; only silence gives it away
 _CONNECT_S = 5
 _REDIAL_S = (0.05, 0.1, 0.1, 0.2, 0.2, 0.3, 0.3, 0.5, 0.5, 1.0)
 _WATCH_S = 0.25
@@ -88,6 +88,11 @@ class Link:
                 batch.append(reply)
         return batch
 
+    def give_up_waiting(self) -> None:
+        """Every request in flight ends with NoAnswer."""
+        for replies in self._waiting.values():
+            replies.put_nowait(None)
+
     @contextmanager
     def _replies(self) -> Iterator[tuple[str, asyncio.Queue[Msg | None]]]:
         subject = f"{self._inbox}.{next(self._tokens)}"
@@ -126,8 +131,7 @@ class Link:
                 await self._on_error(error)
             finally:
                 self._client = None
-                for replies in self._waiting.values():
-                    replies.put_nowait(None)
+                self.give_up_waiting()
                 await _discard(client)
             await asyncio.sleep(_REDIAL_S[min(failures, len(_REDIAL_S) - 1)])
             failures += 1

@@ -7,13 +7,19 @@ import time
 from collections.abc import Sequence
 from typing import Any
 
+from nats.aio.msg import Msg
+
 from fleettune.store.errors import StoreFull, StoreUnavailable
 from fleettune.store.link import Link, NoAnswer
 
 PATIENCE_S = 30.0  # an election takes up to 9 s, and may have to be held twice
 RETRY_PAUSE_S = 0.1
 
-_FULL = ("maximum bytes exceeded", "insufficient resources", "insufficient storage", "no space left")
+_ELECTED = "$JS.EVENT.ADVISORY.STREAM.LEADER_ELECTED"
+_FULL = ("maximum bytes exceeded", "insufficient resources", "insufficient storage")
+_BUSY = "too many requests"
+_LONGEST_BUSY_PAUSE_S = 5.0
+_SLOWEST_BYTES_PER_S = 50_000  # one writer's share of a swamped store; resending sooner would only add to the queue
 
 
 class Stream:
@@ -22,16 +28,18 @@ class Stream:
         self.links = links
         self.attempt_s = attempt_s
         self._favourite = random.randrange(len(links))
+        self._election = b""
 
     async def write(
         self, subject: str, data: bytes, headers: dict[str, str] | None = None, patience: float = PATIENCE_S
     ) -> dict[str, Any]:
         """Send until the leader says yes. The request must be safe to repeat."""
-        deadline = time.monotonic() + patience
+        deadline, busy_pause = time.monotonic() + patience, RETRY_PAUSE_S
+        attempt_s = min(self.attempt_s + len(data) / _SLOWEST_BYTES_PER_S, PATIENCE_S)
         while True:
-            index = self._pick()
+            index, election = self._pick(), self._election
             try:
-                reply = await self.links[index].request(subject, data, self.attempt_s, headers)
+                reply = await self.links[index].request(subject, data, attempt_s, headers)
                 answer: dict[str, Any] = json.loads(reply.data or b'{"error": {"description": "an empty reply"}}')
                 if (trouble := _trouble(answer)) is None:
                     return answer
@@ -41,9 +49,13 @@ class Stream:
                 raise StoreFull(f"The store's {self.name} stream is full ({trouble}).")
             if time.monotonic() > deadline:
                 raise StoreUnavailable(f"The store's {self.name} stream is unavailable: {trouble}.")
-            if self._favourite == index:
-                self._favourite = (index + 1) % len(self.links)
-            await asyncio.sleep(RETRY_PAUSE_S)
+            if _BUSY in trouble:
+                busy_pause = min(4 * busy_pause, _LONGEST_BUSY_PAUSE_S)
+                await asyncio.sleep(random.uniform(busy_pause / 2, busy_pause))
+            elif election == self._election:
+                if self._favourite == index:
+                    self._favourite = (index + 1) % len(self.links)
+                await asyncio.sleep(RETRY_PAUSE_S)
 
     async def call(self, verb: str, request: dict[str, Any], patience: float = PATIENCE_S) -> dict[str, Any]:
         return await self.write(f"$JS.API.STREAM.{verb}.{self.name}", json.dumps(request).encode(), None, patience)
@@ -59,14 +71,29 @@ class Stream:
     async def find_leader(self, patience: float = PATIENCE_S) -> int:
         """Wait for a leader that can commit, and write straight to its node from now on, which saves two hops."""
         await self.barrier(patience)
-        leader = (await self.call("INFO", {}, patience))["cluster"]["leader"]
-        self._favourite = int(leader.rpartition("-")[2])
+        self._favourite = _index_of((await self.call("INFO", {}, patience))["cluster"]["leader"])
         return self._favourite
+
+    async def watch_elections(self) -> None:
+        """Then a write that an old leader took with it is resent as soon as there is a new one."""
+        for link in self.links:
+            await link.listen(f"{_ELECTED}.{self.name}", self._on_election)
+
+    def _on_election(self, advisory: Msg) -> None:
+        if advisory.data != self._election:  # every node passes it on
+            self._election = advisory.data
+            self._favourite = _index_of(json.loads(advisory.data)["leader"])
+            for link in self.links:
+                link.give_up_waiting()
 
     def _pick(self) -> int:
         order = [(self._favourite + step) % len(self.links) for step in range(len(self.links))]
         self._favourite = next((index for index in order if self.links[index].is_up), self._favourite)
         return self._favourite
+
+
+def _index_of(server_name: str) -> int:
+    return int(server_name.rpartition("-")[2])
 
 
 def _trouble(answer: dict[str, Any]) -> str | None:
