@@ -16,6 +16,8 @@ from fleettune.store.presence import Member
 
 HAND_IN_S = 1.0
 """How long after its end a leg is still taken to hold its seat."""
+OVERHEAD_STEPS = 2
+"""Dialling, fetching the version and handing in take about as long as this many steps."""
 JOIN_SHARE = 0.25
 """A device joins a running cycle only while this much of it is left."""
 LIGHT_SEATS = 0.75
@@ -137,6 +139,13 @@ def choose(
     for candidate, forecast in passed_over:
         if free and not quick_ones_wait:
             yield seat(candidate, forecast)
+
+
+def shortest_leg_s(forecast: Forecast, cycle_s: float, leg_steps: int) -> float:
+    """A device that would spend most of a cycle opening and closing its leg gets a whole leg, and lands late."""
+    if 3 * OVERHEAD_STEPS * forecast.step_s <= cycle_s:
+        return 0.0
+    return (min(leg_steps, forecast.steps) + OVERHEAD_STEPS) * forecast.step_s
 
 
 def cycle_length(leg_s: float, legs_at_once: int, update_bytes: int, store_mb_s: float, window_s: float) -> float:

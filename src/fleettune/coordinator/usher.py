@@ -23,7 +23,6 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.tensors import update_codec
 
 AT_ONCE = 128
-LEAST_STEPS = 4
 LEAST_PATIENCE_S = 15.0
 ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 
@@ -109,7 +108,7 @@ class Usher:
             server_boot=choice.server.boot,
             duty=forecast.server_s / forecast.step_s,
             cycle_s=cycle_s,
-            at_least_s=min(LEAST_STEPS, forecast.steps) * forecast.step_s,
+            at_least_s=pacing.shortest_leg_s(forecast, cycle_s, self._context.recipe.leg_steps),
             patience_s=min(max(LEAST_PATIENCE_S, 10 * forecast.step_s), 600),
             coordinator=self._context.name,
             seen=state.sequence,

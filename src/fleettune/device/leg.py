@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterable
-from statistics import fmean, median
+from statistics import fmean
 
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
 from fleettune.model.arrays import Floats
@@ -36,16 +36,16 @@ class Leg:
         self.step_s: list[float] = []
         self.applied: list[pb.Stamp] = []
         """The stamp on each gradient that was applied."""
-        self._link_s: list[float] = []
-        self._calling_s = self._round_trip_s = 0.0
+        self._waiting_s: list[float] = []
+        self._computing_s = self._round_trip_s = 0.0
         self._positions = self._bytes = 0
 
-    def run(self, batches: Iterable[Batch]) -> pb.HandInRequest:
+    def run(self, batches: Iterable[Batch], least_steps: int = 1) -> pb.HandInRequest:
         ends_at = time.monotonic() + self.ticket.seconds
         half = self.open()
         for batch in batches:
             self.step(half, batch)
-            if time.monotonic() + fmean(self.step_s) / 2 > ends_at:
+            if len(self.step_s) >= least_steps and time.monotonic() + fmean(self.step_s) / 2 > ends_at:
                 break
         return self.close(half)
 
@@ -58,11 +58,10 @@ class Leg:
         return DeviceHalf(self._base, version, ticket.cut, ticket.rank, ticket.rate)
 
     def step(self, half: DeviceHalf, batch: Batch) -> None:
-        started, stamp, layout = time.monotonic(), self._stamp, batch.layout
+        started, cpu_s, stamp, layout = time.monotonic(), time.thread_time(), self._stamp, batch.layout
         hidden = encode(half.forward(batch), self._codec)
         request = pb.ForwardRequest(stamp=stamp, lengths=layout.lengths, answers=layout.answers, hidden=hidden)
-        calling_s = self._calling_s
-        forward = self._step_call(calls.FORWARD, request)
+        forward = self._call(calls.FORWARD, request)
         check_stamp(forward.stamp, stamp)
         answers, width = layout.answer_positions, self._base.config.width
         loss, gradient_AD = half.loss(
@@ -72,7 +71,7 @@ class Leg:
                 self._decode(forward.log_sum_exp, answers),
             )
         )
-        backward = self._step_call(
+        backward = self._call(
             calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec))
         )
         check_stamp(backward.stamp, stamp)
@@ -81,7 +80,8 @@ class Leg:
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))  # a copy frees the tensor
         self.losses.append(loss)
         self.step_s.append(time.monotonic() - started)
-        self._link_s.append(self._calling_s - calling_s - forward.server_s - backward.server_s)
+        self._computing_s += (computing_s := time.thread_time() - cpu_s)
+        self._waiting_s.append(self.step_s[-1] - computing_s - forward.server_s - backward.server_s)
         self._positions += layout.positions
         self._bytes += len(hidden) + len(backward.gradient) + 3 * len(forward.hidden)
 
@@ -93,12 +93,16 @@ class Leg:
         return pb.HandInRequest(receipt=reply.receipt, steps=len(self.losses), factors=factors, loss=fmean(self.losses))
 
     def pace(self) -> dict[str, float]:
-        """The fields of a `Pace`, as this leg measured them."""
-        link_s = max(median(self._link_s), 1e-4)
+        """The fields of a `Pace`, as this leg measured them.
+
+        The link's time is the lower quartile. A mean would count a crowded server's delays as a slow link, which would
+        make the coordinator seat still more legs there.
+        """
+        link_s = max(sorted(self._waiting_s)[len(self._waiting_s) // 4], 1e-4)
         round_trip_s = min(max(self._round_trip_s, 0.0), 0.49 * link_s)
         flops = self._positions * device_flops(self._base.config, self.ticket.cut, self.ticket.rank)
         return {
-            "flops_per_s": flops / (sum(self.step_s) - self._calling_s),
+            "flops_per_s": flops / max(self._computing_s, 1e-6),
             "round_trip_s": round_trip_s,
             "bytes_per_s": self._bytes / len(self.step_s) / (link_s - 2 * round_trip_s),
         }
@@ -110,12 +114,6 @@ class Leg:
     def _decode(self, data: bytes, *shape: int) -> Floats:
         with refusing_bad_tensors():
             return decode(data, shape, self._codec)
-
-    def _step_call(self, call: Call[Request, Reply], request: Request) -> Reply:
-        started = time.monotonic()
-        reply = self._call(call, request)
-        self._calling_s += time.monotonic() - started
-        return reply
 
     def _call(self, call: Call[Request, Reply], request: Request, at_least_s: float = 0.0) -> Reply:
         """Repeating is safe: the server answers a repeat with the same reply."""

@@ -20,6 +20,7 @@ class Batcher:
     def __init__(self, engine: Engine) -> None:
         self.engine = engine
         self.busy_s = 0.0
+        """Processor time, so that a crowded machine does not look like a slow server."""
         self._thread = ThreadPoolExecutor(1, "engine")
         self._forwards: Queue = deque()
         self._backwards: Queue = deque()
@@ -57,8 +58,8 @@ class Batcher:
         return future
 
     def _timed(self, work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
-        started = time.perf_counter()
+        started = time.thread_time()
         try:
             return work(*arguments)
         finally:
-            self.busy_s += time.perf_counter() - started
+            self.busy_s += time.thread_time() - started
