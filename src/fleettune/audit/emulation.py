@@ -27,6 +27,8 @@ class Night(msgspec.Struct):
     cpu_seconds: dict[str, float]
     peak_mb: dict[str, float]
     faults: list[Fault]
+    histories_cut_short: list[str] = []
+    """Devices whose machine was lost that night, and with it the last lines that they wrote."""
 
 
 class Emulation(msgspec.Struct):

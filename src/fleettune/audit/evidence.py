@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from fleettune.audit import lines
+from fleettune.audit.emulation import Emulation
 
 
 class Breach(msgspec.Struct):
@@ -58,6 +59,14 @@ class Evidence:
         self.server_legs: dict[int, list[ServerLeg]] = defaultdict(list)
         for leg in _server_legs(run):
             self.server_legs[leg.leg].append(leg)
+        nights = Emulation.read(run).nights
+        self._cut_short = {(device, night.night) for night in nights for device in night.histories_cut_short}
+
+    def missing_line(self, device: str, night: int, breach: Breach) -> Breach | Unchecked:
+        """A line that a history lacks proves nothing if the device's machine was lost that night."""
+        if (device, night) in self._cut_short:
+            return Unchecked("updates whose device's last lines were lost with its machine")
+        return breach
 
 
 def _server_legs(run: Path) -> Iterator[ServerLeg]:

@@ -135,7 +135,10 @@ def _versions(
         origin = (source, heads[source].number) if source else None
         if isinstance(record, records.Rollback):
             origin = name, record.version
-        line = lines.Version(name, head.number, head.rank, [], _CAUSES[type(record)], origin, head.weights, **place)
+        elif isinstance(record, records.Restored) and head.weights != heads[name].weights:  # the backup lacked them
+            origin = next(((name, kept.number) for kept in cluster.kept.values() if kept.weights == head.weights), None)
+        cause, has_carry = _CAUSES[type(record)], bool(head.carry)
+        line = lines.Version(name, head.number, head.rank, [], cause, origin, head.weights, has_carry, **place)
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))

@@ -122,6 +122,8 @@ class Version(Line):
     origin: tuple[str, int] | None
     """The cluster and version whose weights it starts from; None for the initial adapter."""
     blob: str
+    has_carry: bool
+    """Whether momentum and residual go with it into the next merge."""
     weights: list[float | None] = []
     """Of each update in the sum."""
     arithmetic: Arithmetic | None = None

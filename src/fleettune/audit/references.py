@@ -51,7 +51,7 @@ class _Training(NamedTuple):
 def references(base: Path, tasks: Mapping[str, TaskExamples]) -> dict[str, References]:
     """Uses all the cores that this process may."""
     encoder = Encoder(base)
-    trainings = {}
+    trainings: dict[tuple[str, str, float], _Training] = {}
     for task, (pooled, heldout) in tasks.items():
         tests = encoded(encoder, heldout)
         for kind, examples in (("central", pooled), ("blind", with_shuffled_prompts(pooled))):

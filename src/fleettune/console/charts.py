@@ -16,6 +16,7 @@ WIDTH, HEIGHT = 520, 230
 LEFT, RIGHT, TOP, BOTTOM = 46, 500, 14, 206
 MOST_POINTS = 150
 MOST_DOTS = 2000
+FORECAST = "forecast"
 
 _TIME_STEPS = (0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400)
 
@@ -67,15 +68,21 @@ def plot(
 
 
 def night_plots(
-    trend: Trend, until_s: float, examples: float, marks: Sequence[tuple[float, str]] = ()
+    trend: Trend,
+    now_s: float,
+    examples: float,
+    marks: Sequence[tuple[float, str]] = (),
+    forecast: tuple[float, float] | None = None,
 ) -> dict[str, Plot]:
+    """`forecast` is when the round should end, and how many examples it should have merged by then."""
+    progress = {"": trend.merged} | ({FORECAST: [trend.merged[-1], forecast]} if forecast else {})
     merges = dict(sorted(trend.merges.items(), key=lambda item: (len(item[0]), item[0])))
     losses = {name: [(merge.at_s, merge.loss) for merge in each] for name, each in merges.items()}
     dropped = {name: [(merge.at_s, merge.dropped) for merge in each] for name, each in merges.items()}
     return {
-        "progress": plot({"": trend.merged}, until_s, words.brief, marks, reach=examples),
-        "loss": plot(losses, until_s, words.brief, marks),
-        "dropped": plot(dropped, until_s, words.percent, marks, reach=0.004),
+        "progress": plot(progress, now_s, words.brief, marks, reach=examples),
+        "loss": plot(losses, now_s, words.brief, marks),
+        "dropped": plot(dropped, now_s, words.percent, marks, reach=0.004),
     }
 
 

@@ -7,40 +7,35 @@ from pathlib import Path
 import click
 
 from fleettune.errors import UserError
-
-_cluster_file = click.option(
-    "--cluster", "cluster_file", type=click.Path(path_type=Path), default="cluster.toml", help="The cluster file."
-)
+from fleettune.operator.options import cluster_option, json_option
 
 
 @click.command(context_settings={"show_default": True})
-@_cluster_file
+@cluster_option
 @click.option("--device", metavar="NAME", help="Explain this device.")
 @click.option("--update", metavar="ID", help="Explain what became of this update, like u1234.")
-@click.option("--json", "as_json", is_flag=True, help="Print the facts for a script.")
+@json_option
 def status(cluster_file: Path, device: str | None, update: str | None, as_json: bool) -> None:
     """Say what the round is waiting for, and when it will end."""
-    import asyncio
-
     from fleettune.console import explain
     from fleettune.console.watch import watching
     from fleettune.launch.cluster import Cluster
+    from fleettune.operator.session import run
 
     async def look() -> explain.Explanation:
         async with watching(Cluster.load(cluster_file)) as watch:
-            pass
-        if device:
-            return explain.explain_device(watch, device)
-        return explain.explain_update(watch, update) if update else explain.explain_round(watch)
+            if device:
+                return explain.explain_device(watch, device)
+            return explain.explain_update(watch, update) if update else explain.explain_round(watch)
 
     if device and update:
         raise UserError("Give --device or --update, not both.")
-    sentences, facts = asyncio.run(look())
+    sentences, facts = run(look())
     click.echo(json.dumps(facts) if as_json else "\n".join(sentences))
 
 
 @click.command(context_settings={"show_default": True})
-@_cluster_file
+@cluster_option
 @click.option("--host", default="127.0.0.1", help="The address to listen on. Any but loopback needs a token.")
 @click.option("--port", type=click.IntRange(0, 65535), default=7399)
 @click.option("--token", envvar="FLEETTUNE_DASHBOARD_TOKEN", show_envvar=True, help="Made up if needed and not given.")
@@ -56,6 +51,7 @@ def dashboard(cluster_file: Path, host: str, port: int, token: str | None) -> No
     from fleettune.console.dashboard import Dashboard, is_loopback
     from fleettune.console.watch import watching
     from fleettune.launch.cluster import Cluster
+    from fleettune.operator.session import run
 
     token = token or (None if is_loopback(host) else secrets.token_urlsafe(24))
 
@@ -65,4 +61,4 @@ def dashboard(cluster_file: Path, host: str, port: int, token: str | None) -> No
             await asyncio.Event().wait()
 
     with suppress(KeyboardInterrupt):
-        asyncio.run(serve())
+        run(serve())

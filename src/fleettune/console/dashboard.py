@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler
 
 from fleettune.console import charts
 from fleettune.console.explain import explain_device, explain_update
-from fleettune.console.overview import overview
+from fleettune.console.overview import Overview, overview
 from fleettune.console.pages import render
 from fleettune.console.trends import Trend
 from fleettune.console.watch import Watch
@@ -108,9 +108,7 @@ class Dashboard:
                 if not self._dots or time.monotonic() > self._mapped_at + MAP_FRESH_S:
                     await self._map(trend)
                 view = overview(self._watch)
-                total = view.examples_saved + view.examples_left
-                plots = charts.night_plots(trend, view.elapsed_s + (view.ends_in_s or 0), total)
-                self._panels = render("live.html", view=view, trend=trend, plots=plots, dots=self._dots)
+                self._panels = render("live.html", view=view, trend=trend, plots=_plots(view, trend), dots=self._dots)
                 self._drawn_at = time.monotonic()
             return self._panels
 
@@ -119,3 +117,11 @@ class Dashboard:
             trend, fingerprints=dict(trend.fingerprints), clusters=dict(trend.clusters), moves=trend.moves[:]
         )
         self._dots, self._mapped_at = await asyncio.to_thread(charts.fingerprint_map, still), time.monotonic()
+
+
+def _plots(view: Overview, trend: Trend) -> dict[str, charts.Plot]:
+    total, forecast = view.examples_saved + view.examples_left, None
+    if view.ends_in_s and view.examples_per_s:
+        by_then = min(total, trend.merged[-1][1] + view.examples_per_s * view.ends_in_s)
+        forecast = view.elapsed_s + view.ends_in_s, by_then
+    return charts.night_plots(trend, view.elapsed_s, total, forecast=forecast)

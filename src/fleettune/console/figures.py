@@ -37,7 +37,7 @@ class Run:
         for device, history in histories(folder):
             self.devices.hear(device, history)
             for event in history:
-                self.timings[event.night].hear(event)
+                self.timings[event.night].hear(event, self.emulation.devices[device].normal)
                 if event.event == "refused":
                     self.refusals[event.night][event.reason] += 1
             for read in {(event.night, event.source): event for event in history if event.event == "read"}.values():

@@ -66,6 +66,9 @@ class Overview(Struct):
     clusters: list[ClusterView]
     servers: list[ServerView]
     refusals: dict[str, int]
+    """In this round's ledger: updates that were refused, and devices that cannot train."""
+    calls_refused: dict[str, int]
+    """Of any kind, by the servers that are running, since each started."""
 
 
 def stage_of(state: State, device: Device, now: float) -> Stage:
@@ -108,12 +111,13 @@ def overview(watch: Watch) -> Overview:
         clusters=_clusters(state, trend),
         servers=servers,
         refusals=dict((trend.refusals + excuses).most_common()),
+        calls_refused=dict(sum((Counter(member.refusals) for member in watch.members()), Counter()).most_common()),
     )
 
 
 def _pace(trend: Trend, elapsed_s: float) -> float:
     """Examples merged a second, lately."""
-    since_s, before = max(point for point in trend.merged if point[0] <= max(elapsed_s - PACE_OVER_S, 0))
+    since_s, before = max(point for point in trend.merged if point[0] <= max(elapsed_s - PACE_OVER_S, elapsed_s / 2, 0))
     return (trend.merged[-1][1] - before) / max(elapsed_s - since_s, 1e-3)
 
 
@@ -192,7 +196,7 @@ def _servers(watch: Watch) -> list[ServerView]:
         name: ServerView(server.role, name, "up" if server.address in watch.store_nodes_up else "down")
         for name, server in watch.cluster.servers.items()
     }
-    views |= {member.name: _heard(member) for roster in watch.rosters.values() for member in roster.alive()}
+    views |= {member.name: _heard(member) for member in watch.members()}
     return list(views.values())
 
 

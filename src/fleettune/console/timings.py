@@ -42,10 +42,14 @@ class Timings:
         self._training: list[tuple[int | None, float]] = []
         self._given_up_at: dict[int | None, float] = {}
 
-    def hear(self, event: Event) -> None:
+    def hear(self, event: Event, is_normal: bool) -> None:
+        """Only a normal device's waits count, since the others' include the delays that the emulator gave them."""
+        if event.event == "trained":
+            self._training.append((event.leg, event.seconds))
+        if not is_normal:
+            return
         if event.event == "trained":
             self._waits["step"].add(event.t, event.step_ms)
-            self._training.append((event.leg, event.seconds))
         elif event.event == "handed" and event.check_in_ms is not None:
             self._waits["check_in"].add(event.t, [event.check_in_ms])
         elif event.event == "acked" and event.ms is not None:

@@ -15,16 +15,16 @@ from fleettune.audit.export import transcribe
 from fleettune.console.trends import Trends
 from fleettune.errors import UserError
 from fleettune.launch.cluster import Cluster
+from fleettune.operator.session import store_of
 from fleettune.store.client import Store
 from fleettune.store.context import running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.ledger import records
 from fleettune.store.ledger.state import State
-from fleettune.store.presence import BEAT_S, Roster
+from fleettune.store.presence import BEAT_S, Member, Roster
 from fleettune.wire.identity import Authority
 
-CONNECT_S = 15
 POLL_S = 1.0
 NIGHTS_REMEMBERED = 2
 
@@ -45,6 +45,9 @@ class Watch:
         """On the ledger's clock."""
         from_coordinators = self.rosters["coordinator"].ledger_time()
         return max(self.state.time, from_coordinators or self.state.time + time.time() - self.state.store_time)
+
+    def members(self) -> list[Member]:
+        return [member for roster in self.rosters.values() for member in roster.alive()]
 
     def hear(self, line: lines.AnyLine) -> None:
         self.trends.hear(line)
@@ -74,14 +77,7 @@ class Watch:
 @asynccontextmanager
 async def watching(cluster: Cluster) -> AsyncIterator[Watch]:
     """A view that has caught up, and has had time to hear every server."""
-    with tempfile.TemporaryDirectory() as keys:
-        Authority.load(cluster.keys).issue("operator", "console").save(Path(keys))
-        try:
-            store = await asyncio.wait_for(Store.connect(cluster.store_addresses, Path(keys)), CONNECT_S)
-        except TimeoutError:
-            nodes = ", ".join(cluster.store_addresses[0])
-            raise UserError(f"The store does not answer at {nodes}: run fleettune up on its machines.") from None
-    try:
+    async with store_of(cluster) as store:
         rosters = {role: await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")}
         all_heard_at = time.monotonic() + 1.5 * BEAT_S
         watch, end = Watch(cluster, await _older_snapshot(store), rosters), await store.log.last_sequence()
@@ -89,10 +85,6 @@ async def watching(cluster: Cluster) -> AsyncIterator[Watch]:
             while watch.state.sequence < end or time.monotonic() < all_heard_at:
                 await asyncio.sleep(0.05)
             yield watch
-    except StoreUnavailable as error:
-        raise UserError(f"The store stopped answering ({error}): check its nodes, and try again.") from None
-    finally:
-        await store.close()
 
 
 async def _older_snapshot(store: Store) -> State:

@@ -1,22 +1,24 @@
 """Cuts a group of devices in two, again and again, for as long as the two sides do different work."""
 
+from operator import itemgetter
+
 import numpy as np
 
 from fleettune.coordinator.separation import Group, separation
-from fleettune.wire.fingerprint import MAPPING, PARTS, points, unit
+from fleettune.wire.fingerprint import MAPPING, PARTS, points, principal_axes, unit
 
 AXES = 3
-MISFITS = 400
 CLIQUES = 4
+MISFITS = 400
 REFINEMENTS = 5
 
 
 def divide(group: Group, fewest: int, most: int) -> list[Group]:
-    """At most `most` pieces, of at least `fewest` devices each."""
+    """At most `most` pieces. A cut leaves at least `fewest` devices on each side."""
     done: list[Group] = []
     todo = [group]
     while todo and len(done) + len(todo) < most:
-        piece = todo.pop()
+        piece = todo.pop(0)
         if sides := _best_cut(piece, fewest):
             todo += sides
         else:
@@ -24,29 +26,26 @@ def divide(group: Group, fewest: int, most: int) -> list[Group]:
     return done + todo
 
 
-def _best_cut(group: Group, fewest: int) -> tuple[Group, Group] | None:
+def _best_cut(group: Group, fewest: int) -> list[Group]:
+    """Looks at the form of the examples first. Only tasks of one form need the noisier mapping."""
     if len(group) < 2 * fewest:
-        return None
+        return []
     for parts in (PARTS[:MAPPING], [MAPPING]):
         points_ND = points(group.parts, parts)
-        cuts_CN = _refined(points_ND, np.vstack([_along_axes(points_ND), _around_cliques(points_ND, fewest)]))
+        cuts_CN = _refined(points_ND, np.vstack([_across_axes(points_ND), _around_cliques(points_ND, fewest)]))
         distinct = {(cut ^ cut[0]).tobytes(): cut for cut in cuts_CN if fewest <= cut.sum() <= len(cut) - fewest}
-        best, sides = 1.0, None
-        for cut in distinct.values():
-            if (score := separation(one := group[cut], other := group[~cut])) > best:
-                best, sides = score, (one, other)
-        if sides:
+        candidates = ([group[cut], group[~cut]] for cut in distinct.values())
+        scored = ((separation(one, other), [one, other]) for one, other in candidates)
+        score, sides = max(scored, key=itemgetter(0), default=(0, []))
+        if score > 1:
             return sides
-    return None
+    return []
 
 
-def _along_axes(points_ND: np.ndarray) -> np.ndarray:
+def _across_axes(points_ND: np.ndarray) -> np.ndarray:
     """Cuts across the directions in which the points differ most. These find large tasks."""
     centred_ND = points_ND - points_ND.mean(axis=0)
-    axes_DA = np.random.default_rng(0).standard_normal((points_ND.shape[1], AXES), np.float32)
-    for _ in range(8):
-        axes_DA = np.linalg.qr(centred_ND.T @ (centred_ND @ axes_DA)).Q
-    return (centred_ND @ axes_DA).T > 0
+    return (centred_ND @ principal_axes(centred_ND, AXES)).T > 0
 
 
 def _around_cliques(points_ND: np.ndarray, fewest: int) -> np.ndarray:
@@ -65,7 +64,7 @@ def _around_cliques(points_ND: np.ndarray, fewest: int) -> np.ndarray:
 
 
 def _refined(points_ND: np.ndarray, cuts_CN: np.ndarray) -> np.ndarray:
-    """Two-means, in which a point does not count towards its own side's mean, or noise would hold it there."""
+    """Two-means, in which a point does not count towards its own side's mean, or its noise would hold it there."""
     total_D = points_ND.sum(axis=0)
     to_total_N = points_ND @ total_D
 

@@ -1,21 +1,29 @@
-"""Which clusters there should be, and which one a device belongs in. Pure functions of fingerprints."""
+"""Which clusters there should be, and which one a device belongs in. Pure functions of fingerprints.
 
+A cluster's centre has the form of a fingerprint. A cluster ends only when another does the same work, or to make room:
+one whose devices are away keeps its centre, and its adapter, for their return.
+"""
+
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cache, lru_cache
 from itertools import combinations
+from statistics import median
 
 import numpy as np
 
 from fleettune.coordinator.bisection import divide
 from fleettune.coordinator.separation import Group, separation
-from fleettune.wire.fingerprint import VOCABULARY, is_valid, points
+from fleettune.wire.fingerprint import decode, examples_in, is_valid, points
 
 MOST_CLUSTERS = 32
-SAMPLE = 5000
-LOYALTY = 0.03  # by how much another centre must fit better before a device moves
+SAMPLE = 5000  # devices that one regrouping looks at
+TELLING = 16  # examples; a fingerprint of fewer is placed in a cluster, but shapes none
+LOYALTY = 0.02  # by how much another centre must fit better before a device moves
+STILL = 0.01  # how far a centre may be out of date
 REUNION = 0.7  # clusters part above a separation of 1, and join again only below this
-STILL = 0.02  # how far a centre may be out of date
+STRANGER = 2.0  # a group this separate from a centre is nearest to it only for want of its own
 
 
 @dataclass(frozen=True)
@@ -26,109 +34,114 @@ class Founding:
 
 @dataclass(frozen=True)
 class Regrouping:
-    kept: dict[str, bytes]
+    kept: dict[str, bytes]  # every cluster that goes on, with its centre
     founded: list[Founding]
     ended: list[str]
     reason: str
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class _Draft:
-    """A cluster as it will be if nothing joins it."""
+    """A cluster to be."""
 
     group: Group
-    name: str | None
-    parent: str | None
-
-    @property
-    def is_absent(self) -> bool:
-        """Too few of its devices have called to say what it is like, so its group is its old centre alone."""
-        return self.name is not None and len(self.group) == 1
+    name: str | None = None
+    parent: str | None = None
+    absent: bool = False  # too few of its devices have called, so its old centre stands in for them
 
 
 def assign(fingerprint: bytes, centres: Mapping[str, bytes], current: str | None) -> str:
     """The cluster for a device, of at least one."""
-    fits_K = _centre_points(tuple(centres.values())) @ _points(Group.of([fingerprint]))[0]
-    return max(zip(fits_K.tolist(), centres, strict=True), key=lambda fit: fit[0] + LOYALTY * (fit[1] == current))[1]
+    fits = dict(zip(centres, _centre_points(*centres.values()) @ points(decode([fingerprint]))[0], strict=True))
+    return max(fits, key=lambda name: fits[name] + LOYALTY * (name == current))
 
 
 def differs(old: bytes, new: bytes) -> bool:
-    """Whether a device's work has changed by more than its examples vary."""
-    before, after = Group.of([old]), Group.of([new])
-    return separation(before, after) > 1.5
+    """Whether the new one is worth recording: it is of other work, or from far more examples."""
+    if old == new:
+        return False
+    return examples_in(new) > 1.5 * examples_in(old) or separation(Group.of(old), Group.of(new), caution=0.5) > 1
 
 
 def regroup(fingerprints: Sequence[bytes], centres: Mapping[str, bytes]) -> Regrouping | None:
     """From each device's latest fingerprint. None leaves things as they are."""
-    sample = list(filter(is_valid, fingerprints[:: max(1, -(-len(fingerprints) // SAMPLE))]))
-    if not sample:
+    if not (sample := _sample(fingerprints)):
         return None
-    fleet, fewest = Group.of(sample), 2 if len(sample) < 100 else 3
+    fleet, fewest = Group.of(*sample), 2 if len(sample) < 300 else 3
     if centres:
-        drafts = _joined(_divided(fleet, centres, fewest))
+        nearest_N = (points(fleet.parts) @ _centre_points(*centres.values()).T).argmax(axis=1)
+        drafts = [
+            draft
+            for index, (name, centre) in enumerate(centres.items())
+            for draft in _successors(name, centre, fleet[nearest_N == index], fewest)
+        ]
     else:
-        drafts = _joined([_Draft(piece, None, None) for piece in divide(fleet, fewest, MOST_CLUSTERS)])
-    kept = {d.name: centres[d.name] if d.is_absent else d.group.centre() for d in drafts if d.name}
-    founded = [Founding(draft.group.centre(), draft.parent) for draft in drafts if not draft.name]
-    ended = [name for name in centres if name not in kept]
-    moved = [name for name, centre in kept.items() if _shift(centres[name], centre) > STILL]
-    findings = (
-        (founded, f"{len(founded)} founded for work that no cluster did"),
-        (ended, f"{', '.join(ended)} ended for doing another cluster's work"),
-        (moved, f"{', '.join(moved)} recentred"),
-    )
-    reason = "; ".join(finding for found, finding in findings if found)
-    return Regrouping(kept, founded, ended, f"among {len(fingerprints)} devices: {reason}") if reason else None
+        drafts = [_Draft(piece) for piece in divide(fleet, fewest, MOST_CLUSTERS)]
+    return _change(centres, _largest(_joined(_largest(drafts, 2 * MOST_CLUSTERS)), MOST_CLUSTERS))
 
 
-def _divided(fleet: Group, centres: Mapping[str, bytes], fewest: int) -> list[_Draft]:
-    """Each cluster's devices, in as many pieces as they have tasks. The piece most like the centre keeps the name."""
-    nearest_N = (_points(fleet) @ _centre_points(tuple(centres.values())).T).argmax(axis=1)
-    drafts: list[_Draft] = []
-    room = MOST_CLUSTERS - len(centres)
-    for index, (name, centre) in enumerate(centres.items()):
-        old, members = Group.of([centre]), fleet[nearest_N == index]
-        pieces = divide(members, fewest, room + 1) if len(members) >= fewest else []
-        pieces.sort(key=lambda piece: _shift(centre, piece.centre()))
-        inherits = pieces and separation(old, pieces[0]) < 2
-        drafts.append(_Draft(pieces.pop(0) if inherits else old, name, None))
-        newcomers = [_Draft(piece, None, name) for piece in pieces if _agrees(piece)][: max(room, 0)]
-        drafts += newcomers
-        room -= len(newcomers)
-    return drafts
+def _sample(fingerprints: Sequence[bytes]) -> list[bytes]:
+    valid = list(filter(is_valid, fingerprints))
+    enough = min(TELLING, median(map(examples_in, valid)) / 2) if valid else 0
+    telling = [fingerprint for fingerprint in valid if examples_in(fingerprint) >= enough]
+    if len(telling) <= SAMPLE:
+        return telling
+    return [telling[index] for index in np.random.default_rng(0).choice(len(telling), SAMPLE, replace=False)]
 
 
-def _agrees(group: Group) -> bool:
-    return group.clouds[VOCABULARY].shared > 0.1
+def _successors(name: str, centre: bytes, members: Group, fewest: int) -> list[_Draft]:
+    """A cluster's devices, in as many drafts as they have tasks. The one most like the centre keeps the name."""
+    old = Group.of(centre)
+    pieces = divide(members, fewest, MOST_CLUSTERS) if len(members) >= fewest else []
+    pieces = sorted((piece for piece in pieces if piece.is_coherent), key=lambda piece: _shift(centre, piece.centre))
+    if pieces and separation(old, pieces[0]) < STRANGER:
+        heir = _Draft(pieces.pop(0), name)
+    else:
+        heir = _Draft(old, name, absent=True)
+    return [heir, *(_Draft(piece, parent=name) for piece in pieces)]
 
 
 def _joined(drafts: list[_Draft]) -> list[_Draft]:
     """Unites drafts that do the same work, the closest pair first."""
-    while len(drafts) > 1:
-        score, i, j = min((_apartness(drafts[i], drafts[j]), i, j) for i, j in combinations(range(len(drafts)), 2))
-        if score > 1:
-            break
-        heir, other = sorted((drafts[i], drafts[j]), key=lambda d: (d.name is None, -len(d.group)))
-        group = heir.group if other.is_absent else other.group if heir.is_absent else heir.group + other.group
-        drafts = [d for k, d in enumerate(drafts) if k not in (i, j)] + [_Draft(group, heir.name, heir.parent)]
+
+    @cache
+    def apart(pair: tuple[_Draft, _Draft]) -> float:
+        one, other = pair
+        if one.name and other.name:  # founding a cluster takes proof of a difference, ending one proof of none
+            return separation(one.group, other.group, caution=0) / REUNION
+        return separation(one.group, other.group)
+
+    while len(drafts) > 1 and apart(pair := min(combinations(drafts, 2), key=apart)) <= 1:
+        heir, other = sorted(pair, key=lambda draft: (draft.name is None, -len(draft.group)))
+        group = heir.group if other.absent else other.group if heir.absent else heir.group + other.group
+        united = _Draft(group, heir.name, heir.parent, heir.absent and other.absent)
+        drafts = [*(draft for draft in drafts if draft not in pair), united]
     return drafts
 
 
-def _apartness(one: _Draft, other: _Draft) -> float:
-    if one.name and other.name:
-        return separation(one.group, other.group, doubt=0.5) / REUNION
-    return separation(one.group, other.group)
+def _largest(drafts: list[_Draft], count: int) -> list[_Draft]:
+    return sorted(drafts, key=lambda draft: -len(draft.group))[:count]
 
 
-def _points(group: Group) -> np.ndarray:
-    return points(group.parts)
+def _change(centres: Mapping[str, bytes], drafts: Sequence[_Draft]) -> Regrouping | None:
+    kept = {d.name: centres[d.name] if d.absent else d.group.centre for d in drafts if d.name}
+    founded = [draft for draft in drafts if not draft.name]
+    ended = [name for name in centres if name not in kept]
+    findings = [
+        *(f"{len(draft.group)} devices do work that has no cluster" for draft in founded),
+        *(f"{name} is no longer needed" for name in ended),
+        *(f"the centre of {name} has moved" for name in kept if _shift(centres[name], kept[name]) > STILL),
+    ]
+    if not findings:
+        return None
+    return Regrouping(kept, [Founding(d.group.centre, d.parent) for d in founded], ended, "; ".join(findings))
 
 
 @lru_cache(maxsize=2)
-def _centre_points(centres: tuple[bytes, ...]) -> np.ndarray:
-    return _points(Group.of(centres))
+def _centre_points(*centres: bytes) -> np.ndarray:
+    return points(decode(centres))
 
 
 def _shift(old: bytes, new: bytes) -> float:
-    before_D, after_D = _points(Group.of([old, new]))
-    return float(np.sum((before_D - after_D) ** 2)) / 2
+    """One less their likeness."""
+    return math.dist(*points(decode([old, new]))) ** 2 / 2

@@ -3,6 +3,7 @@
 import json
 import os
 import time
+from collections.abc import Collection
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -11,15 +12,26 @@ from google.protobuf.message import DecodeError
 
 from fleettune.wire import fleet_pb2 as pb
 
+HISTORY_BYTES = 4 << 20
+
 
 @dataclass
 class Notes:
     highest_version: int = 0
+    epoch: int = 0
     positions: dict[str, int] = field(default_factory=dict)
     """By source name: the examples that are acknowledged."""
     finished: dict[str, int] = field(default_factory=dict)
     """By source name: its size when all of it was acknowledged."""
+    openings: dict[str, int] = field(default_factory=dict)
+    """By source name: a checksum of its first example, which shows when a name is given to other examples."""
     pace: dict[str, float] = field(default_factory=dict)
+
+    def keep_only(self, names: Collection[str]) -> None:
+        """Forgets how far any other source has got. The ledger will say, if one comes back."""
+        for table in (self.positions, self.finished):
+            for name in table.keys() - names:
+                del table[name]
 
 
 @dataclass(frozen=True)
@@ -48,11 +60,11 @@ class Disk:
             self.notes = Notes()
 
     def save_notes(self) -> None:
-        _replace(self._notes, json.dumps(asdict(self.notes)).encode())
+        replace_file(self._notes, json.dumps(asdict(self.notes)).encode())
 
     def put_parcel(self, parcel: Parcel) -> None:
         heading = {name: value for name, value in vars(parcel).items() if name != "request"}
-        _replace(self._outbox, json.dumps(heading).encode() + b"\n" + parcel.request.SerializeToString())
+        replace_file(self._outbox, json.dumps(heading).encode() + b"\n" + parcel.request.SerializeToString())
 
     def parcel(self) -> Parcel | None:
         try:
@@ -64,13 +76,18 @@ class Disk:
     def clear_parcel(self) -> None:
         self._outbox.unlink(missing_ok=True)
 
+    def trim_history(self) -> None:
+        """Call between nights. A full history replaces the one before it."""
+        if self._history.exists() and self._history.stat().st_size > HISTORY_BYTES:
+            self._history.replace(self._history.with_suffix(".old"))
+
     def record(self, night: int, event: str, **fields: Any) -> None:
         """Adds a line to the history, from which an audit can check what the servers promised."""
         with self._history.open("a") as history:
             history.write(json.dumps({"t": time.time(), "night": night, "event": event, **fields}) + "\n")
 
 
-def _replace(path: Path, data: bytes) -> None:
+def replace_file(path: Path, data: bytes) -> None:
     draft = path.with_suffix(".draft")
     with draft.open("wb") as file:
         file.write(data)

@@ -2,9 +2,11 @@
 
 import hashlib
 import json
+import logging
+import zlib
 from array import array
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache
 from itertools import pairwise
@@ -15,6 +17,8 @@ import numpy as np
 from fleettune.device.fingerprint import CHARACTERS, EXAMPLES, fingerprint
 from fleettune.model.batch import Batch
 from fleettune.model.tokens import Encoder
+
+log = logging.getLogger(__name__)
 
 MAX_LINE_BYTES = 1 << 20
 MAX_TOKEN_CHARACTERS = 32
@@ -46,6 +50,27 @@ def source_id(name: str) -> int:
 
 def jsonl_source(path: Path) -> Source:
     return Source(path.name, lambda: _read_jsonl(path), path.stat().st_size)
+
+
+def folder_sources(folder: Path) -> list[Source]:
+    sources = []
+    for path in sorted(path for path in folder.iterdir() if path.suffix == ".jsonl"):
+        try:
+            sources.append(jsonl_source(path))
+        except OSError as error:
+            log.warning("Cannot read %s (%s): mend that, and it is trained in a later round.", path, error.strerror)
+    if not sources:
+        log.warning("%s has no .jsonl file to train on.", folder)
+    return sources
+
+
+def pair_of(record: object) -> tuple[str, str] | None:
+    match record:
+        case (str(prompt), str(completion)):
+            return prompt, completion
+        case {"prompt": str(prompt), "completion": str(completion)}:
+            return prompt, completion
+    return None
 
 
 @cache
@@ -85,6 +110,10 @@ class Examples:
     def __getitem__(self, index: int) -> Example:
         return self._tokens[self._ends[index] : self._ends[index + 1]], self._answers[index]
 
+    @property
+    def opening(self) -> int:
+        return zlib.crc32(self[0][0].tobytes())
+
     def fingerprint(self, position: int) -> bytes:
         """Of the examples that come next; near the end, of the last ones."""
         first = max(0, min(position, len(self) - EXAMPLES))
@@ -118,7 +147,6 @@ def _read_jsonl(path: Path) -> Iterator[tuple[str, str] | None]:
 def _parse(line: bytes) -> tuple[str, str] | None:
     try:
         record = json.loads(line)
-        prompt, completion = record["prompt"], record["completion"]
-    except (ValueError, KeyError, TypeError, RecursionError):
+    except (ValueError, RecursionError):
         return None
-    return (prompt, completion) if isinstance(prompt, str) and isinstance(completion, str) else None
+    return pair_of(record) if isinstance(record, Mapping) else None

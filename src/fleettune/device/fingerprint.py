@@ -18,15 +18,11 @@ from fleettune.wire import fingerprint as wire
 EXAMPLES = 64
 CHARACTERS = 600  # read from the end of a prompt and the start of an answer
 SHORTEST_STRETCH = 6
-CHANGE_DEVIATIONS = 8.0
-Q = [0.4, 0.99, 0.8, 0.8, 0.93]
+CHANGE_DEVIATIONS = 8.0  # how far beyond chance two stretches must differ to be two tasks
 
 _LETTER = r"[^\W\d\u2e80-\uffff]"  # of the scripts that put spaces between words
 _WORD = re.compile(rf"{_LETTER}+|\S")
 _PIECE = re.compile(rf" ?{_LETTER}{{1,4}}|\S")  # answers are short, and pieces recur where whole words would not
-
-Sketch = tuple[np.ndarray, float]
-"""A vector, and the share of its square that is not sampling noise."""
 
 
 def fingerprint(examples: Sequence[tuple[str, str]]) -> bytes:
@@ -39,13 +35,14 @@ def fingerprint(examples: Sequence[tuple[str, str]]) -> bytes:
     words, prompt_lengths = _Bags.of_words(prompts), _Bags.of_lengths(prompts, per_octave=3)
     return wire.encode(
         [
-            pieces.presence(wire.VOCABULARY, doubt=Q[0]),
-            pieces.presence(wire.FREQUENCIES, doubt=Q[1]),
-            answer_lengths.presence(wire.ANSWER_LENGTHS, doubt=Q[2]),
-            words.presence(wire.PROMPT_WORDS, doubt=Q[3]),
-            prompt_lengths.presence(wire.PROMPT_LENGTHS, doubt=Q[4]),
+            pieces.presence(wire.VOCABULARY, doubt=0.4),
+            pieces.presence(wire.FREQUENCIES, doubt=0.99),
+            answer_lengths.presence(wire.ANSWER_LENGTHS, doubt=0.8),
+            words.presence(wire.PROMPT_WORDS, doubt=0.8),
+            prompt_lengths.presence(wire.PROMPT_LENGTHS, doubt=0.93),
             _covariance(words.rows(wire.MAPPING), pieces.rows(wire.MAPPING)),
-        ]
+        ],
+        len(stretch),
     )
 
 
@@ -80,7 +77,7 @@ class _Bags:
         sums = np.bincount(self.examples * width + self.keys % width, _signs(self.keys), self.count * width)
         return wire.unit(sums.reshape(self.count, width).astype(np.float32))
 
-    def presence(self, part: int, doubt: float) -> Sketch:
+    def presence(self, part: int, doubt: float) -> wire.Sketch:
         """Each sighting of a key leaves this share of the doubt that the work uses it.
 
         With little doubt, a rare key counts nearly as much as a common one, so a depot's favourites hardly show.
@@ -96,7 +93,7 @@ def _signs(keys: np.ndarray) -> np.ndarray:
     return 1.0 - 2 * (keys >> 31)
 
 
-def _covariance(prompts_ED: np.ndarray, answers_ED: np.ndarray) -> Sketch:
+def _covariance(prompts_ED: np.ndarray, answers_ED: np.ndarray) -> wire.Sketch:
     """The sketch of an outer product is the circular convolution of its factors' sketches."""
     prompts_EF, answers_EF = (np.fft.rfft(rows - rows.mean(axis=0)) for rows in (prompts_ED, answers_ED))
     products_EF = prompts_EF * answers_EF

@@ -1,95 +1,150 @@
 """The device's program: each night, check in, train a leg, hand it in, and again until nothing is left."""
 
+import logging
 import time
 from collections.abc import Callable, Sequence
 from itertools import groupby
 from pathlib import Path
-from typing import NoReturn
 
 from fleettune.device.disk import Disk, Parcel
+from fleettune.device.download import Download
 from fleettune.device.examples import Examples, Source, encoder, source_id
 from fleettune.device.leg import Leg
 from fleettune.device.servers import Servers
 from fleettune.model.base import BaseModel
+from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
+log = logging.getLogger(__name__)
+
+STEPS_TO_KNOW_PACE = 4
+
 
 class Device:
+    _base: BaseModel
+
     def __init__(
         self,
         credentials: Credentials,
         coordinators: Sequence[str],
         folder: Path,
-        base: BaseModel,
+        base: BaseModel | None,
         sources: Callable[[int], Sequence[Source]],
         memory_bytes: int,
         kind: str,
         link: Link,
     ) -> None:
-        """`sources` gives what there is to train in a round; `memory_bytes` is what training may use."""
+        """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
+
+        Without a `base`, the device downloads the layers that it needs.
+        """
         self._servers = Servers(link, coordinators, credentials.name)
         self._disk = Disk(folder)
         self._notes = self._disk.notes
-        self._base = base
+        self._given_base, self._download = base, Download(self._servers, folder / "model")
         self._sources = sources
         self._memory_bytes = memory_bytes
         self._kind = kind
         self._link = link
         self._night = 0
-        self._failed_legs = 0
+        self._failed_legs = self._saved = 0
         self._failed_server = ""
-
-    def run(self) -> NoReturn:
-        night = 0
-        while True:
-            night = self.night(after=night)
+        self.progress: dict[str, tuple[int, int]] | None = None
+        """Once it has been in an open round: the acknowledged and the usable examples of each source that it read."""
 
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
+        self._disk.trim_history()
         self._deliver()
         self._night = after + 1
         try:
-            while (hello := self._servers.hello()).round <= after:
-                self._servers.rest(hello.call_again_s)
+            hello = self._wait_for_round(after)
             self._night = hello.round
             why = self._train(self._read(hello.token_limit)) if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
-            if refusal.reason == Reason.NOT_ENROLLED:
+            if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL):
                 raise
+            log.warning("Round %d: refused: %s.", self._night, refusal.why)
             why = refusal.reason
         finally:
             self._link.hang_up()
         self._disk.record(self._night, "finished", why=why)
         return self._night
 
+    def _wait_for_round(self, after: int) -> pb.HelloReply:
+        """After a restore any round counts as later, and what the device had finished may have been lost."""
+        hello = self._servers.hello()
+        self._check_model(hello)
+        if hello.round <= after and hello.epoch <= self._notes.epoch:
+            while hello.round <= after and hello.epoch <= self._notes.epoch:
+                self._servers.rest(hello.call_again_s)
+                hello = self._servers.hello()
+            self._check_model(hello)
+        if hello.epoch > self._notes.epoch:
+            self._notes.keep_only(())
+            self._notes.epoch = hello.epoch
+            self._disk.save_notes()
+        return hello
+
+    def _check_model(self, hello: pb.HelloReply) -> None:
+        if self._given_base and (own := identity_of(self._given_base)) != hello.model:
+            raise Refused(Reason.WRONG_MODEL, f"this device has the model {own} and the cluster {hello.model}")
+        self._base = self._given_base or self._download.complete(layers=1)
+
     def _read(self, token_limit: int) -> list[Examples]:
-        shelves = []
-        for source in self._sources(self._night):
-            if not source.size or self._notes.finished.get(source.name) != source.size:
-                shelves.append(examples := Examples(source, encoder(self._base.folder, token_limit)))
-                counts = {"usable": len(examples), **examples.counts}
-                self._disk.record(self._night, "read", source=source.id, name=source.name, **counts)
-        return shelves
+        sources, notes = self._sources(self._night), self._notes
+        notes.keep_only({source.name for source in sources})
+        unread = (source for source in sources if not source.size or notes.finished.get(source.name) != source.size)
+        return [examples for source in unread if (examples := self._shelve(source, token_limit)) is not None]
+
+    def _shelve(self, source: Source, token_limit: int) -> Examples | None:
+        try:
+            examples = Examples(source, encoder(self._base.folder, token_limit))
+        except OSError as error:
+            log.warning(
+                "Cannot read %s (%s): mend that, and it is trained in a later round.", source.name, error.strerror
+            )
+            return None
+        if len(examples) and self._notes.openings.setdefault(source.name, examples.opening) != examples.opening:
+            log.warning("%s has been rewritten, and is left out: give new examples a new name.", source.name)
+            return None
+        if unusable := examples.counts["broken"] + examples.counts["skipped"]:
+            log.warning(
+                "%s: left out %d lines that lack a prompt or a completion, or are too long.", source.name, unusable
+            )
+        self._disk.record(
+            self._night, "read", source=source.id, name=source.name, usable=len(examples), **examples.counts
+        )
+        return examples
 
     def _train(self, shelves: list[Examples]) -> str:
         """Returns why there is no more to do."""
+        self.progress, self._saved = {}, 0
         while True:
             unfinished = [examples for examples in shelves if self._position(examples) < len(examples)]
             started = time.monotonic()
             reply = self._check_in(self._describe(unfinished, shelves))
             if reply.HasField("finished"):
+                self._report(shelves, reply.finished)
                 done = (examples.source for examples in shelves if examples not in unfinished)
                 self._notes.finished |= {source.name: source.size for source in done}
                 self._disk.save_notes()
                 return reply.finished
             if reply.HasField("position"):
                 self._notes.positions[unfinished[0].source.name] = reply.position
+            elif reply.HasField("fetch_layers"):
+                self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._run_leg(reply, unfinished[0], time.monotonic() - started)
+
+    def _report(self, shelves: list[Examples], why: str) -> None:
+        self.progress = {each.source.name: (min(self._position(each), len(each)), len(each)) for each in shelves}
+        left = sum(usable - acknowledged for acknowledged, usable in self.progress.values())
+        log.info("Round %d: %d examples saved and %d left; %s.", self._night, self._saved, left, why)
 
     def _describe(self, unfinished: list[Examples], shelves: list[Examples]) -> pb.CheckInRequest:
         request = pb.CheckInRequest(
@@ -99,6 +154,7 @@ class Device:
             pace=pb.Pace(**self._notes.pace),
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
+            layers=self._download.layers,
         )
         if unfinished:
             examples, *later = unfinished
@@ -128,9 +184,8 @@ class Device:
         ticket = leg.ticket
         try:
             self._accept(ticket, reply.why, waited_s)
-            request = leg.run(
-                examples.batches(position, position + ticket.max_examples, ticket.batch, ticket.max_positions)
-            )
+            batches = examples.batches(position, position + ticket.max_examples, ticket.batch, ticket.max_positions)
+            request = leg.run(batches, least_steps=1 if self._notes.pace else STEPS_TO_KNOW_PACE)
         except (Refused, TryAgain) as failure:
             if isinstance(failure, Refused):
                 self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
@@ -191,6 +246,7 @@ class Device:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(parcel.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
             self._notes.positions[parcel.source] = parcel.position + receipt.examples
+            self._saved += receipt.examples
         self._disk.clear_parcel()
 
     def _position(self, examples: Examples) -> int:

@@ -19,6 +19,7 @@ TIMEOUT_S = 8.0
 LONGEST_TIMEOUT_S = 600.0
 LONGEST_PAUSE_S = 10.0
 KEEP_LINE_S = 3.0
+COMPLAIN_AFTER = 6
 
 
 class Servers:
@@ -33,6 +34,12 @@ class Servers:
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         return self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
 
+    def catalogue(self) -> pb.CatalogueReply:
+        return self._ask_coordinator(calls.CATALOGUE, pb.CatalogueRequest(), 0.0)
+
+    def fetch(self, request: pb.FetchRequest) -> pb.FetchReply:
+        return self._ask_coordinator(calls.FETCH, request, TIMEOUT_S)
+
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str], sending_s: float) -> pb.HandInReply:
         failures = 0
         while True:
@@ -40,7 +47,7 @@ class Servers:
                 try:
                     return self._link.call(address, calls.HAND_IN, request, 2 * sending_s + _timeout_s(failures))
                 except TryAgain as error:
-                    log.info("no answer to the update: %s", error)
+                    log.debug("no answer to the update: %s", error)
             self.back_off(failures)
             if failures % 2:
                 with suppress(Refused):  # only an aggregator's refusal answers an update
@@ -64,8 +71,10 @@ class Servers:
                 try:
                     return self._link.call(address, call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S))
                 except TryAgain as error:
-                    log.info("no answer to %s: %s", call.name, error)
+                    log.debug("no answer to %s: %s", call.name, error)
                     self._turn += 1
+            if failures == COMPLAIN_AFTER:
+                log.warning("No coordinator answers at %s. Still trying.", ", ".join(self._coordinators))
             self.back_off(failures)
             failures += 1
 

@@ -1,5 +1,6 @@
 """`fleettune emulate` and `fleettune demo`."""
 
+import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import click
 
 from fleettune.errors import UserError
+from fleettune.launch.children import ONE_THREAD
 
 _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
 
@@ -28,6 +30,7 @@ _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
 @click.option("--machine", help="This machine's host in that file.  [default: its host name]")
 def emulate(seats: int | None, codec: str | None, assignments: tuple[str, ...], **given: Any) -> None:
     """Take the fleet in the folder WORKLOAD through its nights, with every node a real process."""
+    _leave_the_cores_to_the_fleet()
     from fleettune.emulator import emulation
 
     counts = {role: given.pop(role) for role in ("split", "aggregator", "coordinator")}
@@ -44,6 +47,7 @@ def emulate(seats: int | None, codec: str | None, assignments: tuple[str, ...], 
 @click.option("--out", type=_PATH, help="A new folder for the workload and the run.  [default: runs/demo-<time>]")
 def demo(out: Path | None) -> None:
     """Train a small made-up fleet for a night, and show what its adapters have learnt."""
+    _leave_the_cores_to_the_fleet()
     from fleettune.emulator import demo, emulation
 
     workload, run = demo.prepare(out)
@@ -53,6 +57,11 @@ def demo(out: Path | None) -> None:
     for line in demo.lessons(workload, run, report["nights"][0]["devices"]):
         click.echo(line)
     _point_to(run)
+
+
+def _leave_the_cores_to_the_fleet() -> None:
+    """Before numpy is imported. On crowded cores its spinning threads turn a second of work into a minute."""
+    os.environ.update(ONE_THREAD)
 
 
 def _summarise(report: Mapping[str, Any]) -> None:

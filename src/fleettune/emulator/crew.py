@@ -9,7 +9,18 @@ from typing import NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from fleettune.emulator.cues import CUE_SUBJECT, GATHERING, OVER, PROGRESS_SUBJECT, REPEAT_S, Cue, Progress, Stage
+from fleettune.emulator.cues import (
+    CUE_SUBJECT,
+    GATHERING,
+    OVER,
+    PROGRESS_SUBJECT,
+    REPEAT_S,
+    START,
+    Cue,
+    Phase,
+    Progress,
+    Stage,
+)
 from fleettune.emulator.machine import Machine, until
 from fleettune.emulator.parcels import Shipper
 from fleettune.store.client import Store
@@ -17,7 +28,7 @@ from fleettune.store.errors import StoreUnavailable
 
 _LOST_AFTER_S = 45.0
 """Longer than any failover of the store."""
-_SHIP_S = 20.0
+_SHIP_S = 10.0
 _LINGER_S = 3.0
 
 
@@ -88,7 +99,7 @@ class Crew:
 async def follow(store: Store, machine: Machine) -> None:
     """Returns when the conductor has dismissed the machines, or has fallen silent after it gathered their files."""
     shipper, decode = Shipper(store, machine.share), msgspec.msgpack.Decoder(Cue).decode
-    heard_at, has_shipped_all = time.monotonic(), False
+    heard_at, shipped = time.monotonic(), START
 
     def hear(data: bytes) -> None:
         nonlocal heard_at
@@ -96,9 +107,10 @@ async def follow(store: Store, machine: Machine) -> None:
         machine.obey(decode(data))
 
     async def report() -> NoReturn:
+        """A night is not reported as over until its histories are safe in the store."""
         progress = machine.progress()
         while True:
-            if machine.stage < GATHERING or has_shipped_all:
+            if machine.stage.phase != Phase.SETTLED or machine.stage == shipped:
                 progress = machine.progress()
             await store.bus.publish(PROGRESS_SUBJECT, msgspec.msgpack.encode(progress))
             await asyncio.sleep(REPEAT_S)
@@ -106,13 +118,12 @@ async def follow(store: Store, machine: Machine) -> None:
     await store.bus.subscribe(CUE_SUBJECT, hear)
     async with asyncio.TaskGroup() as tasks:
         reporter = tasks.create_task(report())
-        while not has_shipped_all and machine.stage != OVER:
-            stage = machine.stage
-            await until(lambda: machine.stage != stage, _SHIP_S)  # noqa: B023
-            is_last = machine.stage >= GATHERING
+        while shipped < GATHERING and machine.stage < OVER:
+            await until(lambda: machine.stage != shipped, _SHIP_S)  # noqa: B023
             with suppress(StoreUnavailable):
+                stage = machine.stage
                 await shipper.ship()
-                has_shipped_all = is_last
+                shipped = stage
         await until(lambda: machine.stage == OVER or time.monotonic() - heard_at > 10 * _LOST_AFTER_S)
         await asyncio.sleep(_LINGER_S)
         reporter.cancel()

@@ -22,7 +22,7 @@ class Stage(NamedTuple):
 
 
 START = Stage(0, Phase.SETTLED)
-GATHERING, OVER = Stage(10**6, Phase.PREPARING), Stage(10**6, Phase.SETTLED)
+GATHERING, OVER = Stage(10**6, Phase.SETTLED), Stage(10**6 + 1, Phase.PREPARING)
 
 
 class Strike(Struct, frozen=True):

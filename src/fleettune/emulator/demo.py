@@ -45,7 +45,7 @@ def prepare(folder: Path | None) -> tuple[Path, Path]:
 
 
 def lessons(workload: Path, run: Path, devices: Mapping[str, Any]) -> Iterator[str]:
-    """For each task, its held-out loss and a sample answer, without and with the adapter that most of its devices got."""
+    """Each task's held-out loss and a sample answer, without and with the adapter that most of its devices got."""
     base = BaseModel(run / "base")
     encoder, tokenizer = Encoder(base.folder), Tokenizer.from_file(str(base.folder / "tokenizer.json"))
     before = Inference(base, initial_adapter(base.config, 1))

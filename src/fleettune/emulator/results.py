@@ -3,10 +3,11 @@
 import json
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import Any
 
 from fleettune.emulator.crew import Crew
-from fleettune.emulator.cues import Progress
+from fleettune.emulator.cues import Phase, Progress
 from fleettune.emulator.share import Share
 from fleettune.launch.cluster import SERVER_ROLES
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, unpack
@@ -72,6 +73,11 @@ class Results:
             "peak_mb": {role: peak_mb(role) for role in SERVER_ROLES},
             "faults": self._faults(machines),
             "ended": {device: why for machine in machines for device, why in machine.ended.items()},
+            "histories_cut_short": [
+                device.id
+                for host in sorted({machine.host for machine in machines if machine.stage.phase != Phase.SETTLED})
+                for device in replace(self._share, host=host).devices
+            ],
             "crashes": sum((Counter(machine.crashes) for machine in machines), Counter()),
         }
 

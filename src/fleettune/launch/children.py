@@ -12,7 +12,7 @@ from typing import Any
 
 _PR_SET_PDEATHSIG = 1
 _WATCH_S = 0.05
-_ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
+ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 
 _prctl = ctypes.CDLL(None).prctl
 
@@ -31,7 +31,7 @@ class Child:
         parent = os.getpid()
         self._process = subprocess.Popen(
             [sys.executable, "-m", *map(str, module_and_arguments)],
-            env={"GRPC_VERBOSITY": "ERROR", **os.environ, **_ONE_THREAD, **environment},
+            env={"GRPC_VERBOSITY": "ERROR", **os.environ, **ONE_THREAD, **environment},
             stdin=subprocess.DEVNULL,
             start_new_session=True,
             preexec_fn=lambda: die_with(parent),

@@ -2,8 +2,12 @@
 
 import json
 import logging
+import os
+import shutil
+from pathlib import Path
 
 LOG_FILE = "server.log"
+LONGEST_LOG_BYTES = 64 << 20
 
 _STANDARD_FIELDS = {*vars(logging.makeLogRecord({})), "message"}
 
@@ -16,6 +20,13 @@ class _JsonLines(logging.Formatter):
         if record.exc_info:
             line["traceback"] = self.formatException(record.exc_info)
         return json.dumps(line, default=str)
+
+
+def trim_log(path: Path) -> None:
+    """A full log replaces the one before it. It is emptied in place, since its server has it open."""
+    if path.stat().st_size > LONGEST_LOG_BYTES:
+        shutil.copyfile(path, path.with_suffix(".old"))
+        os.truncate(path, 0)
 
 
 def log_to_stderr() -> None:

@@ -8,6 +8,7 @@ import signal
 import sys
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 
@@ -16,6 +17,8 @@ import uvloop
 from fleettune.errors import UserError, first_user_error
 from fleettune.launch.cluster import Cluster, Server
 from fleettune.launch.logs import log_to_stderr
+from fleettune.launch.monitor import Monitor
+from fleettune.launch.vitals import examine_server, examine_store_node
 from fleettune.model.base import BaseModel
 from fleettune.store.client import Store
 from fleettune.store.context import Context, Joining
@@ -43,21 +46,28 @@ def serve(cluster_file: Path, name: str, wiring: Wiring | None = None) -> None:
         cluster = Cluster.load(cluster_file)
         if (server := cluster.servers.get(name)) is None:
             raise UserError(f"{cluster_file} has no server {name!r}: choose from {', '.join(cluster.servers)}.")
-        uvloop.run(_run(cluster, server, wiring or Wiring(server.port, cluster.store_addresses)))
+        uvloop.run(_run_monitored(cluster, server, wiring or Wiring(server.port, cluster.store_addresses)))
     except* UserError as errors:
         log.error("%s", first_user_error(errors))
         os._exit(os.EX_CONFIG)
 
 
-async def _run(cluster: Cluster, server: Server, wiring: Wiring) -> None:
+async def _run_monitored(cluster: Cluster, server: Server, wiring: Wiring) -> None:
     log.info("starting %s at %s", server.name, server.address)
+    async with (monitor := Monitor(server)).listening():
+        await _run(cluster, server, wiring, monitor)
+
+
+async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monitor) -> None:
     keys, door = cluster.keys_of(server), f"{server.listen_host}:{server.door_port}"
     task, loop = asyncio.current_task(), asyncio.get_running_loop()
     assert task is not None
     loop.add_signal_handler(signal.SIGTERM, task.cancel)
     with suppress(asyncio.CancelledError):
         if server.role == "store":
-            return await run_store_node(_store_node(cluster, server, wiring, keys))
+            node = _store_node(cluster, server, wiring, keys)
+            monitor.examine = partial(examine_store_node, node)
+            return await run_store_node(node)
         role = import_module(f"fleettune.{server.role}.server")
         context = Context(
             credentials=Credentials.load(keys),
@@ -71,6 +81,7 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring) -> None:
             stopping=asyncio.Event(),
             joining=Joining(door, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
         )
+        monitor.examine = partial(examine_server, context)
         loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:
             await role.run(context, getattr(cluster, server.role))

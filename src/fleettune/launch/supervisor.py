@@ -18,7 +18,7 @@ from fleettune.launch.logs import LOG_FILE
 
 log = logging.getLogger(__name__)
 
-_STOPPING_ORDER = ("split", "coordinator", "aggregator", "store")
+STOPPING_ORDER = ("split", "coordinator", "aggregator", "store")
 """A role drains with the help of those after it."""
 _LONGEST_PAUSE_S = 10.0
 _STEADY_AFTER_S = 30.0
@@ -49,6 +49,8 @@ class Supervised:
                 continue
             if code == os.EX_CONFIG:
                 raise UserError(f"{self.server.name}: {self._last_message()}")
+            if code == os.EX_OK:  # somebody asked it to drain
+                continue
             self.child, self.crashes = None, self.crashes + 1
             log.warning("%s ended with code %d and restarts; see %s", self.server.name, code, self.folder / LOG_FILE)
             pause_s = 0.1 if time.monotonic() - started > _STEADY_AFTER_S else min(2 * pause_s, _LONGEST_PAUSE_S)
@@ -80,7 +82,7 @@ async def supervising(servers: Sequence[Supervised], drain_s: float) -> AsyncIte
         async with asyncio.TaskGroup() as tasks:
             keepers = [tasks.create_task(each.keep_running()) for each in servers]
             yield
-            for role in _STOPPING_ORDER:
+            for role in STOPPING_ORDER:
                 await asyncio.gather(*(each.stop(drain_s) for each in servers if each.server.role == role))
             for keeper in keepers:
                 keeper.cancel()

@@ -7,11 +7,14 @@ from typing import Any
 
 from fleettune.launch.cluster import Cluster
 from fleettune.launch.reading import table_schema
+from fleettune.model.base import SMALL_MODEL
 
 
 def as_toml(cluster: Cluster) -> str:
     settings = cluster.model_dump(mode="json")
     tables = {name: settings.pop(name) for name in list(settings) if isinstance(settings[name], dict | list)}
+    if cluster.model == SMALL_MODEL:  # wherever each machine has installed it
+        settings["model"] = None
     lines = list(_keys(settings, []))
     for group in tables.pop("machines"):
         lines += ["", "[[machines]]", *_keys(group, ["machines", 0])]

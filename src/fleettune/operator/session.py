@@ -62,6 +62,17 @@ def on_cluster(cluster_file: Path, work: Callable[[Cluster, Store, Ledger], Awai
     return run(connect_and_work())
 
 
+def on_store(cluster_file: Path, work: Callable[[Cluster, Store], Awaitable[T]]) -> T:
+    """Without reading the ledger, which would write to it."""
+
+    async def connect_and_work() -> T:
+        async with store_of(cluster) as store:
+            return await work(cluster, store)
+
+    cluster = Cluster.load(cluster_file)
+    return run(connect_and_work())
+
+
 async def enact(ledger: Ledger, record: AnyRecord, advice: str) -> None:
     if isinstance(verdict := await ledger.propose(record), Rejected):
         raise UserError(f"The ledger says that {verdict.why}: {advice}.")

@@ -60,7 +60,7 @@ async def back_up(store: Store, folder: Path) -> Backup:
 async def restore(store: Store, folder: Path) -> Backup:
     """Run it before any other server uses the store. If it is interrupted, run it again."""
     backup = await asyncio.to_thread(_verified, folder)
-    entries, present = _entries(folder / _LOG), await store.log.last_sequence()
+    entries, present = entries_in(folder), await store.log.last_sequence()
     async with aclosing(store.log.follow(0)) as stored:
         for _ in range(present):
             if await anext(stored) != next(entries, None):
@@ -91,8 +91,8 @@ async def _copy_log(store: Store, last: int, path: Path) -> float:
     return last_time
 
 
-def _entries(path: Path) -> Iterator[Entry]:
-    with path.open("rb") as file:
+def entries_in(folder: Path) -> Iterator[Entry]:
+    with (folder / _LOG).open("rb") as file:
         while header := file.read(_HEADER.size):
             sequence, time, length = _HEADER.unpack(header)
             yield Entry(sequence, time, file.read(length))

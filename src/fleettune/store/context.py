@@ -88,7 +88,7 @@ def check_terms(own: Terms, cluster: Terms) -> None:
     for name, mine in msgspec.structs.asdict(own).items():
         if mine != (theirs := getattr(cluster, name)):
             raise UserError(
-                f"This server's {name} is {mine} and the cluster's is {theirs}: give it the same "
+                f"This machine's {name} is {mine} and the cluster's is {theirs}: give it the same "
                 f"{'model folder' if name == 'model' else 'setting'}, or begin a new cluster with `fleettune init`."
             )
 

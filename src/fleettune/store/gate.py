@@ -12,12 +12,13 @@ from contextlib import suppress
 from dataclasses import asdict, replace
 from pathlib import Path
 
+from fleettune.errors import UserError
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.gate_rules import Decision, Report, Step, decide, must_stop
 from fleettune.store.layout import Address
 from fleettune.store.link import Link
 from fleettune.store.positions import read_positions
-from fleettune.store.server import StoreNode
+from fleettune.store.server import DATA_FOLDER, StoreNode
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
 
@@ -32,6 +33,8 @@ _BARRIER_S = 2.0
 
 def vouch_for_disk(folder: Path) -> None:
     """The operator's word that this node's disk has forgotten nothing. It lets the node start once, unchecked."""
+    if not read_positions(folder / DATA_FOLDER):
+        raise UserError(f"{folder} holds no streams: vouch only for a node that still has its own disk.")
     (folder / _VOUCHED_FILE).touch()
 
 
@@ -39,6 +42,7 @@ class Gate:
     def __init__(self, node: StoreNode) -> None:
         self._node = node
         self._tls = tls_context(node.credentials_folder)
+        self._vouched = node.folder / _VOUCHED_FILE
         self._report: Report | None = None
 
     async def listen(self) -> asyncio.Server:
@@ -57,13 +61,14 @@ class Gate:
                 logger.info("%s: %s: %s", self._node.name, decision.step.value, reason)
             if decision.step is Step.START or (decision.step is Step.START_AFTER_BARRIER and await self._barrier()):
                 self._report = replace(me, is_running=True, invited=decision.invited)
-                (self._node.folder / _VOUCHED_FILE).unlink(missing_ok=True)
+                self._vouched.unlink(missing_ok=True)
                 return
             await asyncio.sleep(_WAITING_POLL_S)
 
     async def wait_for_call_to_stop(self) -> None:
         assert self._report is not None
         while not must_stop(self._report, await self._ask_peers()):
+            self._vouched.unlink(missing_ok=True)  # a word given now says nothing of a later start
             await asyncio.sleep(_RUNNING_POLL_S)
         logger.warning("%s: stopping the server, because both peers wait to compare disks", self._node.name)
 
@@ -72,7 +77,7 @@ class Gate:
         self._report = None
 
     async def _consult(self, me: Report) -> Decision:
-        if (self._node.folder / _VOUCHED_FILE).exists():
+        if self._vouched.exists():
             return Decision(Step.START, "the operator vouches for this disk")
         peers = await self._ask_peers()
         # Two equal answers from each peer prove that there was one moment at which all of them were true.

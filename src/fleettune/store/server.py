@@ -19,6 +19,8 @@ from fleettune.errors import UserError
 from fleettune.store.layout import BUS_PREFIX, LARGEST_MESSAGE, LOG_ECHO, READ_PREFIX, Address, streams_of
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
+DATA_FOLDER = "data"
+
 _PR_SET_PDEATHSIG = 1
 _STOP_S = 5.0
 _WATCH_S = 0.1
@@ -55,7 +57,7 @@ class StoreNode:
 
     @property
     def data_folder(self) -> Path:
-        return self.folder / "data"
+        return self.folder / DATA_FOLDER
 
     @property
     def server_log(self) -> Path:

@@ -42,7 +42,7 @@ def check_run(evidence: Evidence) -> Findings:
             after = Probes(*(np.array(vector, float) for vector in (sums.version, sums.momentum, sums.residual)))
             yield from _check_merge(evidence, line, sums, before, after)
         else:
-            after = before if line.cause in ("republish", "restore") else _NOTHING._replace(version=before.version)
+            after = before if line.has_carry else _NOTHING._replace(version=before.version)
             if line.blob != (origin.blob if line.origin and (origin := evidence.versions.get(line.origin)) else ""):
                 yield Breach(f"{_name(line)} has new weights but no updates", [line])
         probes[line.cluster, line.version] = after

@@ -48,7 +48,8 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
         elif name in lost_with_its_disk or name in evidence.updates:
             yield Unchecked("answers that a device did not hear, having lost its disk or stopped once it was saved")
         else:
-            yield Breach(f"{name} was sent, and was neither saved nor refused to its device", [sending])
+            unanswered = Breach(f"{name} was sent, and was neither saved nor refused to its device", [sending])
+            yield evidence.missing_line(device, sending.night, unanswered)
     yield Checked("updates sent", len(sent))
 
 

@@ -45,7 +45,8 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             usable[event.source] = max(usable[event.source], event.usable)
     for update in evidence.updates_of.get(device, []):
         if (sending := sent.get(update.update)) is None:
-            yield Breach(f"{update.update} was saved, but its device never sent it", [update])
+            unsent = Breach(f"{update.update} was saved, but its device never sent it", [update])
+            yield evidence.missing_line(device, update.trained_for, unsent)
         elif _examples(sending) != _examples(update):
             yield Breach(f"{update.update} was saved with other examples than were sent", [sending, update])
         elif update.source not in usable:

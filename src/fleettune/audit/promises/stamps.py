@@ -33,7 +33,8 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             yield Breach(f"in leg {number} it applied a gradient of another leg, version or step", [leg, event])
     for update in evidence.updates_of.get(device, []):
         if (training := trained.get(update.leg)) is None:
-            yield Breach(f"{update.update} was saved, but its device has no record of training it", [update])
+            untrained = Breach(f"{update.update} was saved, but its device has no record of training it", [update])
+            yield evidence.missing_line(device, update.trained_for, untrained)
         elif training.steps != update.steps:
             yield Breach(f"the two halves of {update.update} took different steps", [training, update])
     replays = [event for event in history if event.event == "injected" and event.what == "replay"]

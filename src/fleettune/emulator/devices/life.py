@@ -1,7 +1,6 @@
 """An emulated device's process, from its fork to its end."""
 
 import resource
-import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,6 +15,9 @@ from fleettune.emulator.spec import DeviceSpec
 from fleettune.model.base import BaseModel
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink, Link
+
+_HELD_PER_BYTE = 4
+"""A night's examples, as text and tokens, are part of the fixed cost: they do not shrink with the model."""
 
 
 @dataclass(frozen=True)
@@ -36,10 +38,9 @@ class Life:
     def live(self, index: int, credentials: Credentials) -> None:
         spec, row = self.share.devices[index], self.board.rows[index]
         memory_bytes = int(spec.memory_mb * self.bytes_per_mb)
-        resource.setrlimit(resource.RLIMIT_DATA, (self.fixed_bytes + memory_bytes,) * 2)
-        if spec.clock_skew_s:
-            true_time = time.time
-            time.time = lambda: true_time() + spec.clock_skew_s
+        files = self.share.workload.data_folder(spec).glob("*.jsonl")
+        example_bytes = _HELD_PER_BYTE * max((path.stat().st_size for path in files), default=0)
+        resource.setrlimit(resource.RLIMIT_DATA, (self.fixed_bytes + example_bytes + memory_bytes,) * 2)
 
         def data(night: int) -> Path:
             return self.share.workload.data_folder(spec) / f"night-{night}.jsonl"
@@ -75,6 +76,8 @@ class Life:
     def _link(self, link: Link, setting: links.Setting, restarted_on: int) -> Link:
         """From the socket inwards."""
         spec = setting.spec
+        if spec.clock_skew_s:
+            link = links.Skewed(link, setting)
         if self.tap is not None:
             link = links.Tapped(link, setting, tap.sender(self.tap, spec.id))
         if spec.slowdown > 1 or spec.rtt_ms or spec.mbit_s:

@@ -25,6 +25,7 @@ from fleettune.launch.children import die_with
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.halves import DeviceHalf
+from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import HELLO
 from fleettune.wire.identity import Authority, Credentials
@@ -94,6 +95,7 @@ def _warm(base: BaseModel, token_limit: int) -> None:
     """Runs what every device will, so that no device pays for the imports, tables and buffers that this leaves."""
     examples = Examples(Source("", lambda: [("Warm up.", "Done.")] * 64), encoder(base.folder, token_limit))
     examples.fingerprint(0)
+    identity_of(base)
     half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0)
     half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))
 

@@ -19,6 +19,13 @@ def withdraw(state: State, record: Withdraw) -> str | None:
     return None if len(state.invitations) < before else f"{record.name} has no token"
 
 
+def withdraw_known_to(state: State, device: str) -> None:
+    """Whoever has a revoked device has its token too, and must not join again under another name."""
+    state.invitations = {
+        token: each for token, each in state.invitations.items() if device not in each.used_by.values()
+    }
+
+
 def join(state: State, record: Join) -> str | None:
     if why := why_not_join(state, record, state.time):
         return why

@@ -88,6 +88,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
     if (device := state.devices.get(record.device)) is None:
         return Rejected("no such device")
     device.revoked = True
+    enrolment.withdraw_known_to(state, record.device)
     _void_leg(state, device)
     return None
 

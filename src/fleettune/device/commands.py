@@ -1,0 +1,47 @@
+"""`fleettune device`."""
+
+import logging
+import os
+from pathlib import Path
+
+import click
+
+_COUNT = click.IntRange(min=1)
+
+
+@click.command()
+@click.option(
+    "--join",
+    "token",
+    metavar="TOKEN",
+    envvar="FLEETTUNE_TOKEN",
+    show_envvar=True,
+    help="From `fleettune enroll`. Needed only the first time.",
+)
+@click.option(
+    "--data",
+    required=True,
+    metavar="FOLDER",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help='Holds .jsonl files of {"prompt": ..., "completion": ...}. Add lines or files; never rewrite or rename one.',
+)
+@click.option(
+    "--state",
+    metavar="FOLDER",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="For the device's key, layers and notes.  [default: .fleettune in the data folder]",
+)
+@click.option("--memory-mb", type=_COUNT, metavar="MB", help="What training may use.  [default: half of what is free]")
+@click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
+@click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
+def device(
+    token: str | None, data: Path, state: Path | None, memory_mb: int | None, kind: str, nights: int | None
+) -> None:
+    """Be a device: train each night on what is new in a folder."""
+    os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    from fleettune.device.trainer import Trainer
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
+    with Trainer(state or data / ".fleettune", token, memory_mb, kind) as trainer:
+        trainer.train_nightly(data, nights)

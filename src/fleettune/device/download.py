@@ -1,0 +1,57 @@
+"""The device's own part of the base model: fetched from the coordinators as it is needed, and checked by hash."""
+
+import hashlib
+import logging
+import os
+from pathlib import Path
+
+from fleettune.device.servers import Servers
+from fleettune.model.base import BaseModel
+from fleettune.model.parts import COMMON_PARTS, part_name
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import TryAgain
+
+log = logging.getLogger(__name__)
+
+
+class Download:
+    def __init__(self, servers: Servers, folder: Path) -> None:
+        self._servers = servers
+        self._folder = folder
+        self.layers = 0
+        """How many it holds, from the first up."""
+
+    def complete(self, layers: int) -> BaseModel:
+        """Checks every part that is here, and fetches whatever is missing or damaged, up to that many layers."""
+        catalogue = self._servers.catalogue()
+        self._folder.mkdir(parents=True, exist_ok=True)
+        sound = []
+        for index, expected in enumerate(catalogue.hashes):
+            if (path := self._folder / part_name(index)).exists() and _sha256(path) != expected:
+                log.warning("%s is damaged, and will be downloaded again.", path)
+                path.unlink()
+            if not path.exists() and index < len(COMMON_PARTS) + layers:
+                self._fetch(index, catalogue.sizes[index], expected)
+            sound.append(path.exists())
+        self.layers = [*sound, False].index(False) - len(COMMON_PARTS)
+        return BaseModel(self._folder)
+
+    def _fetch(self, index: int, size: int, expected: bytes) -> None:
+        """Goes on from where any earlier try stopped."""
+        draft = self._folder / f"{part_name(index)}.draft"
+        log.info("Downloading %s (%.1f MB).", part_name(index), size / 1e6)
+        with draft.open("ab") as file:
+            while (offset := file.tell()) < size:
+                if not file.write(self._servers.fetch(pb.FetchRequest(part=index, offset=offset)).data):
+                    raise TryAgain(f"a coordinator's copy of {part_name(index)} is cut short")
+            file.flush()
+            os.fsync(file.fileno())
+        if _sha256(draft) != expected:
+            draft.unlink()
+            raise TryAgain(f"{part_name(index)} did not arrive as the catalogue describes it")
+        draft.replace(self._folder / part_name(index))
+
+
+def _sha256(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()

@@ -1,0 +1,50 @@
+"""A device's first call: it makes a key, which never leaves it, and trades a token for a certificate."""
+
+import random
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from fleettune.errors import UserError
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.enrolment import servers_ca_pem
+from fleettune.wire.identity import Credentials, key_pem, own_key
+from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import Refused, TryAgain
+
+PATIENCE_S = 30.0
+TIMEOUT_S = 10.0
+
+
+def join(token: pb.Token, folder: Path) -> Credentials:
+    """The key is on disk before it is shown, so a try that is cut short uses up nothing that the next cannot."""
+    key, servers_ca = own_key(folder), servers_ca_pem(token)
+    public_key = key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+    link = GrpcLink(Credentials("", "device", b"", b"", servers_ca, b""))
+    try:
+        reply = _knock(link, list(token.doors), pb.JoinRequest(secret=token.secret, public_key=public_key))
+    finally:
+        link.hang_up()
+    credentials = Credentials(reply.name, "device", key_pem(key), reply.certificate, servers_ca, reply.devices_ca)
+    credentials.save(folder)
+    return credentials
+
+
+def _knock(link: GrpcLink, doors: list[str], request: pb.JoinRequest) -> pb.JoinReply:
+    """Asks every coordinator before it believes a refusal, since one may not have read of the token yet."""
+    give_up_at = time.monotonic() + PATIENCE_S
+    while time.monotonic() < give_up_at:
+        refusal = None
+        for door in random.sample(doors, len(doors)):
+            try:
+                with suppress(TryAgain):
+                    return link.call(door, calls.JOIN, request, TIMEOUT_S)
+            except Refused as error:
+                refusal = error
+        if refusal:
+            raise UserError(f"This device cannot join, since {refusal.why}: ask the operator for a new token.")
+        time.sleep(random.uniform(0.5, 2))
+    raise UserError(f"No coordinator answers at {', '.join(doors)}: check that they are up, and open to this device.")

@@ -1,0 +1,30 @@
+"""How much of this machine's memory training may use."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from fleettune.errors import UserError
+
+SHARE = 0.5
+"""Of what is free now. The rest is for the device's real job, and for the examples."""
+_STEP_BYTES = 16 << 20  # alike devices then report the same figure, and share a plan
+
+
+def spare_bytes(root: Path = Path("/")) -> int:
+    try:
+        fields = dict(line.split(":") for line in (root / "proc/meminfo").read_text().splitlines())
+        available = int(fields["MemAvailable"].split()[0]) << 10
+    except (OSError, KeyError):
+        raise UserError("Cannot tell how much memory is free here: say what training may use, in MB.") from None
+    return int(SHARE * min([available, *_room_in_control_groups(root)])) // _STEP_BYTES * _STEP_BYTES
+
+
+def _room_in_control_groups(root: Path) -> Iterator[int]:
+    """A container or a systemd unit may have far less than the machine, by its own limit or any ancestor's."""
+    with suppress(OSError):
+        own = Path((root / "proc/self/cgroup").read_text().splitlines()[-1].partition("::")[2].lstrip("/"))
+        for group in (root / "sys/fs/cgroup" / each for each in (own, *own.parents)):
+            with suppress(OSError, ValueError):  # no limit is written "max"
+                used = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())["anon"]
+                yield max(0, int((group / "memory.max").read_text()) - int(used))

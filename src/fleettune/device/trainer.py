@@ -1,0 +1,136 @@
+"""A real device, from its token to its nights. `fleettune device` is this class and little else.
+
+with Trainer("/var/lib/fleettune", token) as trainer:
+    trainer.train("monday", [("Box crushed at one corner.", "crushed"), ...])
+"""
+
+import fcntl
+import logging
+import time
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from typing import NamedTuple, Self
+
+from fleettune.device.disk import replace_file
+from fleettune.device.examples import Source, folder_sources, pair_of
+from fleettune.device.joining import join
+from fleettune.device.memory import spare_bytes
+from fleettune.device.program import Device
+from fleettune.errors import UserError
+from fleettune.wire.enrolment import read_token, servers_ca_pem
+from fleettune.wire.identity import CERTIFICATE_FILE, Credentials
+from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+
+log = logging.getLogger(__name__)
+
+RETRY_S = 60
+
+
+class Progress(NamedTuple):
+    acknowledged: int
+    """The examples, from the first on, that are saved in the cluster and will never be trained again."""
+    usable: int
+
+
+class Trainer:
+    def __init__(
+        self, folder: Path | str, token: str | None = None, memory_mb: int | None = None, kind: str = "device"
+    ) -> None:
+        """`folder` is the device's own, for its key, its layers and its notes. `token` is needed the first time."""
+        self._folder, self._kind = Path(folder), kind
+        self._memory_bytes = memory_mb << 20 if memory_mb else spare_bytes()
+        self._token = read_token(token) if token else None
+        with ExitStack() as stack:
+            try:
+                self._folder.mkdir(parents=True, exist_ok=True)
+                fcntl.flock(stack.enter_context((self._folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self._credentials = self._identify()
+                self._coordinators = (self._folder / "coordinators").read_text().split()
+            except BlockingIOError:
+                raise UserError(f"Another process is using {folder}: give each device a folder of its own.") from None
+            except OSError as error:
+                raise UserError(self._disk_trouble(error)) from None
+            self.close = stack.pop_all().close
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @property
+    def name(self) -> str:
+        return self._credentials.name
+
+    def train(self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, str]]) -> Progress:
+        """Waits for an open round, and trains until all is acknowledged or the round is over.
+
+        The cluster remembers how far each `name` has got. So give the same examples under the same name again, with
+        any new ones after them, and only the rest is trained; other examples need another name.
+        """
+        source, after = Source(name, lambda: map(pair_of, examples)), 0
+        while True:
+            after, device = self._take_part(lambda _: [source], after)
+            if device.progress is not None:
+                break
+        if name not in device.progress:
+            raise UserError(f"{name!r} could not be trained: see the warning that was logged.")
+        return Progress(*device.progress[name])
+
+    def train_nightly(self, data: Path | str, nights: int | None = None) -> None:
+        """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk."""
+        log.info("This is device %s, with %d MB to train in. Waiting for a round.", self.name, self._memory_bytes >> 20)
+        night = 0
+        while nights != 0:
+            try:
+                night, device = self._take_part(lambda _: folder_sources(Path(data)), night)
+            except _Setback as setback:
+                log.error("%s", setback)
+                time.sleep(RETRY_S)
+                continue
+            if nights is not None and device.progress is not None:
+                nights -= 1
+
+    def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int) -> tuple[int, Device]:
+        try:
+            link = GrpcLink(self._credentials)
+            device = Device(
+                self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind, link
+            )
+            return device.night(after), device
+        except OSError as error:
+            raise _Setback(self._disk_trouble(error)) from None
+        except TryAgain as error:
+            raise _Setback(f"The model's download failed ({error}): it will be tried again.") from None
+        except Refused as refusal:
+            if refusal.reason != Reason.NOT_ENROLLED or self._token is None:
+                raise UserError(f"The cluster refused {self.name}: {refusal.why}.") from None
+        # A restored backup may be older than this device's enrolment.
+        token, self._token = self._token, None
+        self._credentials = join(token, self._folder / "keys")
+        return self._take_part(sources, after)
+
+    def _identify(self) -> Credentials:
+        """A device that has joined keeps its name, and takes from a later token only the coordinators' addresses."""
+        keys, token = self._folder / "keys", self._token
+        known = Credentials.load(keys) if (keys / CERTIFICATE_FILE).exists() else None
+        if token is None:
+            if known is None:
+                raise UserError("This device has not joined yet: give it a token from `fleettune enroll`.")
+            return known
+        if known and known.servers_ca_pem != servers_ca_pem(token):
+            raise UserError(f"{self._folder} belongs to another cluster: remove it, or choose another folder.")
+        addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"
+        if not path.exists() or path.read_text() != addresses:
+            replace_file(path, addresses.encode())
+        return known or join(token, keys)
+
+    def _disk_trouble(self, error: OSError) -> str:
+        place = error.filename or self._folder
+        return f"Cannot use {place} ({error.strerror}): make room or allow access. No example is lost meanwhile."
+
+
+class _Setback(UserError):
+    """A trouble that may pass by itself."""

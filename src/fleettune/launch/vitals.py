@@ -1,0 +1,119 @@
+"""What each kind of server shows on its monitor: whether it is well, and its figures."""
+
+import asyncio
+import shutil
+import time
+from collections import Counter
+from contextlib import suppress
+
+from prometheus_client.core import CounterMetricFamily
+
+from fleettune.launch.monitor import Reading
+from fleettune.store.context import Context
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.link import Link
+from fleettune.store.presence import LOST_AFTER_S, Member
+from fleettune.store.server import StoreNode
+from fleettune.store.stream import Stream
+from fleettune.store.tls import tls_context
+from fleettune.wire import meters
+from fleettune.wire.refusals import Reason
+
+_PATIENCE_S = 2.0
+_HEARD_WITHIN_NS = 3e9
+
+
+async def examine_server(context: Context) -> Reading:
+    reading, vitals = Reading(), context.vitals
+    refusals = CounterMetricFamily("fleettune_refusals", "Calls refused for good.", labels=["reason"])
+    for reason in Reason:
+        refusals.add_metric([reason], meters.refusals[reason])
+    reading.metrics.append(refusals)
+    if vitals.member and vitals.member.role == "split":
+        _seats(reading, vitals.member)
+    if vitals.member and vitals.ledger:
+        await _lag(reading, context, vitals.ledger)
+        if vitals.member.role == "coordinator":
+            reading.gauge("waiting_devices", "Held here until there is a seat.", vitals.member.waiting)
+            _night(reading, vitals.ledger)
+    if context.stopping.is_set():
+        reading.trouble = "it is draining"
+    elif not context.store.is_in_reach:
+        reading.trouble = "it cannot reach two nodes of each store group"
+    elif vitals.member is None:
+        split = context.credentials.role == "split"
+        reading.trouble = "it is waiting to hear a coordinator" if split else "it is reading the ledger"
+    elif time.monotonic() > vitals.beat_at + LOST_AFTER_S:
+        reading.trouble = "its heartbeat has stopped"
+    return reading
+
+
+async def examine_store_node(node: StoreNode) -> Reading:
+    """It is well if each stream's leader, asked through this node, counts it as up to date."""
+    reading, link = Reading(), Link(node.local_address, tls_context(node.credentials_folder))
+    used, quota, current = {}, {}, dict.fromkeys(node.streams, 0.0)
+    try:
+        for name in node.streams:
+            stream = await Stream(name, [link], _PATIENCE_S / 2).call("INFO", {}, _PATIENCE_S / 2)
+            followers = stream["cluster"].get("replicas", [])
+            level = [each["name"] for each in followers if each["current"] and 0 < each["active"] < _HEARD_WITHIN_NS]
+            used[name], quota[name] = stream["state"]["bytes"], stream["config"]["max_bytes"]
+            current[name] = 1 + len(level)
+            if not any(each.endswith(f"-{node.index}") for each in [stream["cluster"]["leader"], *level]):
+                reading.trouble = "it is catching up with its peers"
+    except StoreUnavailable:
+        reading.trouble = "it is waiting for its peers, or for a leader"
+    finally:
+        await link.close()
+    reading.gauges("store_bytes", "Held in each stream.", "stream", used)
+    reading.gauges("store_quota_bytes", "A stream refuses writes beyond this.", "stream", quota)
+    reading.gauges("store_replicas", "Of three, those that are up to date.", "stream", current)
+    with suppress(OSError):
+        reading.gauge("store_disk_free_bytes", "On this node's disk.", shutil.disk_usage(node.folder).free)
+    return reading
+
+
+def _seats(reading: Reading, member: Member) -> None:
+    reading.gauge("seats", "The most legs at once.", member.seats)
+    reading.gauge("seats_taken", "Legs now.", member.seated)
+    reading.gauge("seat_budget_bytes", "For seats, versions and graphs.", member.budget_bytes)
+    reading.gauge("seat_used_bytes", "Of that budget.", member.used_bytes)
+    reading.metrics.append(CounterMetricFamily("fleettune_busy_seconds", "Spent on arithmetic.", member.busy_s))
+
+
+async def _lag(reading: Reading, context: Context, ledger: Ledger) -> None:
+    try:
+        last = await asyncio.wait_for(context.store.log.last_sequence(), _PATIENCE_S)
+        reading.gauge("ledger_lag_records", "Written, and not yet read here.", max(0, last - ledger.state.sequence))
+    except (StoreUnavailable, TimeoutError):
+        reading.trouble = "the ledger takes no writes"
+    reading.gauge("ledger_records", "Read so far.", ledger.state.sequence)
+
+
+def _night(reading: Reading, ledger: Ledger) -> None:
+    state, now = ledger.state, ledger.now()
+    clusters = {name: cluster for name, cluster in state.clusters.items() if cluster.pending or not cluster.ended}
+    reading.gauge("round", "The latest round's number.", state.round.number)
+    reading.gauge("round_open", "1 while it is open.", state.round.open)
+    reading.gauge("round_age_seconds", "Since it opened.", now - state.round.opened_at if state.round.number else 0)
+    reading.gauge("legs", "Seated and not yet answered.", len(state.legs))
+    devices = Counter(
+        "revoked" if each.revoked else "unheard" if not each.sighting else "done" if each.done else "unfinished"
+        for each in state.devices.values()
+    )
+    states = ("unheard", "unfinished", "done", "revoked")
+    reading.gauges("devices", "By how far they are in the latest round.", "state", {s: devices[s] for s in states})
+    for metric, meaning, value_of in (
+        ("version", "The newest version's number.", lambda cluster: cluster.head.number),
+        ("examples", "Acknowledged in the latest round.", lambda cluster: cluster.trained),
+        ("pending_updates", "Acknowledged, and in no version yet.", lambda cluster: len(cluster.pending)),
+        (
+            "unmerged_seconds",
+            "How long the oldest update that could be merged has waited.",
+            lambda cluster: (
+                now - min((max(s.saved_at, state.round.opened_at) for s in state.mergeable(cluster)), default=now)
+            ),
+        ),
+    ):
+        reading.gauges(metric, meaning, "cluster", {name: value_of(cluster) for name, cluster in clusters.items()})

@@ -1,0 +1,108 @@
+"""`fleettune init`, `keys`, `up`, `reload` and `restart`."""
+
+import logging
+from pathlib import Path
+
+import click
+
+from fleettune.errors import UserError
+from fleettune.operator.options import CLUSTER_FILE, PATH, cluster_option, machine_option
+
+_ROLES = ("store", "coordinator", "aggregator", "split")
+
+
+@click.command()
+@click.argument("folder", type=PATH, default=".")
+@click.option(
+    "--host",
+    "hosts",
+    multiple=True,
+    help="A server machine, as devices will reach it. Give it once for each.  [default: this one, on loopback]",
+)
+@click.option("--port", default=7400, show_default=True, help="The first of the 400 that a machine may use.")
+@click.option("--model", type=PATH, help="A Hugging Face folder or a GGUF file.  [default: the small model]")
+@click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any cluster file setting.")
+def init(folder: Path, hosts: tuple[str, ...], port: int, model: Path | None, assignments: tuple[str, ...]) -> None:
+    """Write a new cluster's file, authority and keys into FOLDER."""
+    from fleettune.operator.founding import found
+
+    cluster = found(folder, hosts, port, model, assignments)
+    click.echo(f"Wrote {folder / CLUSTER_FILE}, for {len(cluster.servers)} servers. Every setting is explained there.")
+    click.echo(f"Keep {cluster.authority} to yourself, with a copy somewhere safe: it cannot be made again.")
+    if len(cluster.hosts) > 1:
+        click.echo(f"Give each machine {CLUSTER_FILE}, the model, and of keys/ only its own folder.")
+    click.echo(f"Next, in that folder{' on each machine' if len(cluster.hosts) > 1 else ''}: fleettune up")
+
+
+@click.command()
+@cluster_option
+def keys(cluster_file: Path) -> None:
+    """Issue keys for servers that are new in the cluster file."""
+    from fleettune.launch.cluster import Cluster
+    from fleettune.launch.keys import issue_keys, lacking_keys
+    from fleettune.wire.identity import Authority
+
+    cluster = Cluster.load(cluster_file)
+    issue_keys(cluster, Authority.load(cluster.authority), new := lacking_keys(cluster, cluster.servers.values()))
+    for host in dict.fromkeys(server.host for server in new):
+        click.echo(f"Copy {cluster.keys / host} to {host}.")
+    if not new:
+        click.echo("Every server has its keys.")
+
+
+@click.command()
+@cluster_option
+@machine_option
+@click.option("--only", type=click.Choice(_ROLES), multiple=True, help="Only this role, as the store for a restore.")
+def up(cluster_file: Path, machine: str | None, only: tuple[str, ...]) -> None:
+    """Run this machine's servers, and restart any that ends.
+
+    Ctrl-C or SIGTERM lets the legs under way end first.
+    """
+    from fleettune.launch.cluster import Cluster
+    from fleettune.operator import session
+    from fleettune.operator.machine import Machine
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
+    host = Cluster.load(cluster_file).this_host(machine)
+    session.run(Machine(cluster_file.resolve(), host, only or _ROLES).run())
+
+
+@click.command()
+@cluster_option
+@machine_option
+def reload(cluster_file: Path, machine: str | None) -> None:
+    """Start this machine's new servers, and drain those removed.
+
+    It has the running `fleettune up` read the cluster file again. A changed setting needs `fleettune restart`.
+    """
+    from fleettune.launch.cluster import Cluster
+    from fleettune.operator import machine as servers
+    from fleettune.operator import session
+
+    cluster = Cluster.load(cluster_file)
+    session.run(servers.reload(cluster, host := cluster.this_host(machine)))
+    click.echo(f"All {len(cluster.on(host))} servers on {host} are up.")
+
+
+@click.command()
+@click.argument("names", nargs=-1)
+@cluster_option
+@machine_option
+def restart(names: tuple[str, ...], cluster_file: Path, machine: str | None) -> None:
+    """Restart this machine's servers one by one, losing no leg.
+
+    NAMES are servers or roles; by default, all. Do one machine at a time.
+    """
+    from fleettune.launch.cluster import Cluster
+    from fleettune.operator import machine as servers
+    from fleettune.operator import session
+
+    cluster = Cluster.load(cluster_file)
+    here = cluster.on(cluster.this_host(machine))
+    if unknown := set(names) - {name for server in here for name in (server.name, server.role)}:
+        raise UserError(f"This machine has no {min(unknown)}: choose from {', '.join(each.name for each in here)}.")
+    for server in here:
+        if not names or server.name in names or server.role in names:
+            session.run(servers.restart(cluster, server))
+            click.echo(f"{server.name} has been restarted.")

@@ -1,0 +1,61 @@
+"""A new cluster's folder: its file, its authorities, and the keys of its servers and its operator."""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from fleettune.errors import UserError
+from fleettune.launch.cluster import LOOPBACK, Cluster
+from fleettune.launch.keys import issue_keys
+from fleettune.launch.reading import override
+from fleettune.launch.writing import as_toml
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.gguf import as_folder
+from fleettune.model.tokens import Encoder
+from fleettune.operator.options import CLUSTER_FILE
+from fleettune.store.layout import REPLICAS
+from fleettune.wire.identity import Authority
+
+
+def found(folder: Path, hosts: Sequence[str], port: int, model: Path | None, assignments: Sequence[str]) -> Cluster:
+    """Everything is checked before anything is written."""
+    if (file := folder / CLUSTER_FILE).exists():
+        raise UserError(f"{file} exists already: edit it, or name another folder.")
+    settings: dict[str, Any] = {"machines": machines(hosts or [LOOPBACK], port)}
+    if model:
+        settings["model"] = str(as_folder(model, folder / "model").resolve())
+    override(settings, assignments)
+    cluster = Cluster.of(settings, folder, "The options")
+    base = BaseModel(cluster.model)
+    base.matrix(base.config.layers - 1, "down")
+    Encoder(base.folder)
+    try:
+        authority = Authority.create(cluster.authority)
+        authority.issue("operator", "operator").save(cluster.operator_keys)
+        issue_keys(cluster, authority, cluster.servers.values())
+        file.write_text(as_toml(_portable(cluster, folder.resolve())))
+    except OSError as error:
+        raise UserError(f"Cannot write in {folder} ({error.strerror}): name a folder that you may write to.") from None
+    return cluster
+
+
+def machines(hosts: Sequence[str], port: int) -> list[dict[str, Any]]:
+    """Every machine is taken to be like this one. The first three, or fewer, also keep the store and the night."""
+    split = min(max(1, len(os.sched_getaffinity(0)) - 1), 128)
+    first, others = hosts[:REPLICAS], hosts[REPLICAS:]
+    stores = [len(range(index, REPLICAS, len(first))) for index in range(len(first))]
+    shared = {"port": port, "split": split}
+    tables = [
+        {"hosts": [host], "store": store, "coordinator": 1, "aggregator": 1}
+        for host, store in zip(first, stores, strict=True)
+    ]
+    return [table | shared for table in (*tables, *([{"hosts": list(others)}] if others else []))]
+
+
+def _portable(cluster: Cluster, folder: Path) -> Cluster:
+    """Paths inside the folder become relative, so that the file can be copied to other machines."""
+    inside = {name: path for name, path in cluster if isinstance(path, Path) and path.is_relative_to(folder)}
+    return cluster.model_copy(
+        update={name: path.relative_to(folder) for name, path in inside.items() if path != SMALL_MODEL}
+    )

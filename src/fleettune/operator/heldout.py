@@ -1,0 +1,79 @@
+"""The operator's own examples, as a check on each version that the fleet makes."""
+
+import asyncio
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from fleettune.coordinator.clustering import assign
+from fleettune.device.examples import Examples, encoder, jsonl_source
+from fleettune.errors import UserError
+from fleettune.launch.cluster import Cluster
+from fleettune.model.adapter import Adapter
+from fleettune.model.base import BaseModel
+from fleettune.model.inference import Inference
+from fleettune.operator import versions
+from fleettune.store.client import Store
+from fleettune.store.ledger.state import State, Version
+
+LEAST_RISE = 0.01
+STANDARD_ERRORS = 2
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    file: str
+    cluster: str
+    examples: int
+    base_loss: float
+    losses: dict[int, float]
+    """By version, oldest first: the mean over the examples of each one's loss for a token of its answer."""
+    warning: str | None
+
+
+async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, name: str | None) -> Evaluation:
+    """Without a name, for the cluster that a device with these examples would be put in."""
+    base = versions.base_of(cluster, state)
+    try:
+        examples = Examples(jsonl_source(path), encoder(base.folder, cluster.token_limit))
+    except OSError as error:
+        raise UserError(f"Cannot read {path} ({error.strerror}): check the path.") from None
+    if not len(examples):
+        raise UserError(f'{path} has no usable example: write {{"prompt": ..., "completion": ...}} on each line.')
+    if not state.centres:
+        raise UserError("Nothing has been trained yet: run a round first.")
+    name = name or assign(examples.fingerprint(0), state.centres, None)
+    kept = [each.version for each in versions.kept_versions(state, name)]
+    losses = {}
+    for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
+        if version.weights not in losses:
+            adapter = await versions.read(cluster, store, base, version)
+            losses[version.weights] = await asyncio.to_thread(_losses, base, adapter, examples)
+    by_version = {version.number: losses[version.weights] for version in kept}
+    means = {number: float(losses_E.mean()) for number, losses_E in by_version.items()}
+    return Evaluation(
+        str(path), name, len(examples), float(losses[""].mean()), means, _warn(name, by_version, losses[""])
+    )
+
+
+def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
+    """By more than the choice of examples would explain. Both are losses on the same examples."""
+    rise_E = new_E - old_E
+    return bool(rise_E.mean() > max(LEAST_RISE, STANDARD_ERRORS * rise_E.std() / np.sqrt(len(rise_E))))
+
+
+def _warn(name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray) -> str | None:
+    newest, best = max(by_version), min(by_version, key=lambda number: by_version[number].mean())
+    if is_worse(by_version[newest], by_version[best]):
+        return (
+            f"Version {newest} of {name} is worse than version {best}: to go back, `fleettune rollback {name} {best}`."
+        )
+    if is_worse(by_version[newest], base_E):
+        return f"Version {newest} of {name} is worse than the base model: check that the fleet has examples like these."
+    return None
+
+
+def _losses(base: BaseModel, adapter: Adapter, examples: Examples) -> np.ndarray:
+    model = Inference(base, adapter)
+    return np.array([model.loss([examples[index]]) for index in range(len(examples))])

@@ -1,0 +1,91 @@
+"""Backups as the ledger sees them: what one holds, what it lacks, and the new epoch that follows a restore."""
+
+import datetime
+import secrets
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from fleettune.device.disk import replace_file
+from fleettune.errors import UserError
+from fleettune.launch.cluster import Cluster
+from fleettune.operator.fleet import ever_revoked
+from fleettune.store import backup
+from fleettune.store.client import Store
+from fleettune.store.labels import SNAPSHOT, Label
+from fleettune.store.ledger import records, rules
+from fleettune.store.ledger.recovery import needed_blobs
+from fleettune.store.ledger.state import State
+
+_FIRST_HOUR = datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC)
+
+
+@dataclass(frozen=True)
+class Contents:
+    until: str
+    """Whatever was acknowledged after this time is not in the backup."""
+    round: int
+    devices: int
+    versions: dict[str, int]
+    lost_updates: dict[str, str]
+    """Acknowledged before that time, but unreadable; each with its device."""
+    lost_versions: list[int]
+
+
+async def back_up(store: Store, folder: Path) -> Contents:
+    try:
+        taken = await backup.back_up(store, folder)
+    except OSError as error:
+        raise UserError(f"Cannot write {folder} ({error.strerror}): make room, or name another folder.") from None
+    return _contents(_replay(folder), taken)
+
+
+async def restore(cluster: Cluster, store: Store, folder: Path) -> tuple[Contents, int]:
+    """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
+    taken = await backup.restore(store, folder)
+    state = _replay(folder)
+    for key in taken.blobs:
+        if (label := Label.of(key)).kind == SNAPSHOT and label.number > state.number:
+            await store.blobs.delete(key)  # made while the backup ran, of records that it does not have
+    missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(cluster, state)
+    restored = records.Restored(epoch, missing, ever_revoked(cluster))
+    await store.log.append(records.encode(records.Envelope(restored, secrets.randbits(63), None)))
+    return _contents(state, taken), epoch
+
+
+def _next_epoch(cluster: Cluster, state: State) -> int:
+    """Above every epoch that the lost records can have had, which the backup cannot know.
+
+    Each is noted beside the authority before it is used. Should that folder be an old copy too, the hour decides.
+    """
+    path, latest = cluster.authority / "epoch.txt", state.epoch
+    with suppress(FileNotFoundError, ValueError):
+        latest = max(latest, int(path.read_text()))
+    epoch = max(latest + 1, (datetime.datetime.now(datetime.UTC) - _FIRST_HOUR) // datetime.timedelta(hours=1))
+    replace_file(path, b"%d\n" % epoch)
+    return epoch
+
+
+def _replay(folder: Path) -> State:
+    state = State()
+    for entry in backup.entries_in(folder):
+        rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
+    return state
+
+
+def _contents(state: State, taken: backup.Backup) -> Contents:
+    missing, clusters = needed_blobs(state) - set(taken.blobs), state.clusters.values()
+    pending = [saved for cluster in clusters for saved in cluster.pending.values()]
+    versions = [version for cluster in clusters for version in (cluster.head, *cluster.kept.values())]
+    return Contents(
+        until=datetime.datetime.fromtimestamp(taken.last_time).astimezone().isoformat(" ", "seconds"),
+        round=state.round.number,
+        devices=len(state.devices),
+        versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
+        lost_updates={
+            saved.leg.update_id: saved.leg.seating.device
+            for saved in pending
+            if {saved.update.device_half, saved.update.server_half} & missing
+        },
+        lost_versions=sorted({version.number for version in versions if version.weights in missing}),
+    )

@@ -1,0 +1,120 @@
+"""The versions that the ledger keeps: finding one, reading it, and exporting it with its model card."""
+
+import datetime
+from pathlib import Path
+from typing import NamedTuple
+
+from fleettune.errors import UserError
+from fleettune.launch.cluster import Cluster
+from fleettune.model.adapter import VERSION_CODEC, Adapter, initial_adapter, unpack
+from fleettune.model.base import BaseModel
+from fleettune.model.export import export_peft
+from fleettune.model.parts import identity_of
+from fleettune.store.client import Store
+from fleettune.store.context import check_terms
+from fleettune.store.errors import BlobMissing
+from fleettune.store.ledger.records import Terms
+from fleettune.store.ledger.state import State, Version
+
+
+class Kept(NamedTuple):
+    cluster: str
+    version: Version
+    round: int | None
+    """The round that it was the last version of; None for a newest version that is only a rollback or a start."""
+    is_newest: bool
+
+
+def kept_versions(state: State, name: str) -> list[Kept]:
+    """Oldest first. A version that stood for several rounds is listed under the first."""
+    if (cluster := state.clusters.get(name)) is None:
+        known = f"choose from {', '.join(state.clusters)}" if state.clusters else "none is found before the first round"
+        raise UserError(f"There is no cluster {name!r}: {known}.")
+    rounds: dict[Version, int | None] = {cluster.head: None}
+    rounds |= {version: number for number, version in sorted(cluster.kept.items(), reverse=True)}
+    listed = [Kept(name, version, number, version == cluster.head) for version, number in rounds.items()]
+    return sorted(listed, key=lambda kept: kept.version.number)
+
+
+def find(state: State, name: str, number: int | None) -> Kept:
+    listed = kept_versions(state, name)
+    for kept in listed:
+        if kept.is_newest if number is None else kept.version.number == number:
+            return kept
+    numbers = ", ".join(str(kept.version.number) for kept in listed)
+    raise UserError(f"Version {number} of {name} is not kept: choose from {numbers}.")
+
+
+def base_of(cluster: Cluster, state: State) -> BaseModel:
+    """The model in the cluster file, if it is the one that was trained."""
+    base, recipe = BaseModel(cluster.model), cluster.recipe
+    if state.terms:
+        check_terms(Terms(identity_of(base), cluster.token_limit, recipe.version_rank, recipe.server_rank), state.terms)
+    return base
+
+
+async def read(cluster: Cluster, store: Store, base: BaseModel, version: Version) -> Adapter:
+    if not version.weights:
+        return initial_adapter(base.config, cluster.recipe.version_rank)
+    try:
+        data = await store.blobs.get(version.weights)
+    except BlobMissing:
+        raise UserError(f"Version {version.number} has just been replaced, or is damaged: try again.") from None
+    return unpack(data, base.config, range(base.config.layers), version.rank, VERSION_CODEC)
+
+
+async def export(cluster: Cluster, store: Store, state: State, kept: Kept, folder: Path) -> None:
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        raise UserError(f"{folder} is in the way: remove it, or name a new folder.")
+    base = base_of(cluster, state)
+    adapter = await read(cluster, store, base, kept.version)
+    try:
+        export_peft(adapter, base.config, folder)
+        (folder / "README.md").write_text(_model_card(cluster, state, base, kept))
+    except OSError as error:
+        raise UserError(f"Cannot write {folder} ({error.strerror}): name a folder that you may write to.") from None
+
+
+def _model_card(cluster: Cluster, state: State, base: BaseModel, kept: Kept) -> str:
+    config, version = base.config, kept.version
+    members = sum(device.cluster == kept.cluster and not device.revoked for device in state.devices.values())
+    return f"""\
+---
+library_name: peft
+pipeline_tag: text-generation
+tags: [lora, fleettune]
+---
+
+# Version {version.number} of cluster {kept.cluster}
+
+A LoRA adapter that a fleet of devices trained with Fleettune, on examples that stayed on the devices.
+
+| | |
+| --- | --- |
+| Base model | `{base.folder.name}`: {config.layers} layers of width {config.width}, identity `{identity_of(base)}` |
+| Rank | {version.rank or cluster.recipe.version_rank}, on all seven projections |
+| Last trained in round | {kept.round or "none since it was founded or rolled back"} |
+| Devices in the cluster at export | {members} |
+| Longest example | {cluster.token_limit} tokens |
+| Exported | {datetime.date.today()} |
+
+## Use
+
+It was trained on a prompt, a new line, the completion and the end token, with no start token and no chat template.
+
+```python
+from peft import PeftModel
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+model = PeftModel.from_pretrained(AutoModelForCausalLM.from_pretrained(base_folder), adapter_folder)
+tokenizer = AutoTokenizer.from_pretrained(base_folder)
+ids = tokenizer(prompt + "\\n", add_special_tokens=False, return_tensors="pt").input_ids
+answer = tokenizer.decode(model.generate(input_ids=ids, max_new_tokens=40)[0, ids.shape[1] :], skip_special_tokens=True)
+```
+
+## Limits
+
+Nobody has read its training examples, and it may repeat them: it has no differential privacy. Share it only with
+those who may see the devices' data. `fleettune evaluate` measures it on examples of your own. The base model's licence
+applies.
+"""
