@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from fleettune.coordinator import pacing, rounds
+from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.pacing import Candidate, Floor
 from fleettune.coordinator.planning import Forecast, Pace, Planner, smallest_plan_bytes
@@ -126,3 +127,10 @@ def test_the_schedule_opens_one_round_a_night_for_what_is_left_of_its_window():
     assert window(3600, hour=0) is None
     assert window(80_000, hour=22) is None
     assert window(90_000, hour=0) == 3 * 3600
+
+
+def test_a_device_may_cause_a_burst_of_records_and_then_only_a_trickle():
+    allowance = Allowance(burst=3, every_s=2)
+    assert [allowance.take("a", 0) for _ in range(4)] == [True, True, True, False]
+    assert allowance.take("b", 0)
+    assert [allowance.take("a", 2) for _ in range(2)] == [True, False]

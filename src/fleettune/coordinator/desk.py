@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from fleettune.coordinator import clustering, rounds
+from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
 from fleettune.coordinator.pacing import Candidate
 from fleettune.coordinator.planning import Forecast, Planner
@@ -36,6 +37,7 @@ class Desk:
         self._settings = settings
         self._lobby = lobby
         self._next_tick: asyncio.Task[bool] | None = None
+        self._allowance = Allowance(burst=8, every_s=2.0)
         self.expecting_until = 0.0
         self.legs_at_once = 0
         """As the usher last counted them."""
@@ -174,6 +176,8 @@ class Desk:
     async def _record(
         self, name: str, request: pb.CheckInRequest, cluster: str | None, excuse: Reason | None = None
     ) -> None:
+        if not self._allowance.take(name, self._ledger.now()):
+            raise TryAgain("this device's backlog changes too often")
         backlog = request.backlog
         sighting = Sighting(
             name, request.round, request.kind, backlog.source, backlog.total, backlog.later,
