@@ -62,7 +62,9 @@ class Conductor:
         await self._wait_for_servers()
         opening = records.OpenRound(night, workload.window_s, workload.last_join_s + _JOINING_MARGIN_S)
         await self._insist(opening, lambda: state.round.number >= night)
-        await self._crew.tell(stage=Stage(night, Phase.OPEN))
+        taken = (strike for machine in self._crew.present() for strike in machine.taken)
+        before_a_restart = tuple(strike for strike in taken if workload.faults[strike.fault].night == night)
+        await self._crew.tell(stage=Stage(night, Phase.OPEN), strikes=before_a_restart)
         async with asyncio.TaskGroup() as tasks:
             chores = [
                 tasks.create_task(self._call_faults(night)),

@@ -1,0 +1,59 @@
+import subprocess
+import sys
+
+import pytest
+from click.testing import CliRunner
+
+from fleettune.cli import main
+from tests.support.emulation import add_faults, calm_workload, trouble_devices
+
+KILL = {"night": 1, "at": 0.5, "role": "split", "action": "kill"}
+
+
+@pytest.mark.parametrize(
+    ("spoil", "options", "message"),
+    [
+        (lambda w: (w / "workload.toml").unlink(), [], "has no workload.toml"),
+        (lambda w: (w / "workload.toml").write_text("nights = "), [], "is not valid TOML"),
+        (lambda w: (w / "workload.toml").write_text('name = "a"\nnights = 1'), [], "window_s is missing"),
+        (lambda w: (w / "devices.csv").unlink(), [], "devices.csv"),
+        (lambda w: (w / "devices.csv").write_text("id,kind,memory_mb\n"), [], "lists no device"),
+        (lambda w: trouble_devices(w, [{}, {"memory_mb": "lots"}]), [], "line 3: memory_mb is 'lots'"),
+        (lambda w: trouble_devices(w, [{"behaviour": "rude"}]), [], "'duplicate', 'late'"),
+        (lambda w: trouble_devices(w, [{"id": "../up"}]), [], "id is '../up'"),
+        (lambda w: trouble_devices(w, [{"id": "k00001"}]), [], "lists k00001 2 times"),
+        (lambda w: trouble_devices(w, [{"slowdwn": 2}]), [], "slowdwn is unknown: write slowdown"),
+        (lambda w: add_faults(w, KILL | {"action": "explode"}), [], "faults[1].action is 'explode'"),
+        (lambda w: add_faults(w, KILL | {"night": 2}), [], "set for night 2"),
+        (lambda w: add_faults(w, KILL | {"point": "merging"}), [], "choose from saving, saved"),
+        (lambda w: (w / "data").rename(w / "elsewhere"), [], "has no data"),
+        (lambda w: None, ["--set", "split.seets=1"], "write seats"),
+        (lambda w: None, ["--model", "."], "config.json"),
+        (lambda w: None, ["--model", "nowhere"], "nowhere"),
+        (lambda w: None, ["--cluster", "nowhere.toml"], "Cannot read nowhere.toml"),
+    ],
+)
+def test_it_gets_one_line_and_nothing_is_written(tmp_path, spoil, options, message):
+    spoil(workload := calm_workload(tmp_path / "workload", devices=2, examples=2))
+    result = CliRunner().invoke(main, ["emulate", str(workload), "--out", str(tmp_path / "run"), *options])
+    assert (result.exit_code, result.output.count("\n")) == (1, 1), result.exception
+    assert message in result.output
+    assert not (tmp_path / "run").exists()
+
+
+def test_a_folder_that_holds_something_is_left_alone(tmp_path):
+    workload = calm_workload(tmp_path / "workload", devices=2, examples=2)
+    before = sorted(workload.rglob("*"))
+    assert "is in the way" in CliRunner().invoke(main, ["emulate", str(workload), "--out", str(workload)]).output
+    assert sorted(workload.rglob("*")) == before
+
+
+def test_a_devices_install_has_help_and_is_told_what_a_servers_command_needs():
+    absent = ["msgspec", "nats", "psutil", "pydantic", "rich", "safetensors", "uvloop", "torch", "gguf"]
+    program = f"import sys; sys.modules.update(dict.fromkeys({absent})); import fleettune.__main__"
+
+    def run(*arguments: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([sys.executable, "-c", program, *arguments], capture_output=True, text=True)
+
+    assert "emulate" in run("--help").stdout
+    assert "pip install 'fleettune[server]'" in run("emulate", "workload", "--out", "run").stderr

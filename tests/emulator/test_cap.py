@@ -1,0 +1,36 @@
+"""The memory cap, tried by devices whose night does nothing but allocate."""
+
+import subprocess
+import sys
+
+from fleettune.emulator.cues import Phase, Stage
+from fleettune.emulator.devices.board import OVER_CAP_CODE, Board
+from fleettune.emulator.sizing import one_machine
+from fleettune.emulator.spec import Workload
+from fleettune.launch.cluster import Cluster
+from fleettune.launch.writing import as_toml
+from fleettune.wire.identity import Authority
+from tests.support.emulation import calm_workload, trouble_devices
+
+GREEDY_NURSERY = """
+import runpy
+from fleettune.device.program import Device
+
+Device.night = lambda self, after: bytearray(int(float(self._kind) * self._memory_bytes))
+runpy.run_module("fleettune.emulator.devices.nursery", run_name="__main__")
+"""
+
+
+def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_path):
+    workload = calm_workload(tmp_path / "workload", devices=2, examples=5)
+    trouble_devices(workload, [{"kind": share_used, "memory_mb": 24576} for share_used in (0.9, 1.2)])
+    cluster = Cluster.of({"machines": [one_machine(Workload.read(workload), 7400, {})]}, tmp_path, "")
+    (tmp_path / "cluster.toml").write_text(as_toml(cluster))
+    Authority.create(cluster.authority)
+    board = Board.create(devices=2, nights=1)
+    board.announce(Stage(1, Phase.OPEN))
+    arguments = [tmp_path, workload, "127.0.0.1", str(board.descriptors), "null"]
+    subprocess.run([sys.executable, "-c", GREEDY_NURSERY, *arguments], pass_fds=board.descriptors, check=True)
+    board.close()
+    assert board.rows["exit_code"].tolist() == [0, OVER_CAP_CODE]
+    assert board.rows["finished"].tolist() == [1, 0]
