@@ -176,6 +176,18 @@ def test_an_update_lost_with_its_devices_disk_is_no_breach(tmp_path):
     assert not breaches(script.write(tmp_path, nights=2), 4)
 
 
+@pytest.mark.parametrize("lost", ["weights", "carry"])
+def test_merges_add_up_after_a_restore_that_lacked_a_blob(tmp_path, lost):
+    (script := eventful_run()).open()
+    script.sight("a", 50, "c1")
+    script.leg("a", "c1", 8)
+    script.publish("c1")
+    script.propose(r.Restored(2, [getattr(script.state.clusters["c1"].head, lost)]))
+    script.leg("a", "c1", 8)
+    script.publish("c1")
+    assert not breaches(script.write(tmp_path, nights=3), 1)
+
+
 def test_an_exported_adapter_must_be_the_published_version(run):
     config = ModelConfig.load(SMALL_MODEL)
     export_peft(initial_adapter(config, 4), config, run / "adapters/night-1/c1")

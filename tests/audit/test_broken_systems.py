@@ -2,14 +2,14 @@
 
 import json
 import os
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
+from click.testing import CliRunner
 
-FLEETTUNE = [sys.executable, "-c", "from fleettune.cli import main; main()"]
-CALM = ["--no-links", "--slow", 0, "--silent", 0, "--drift", 0, "--tasks", "damage", "--heldout", 1]
+from fleettune.cli import main
+from tests.support.emulation import calm_workload, start, succeed, trouble_devices
+
 FEW_SERVERS = ["--split-servers", 1, "--aggregators", 1, "--coordinators", 1, "--set", "coordinator.grace_s=3"]
 
 SABOTAGES = [
@@ -23,29 +23,17 @@ SABOTAGES = [
 ]
 
 
-def fleettune(*arguments, **environment):
-    command = [*FLEETTUNE, *map(str, arguments)]
-    return subprocess.run(command, env=os.environ | environment, capture_output=True, text=True)
-
-
 @pytest.fixture(scope="module")
 def workload(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("broken") / "workload"
-    made = fleettune("workload", folder, "--devices", 6, "--examples", 100, "--nights", 1, *CALM)
-    assert made.returncode == 0, made.stderr
-    heading, *rows = (folder / "devices.csv").read_text().splitlines()
-    assert heading.endswith(",behaviour")
-    behaviours = ["late", "duplicate", "replay", "replay", "replay", "replay"]
-    rows = [row + behaviour for row, behaviour in zip(rows, behaviours, strict=True)]
-    (folder / "devices.csv").write_text("\n".join([heading, *rows]) + "\n")
+    folder = calm_workload(tmp_path_factory.mktemp("broken") / "workload", devices=4, examples=48, nights=1)
+    trouble_devices(folder, [{"behaviour": behaviour} for behaviour in ("late", "duplicate", "replay", "replay")])
     return folder
 
 
-def audited(workload, run, **environment):
-    night = fleettune("emulate", workload, "--out", run, *FEW_SERVERS, **environment)
-    assert night.returncode == 0, night.stdout + night.stderr
-    audit = fleettune("audit", run, "--json")
-    return audit.returncode, json.loads(audit.stdout)
+def audited(workload, run):
+    succeed(start("emulate", workload, "--out", run, *FEW_SERVERS))
+    audit = CliRunner().invoke(main, ["audit", str(run), "--json"])
+    return audit.exit_code, json.loads(audit.output)
 
 
 def test_the_sound_system_passes_every_check(workload, tmp_path):
@@ -55,9 +43,10 @@ def test_the_sound_system_passes_every_check(workload, tmp_path):
 
 
 @pytest.mark.parametrize(("sabotage", "promises", "words"), SABOTAGES, ids=[name for name, *_ in SABOTAGES])
-def test_a_broken_system_is_caught(workload, tmp_path, sabotage, promises, words):
-    path = os.pathsep.join([str(Path(__file__).with_name("sabotage")), *sys.path])
-    status, verdicts = audited(workload, tmp_path / "run", SABOTAGE=sabotage, PYTHONPATH=path)
+def test_a_broken_system_is_caught(workload, tmp_path, monkeypatch, sabotage, promises, words):
+    monkeypatch.setenv("SABOTAGE", sabotage)
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("sabotage")), prepend=os.pathsep)
+    status, verdicts = audited(workload, tmp_path / "run")
     breaches = [breach["what"] for verdict in verdicts for breach in verdict["breaches"]]
     assert status == 1
     assert {verdict["promise"] for verdict in verdicts if verdict["breaches"]} == promises, breaches

@@ -12,6 +12,7 @@ from fleettune.audit.export import transcribe
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger.rules import BEHIND
 from fleettune.store.ledger.state import Answer, Leg, State
+from fleettune.wire import fingerprint
 
 PLAN = r.Plan(cut=1, rank=4, batch=8, max_positions=512, codec=2, why="it fits")
 TOKENS_EACH = 50
@@ -54,10 +55,10 @@ class Script:
         self.propose(r.Takeover(name, "aggregator0", 1))
         return name
 
-    def sight(self, device: str, usable: int, cluster: str | None = None, fingerprint=b"", excuse=None) -> None:
+    def sight(self, device: str, usable: int, cluster: str | None = None, sketch=b"", excuse=None) -> None:
         night = self.state.round.number
         self.note(device, "read", source=night, usable=usable, broken=1, skipped=0, trimmed=0)
-        self.propose(r.Sighting(device, night, self.kinds[device], night, usable, 0, fingerprint, cluster, excuse))
+        self.propose(r.Sighting(device, night, self.kinds[device], night, usable, 0, sketch, cluster, excuse))
 
     def seat(self, device: str, cluster: str, server: str = "split0") -> Leg:
         state, night = self.state, self.state.round.number
@@ -142,15 +143,17 @@ class Script:
 
 
 def busy_night(devices: int, cycles: int, close: bool = True) -> Script:
-    """Three tasks, a few devices that change theirs, a few that are refused, and a fault."""
+    """Three tasks, a few devices that change theirs, and a fault."""
     rng = random.Random(0)
     kinds = rng.choices(["scanner", "tablet", "box"], [75, 20, 5], k=devices)
     script = Script({f"k{row:05}": kind for row, kind in enumerate(kinds)})
-    script.open(window_s=cycles * 6)
+    script.open(window_s=cycles * 10)
     clusters = [script.found() for _ in range(3)]
     homes = {name: rng.choices(clusters, [5, 3, 2])[0] for name in script.kinds}
+    tasks = {name: script.rng.integers(-60, 60, fingerprint.SIZE) for name in clusters}
     for name, home in homes.items():
-        script.sight(name, 64 * rng.randint(cycles // 4 + 1, cycles), home)
+        sketch = (tasks[home] + script.rng.integers(-60, 60, fingerprint.SIZE)).astype(np.int8).tobytes()
+        script.sight(name, 64 * rng.randint(cycles // 4 + 1, cycles + 2), home, sketch)
     for cycle in range(cycles):
         if cycle == cycles // 3:
             script.fault("split", "kill", "split1")

@@ -1,11 +1,9 @@
 """A live view of a running cluster that writes nothing: the ledger as it grows, and the servers' heartbeats."""
 
 import asyncio
-import tempfile
 import time
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
-from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -13,7 +11,6 @@ import msgspec
 from fleettune.audit import lines
 from fleettune.audit.export import transcribe
 from fleettune.console.trends import Trends
-from fleettune.errors import UserError
 from fleettune.launch.cluster import Cluster
 from fleettune.operator.session import store_of
 from fleettune.store.client import Store
@@ -23,7 +20,6 @@ from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.ledger import records
 from fleettune.store.ledger.state import State
 from fleettune.store.presence import BEAT_S, Member, Roster
-from fleettune.wire.identity import Authority
 
 POLL_S = 1.0
 NIGHTS_REMEMBERED = 2

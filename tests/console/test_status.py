@@ -1,0 +1,102 @@
+import json
+import time
+
+import pytest
+from click.testing import CliRunner
+
+from fleettune.cli import main
+from fleettune.console.explain import explain_device, explain_round, explain_update
+from fleettune.console.overview import overview
+from fleettune.errors import UserError
+from fleettune.store.ledger import records as r
+from fleettune.wire.refusals import Reason
+from tests.support.emulation import calm_workload, start, trouble_devices
+from tests.support.scripted import Script
+
+
+@pytest.fixture
+def script():
+    """After 20 s, 100 examples are merged and 300 are left."""
+    script = Script(dict.fromkeys(("done", "training", "waiting", "silent", "refused", "unheard"), "scanner"))
+    script.open(window_s=100)
+    script.found()
+    for name in ("done", "training", "waiting", "silent"):
+        script.sight(name, 100, "c1")
+    script.sight("refused", 100, excuse=Reason.TOO_SMALL)
+    script.seat("silent", "c1")
+    script.now += 19
+    script.leg("done", "c1", 100)
+    script.publish("c1")
+    script.seat("training", "c1")
+    return script
+
+
+def test_it_says_what_the_round_waits_for(script, watch_of):
+    view = overview(watch_of(script, down={"aggregator-1"}))
+    assert view.waiting_for == [
+        "a server in the role aggregator",
+        "1 device training",
+        "1 device waiting for a seat",
+        "1 device silent past the end of a leg",
+        "1 device not heard from in this round",
+    ]
+    assert (view.examples_saved, view.examples_left, view.refusals) == (100, 300, {"too_small": 1})
+    assert all(explain_device(watch_of(script), name).facts["stage"] == name for name in script.kinds)
+
+
+def test_it_says_when_the_round_will_end(script, watch_of):
+    assert overview(watch_of(script)).outlook == "Round 1 should end in about 60 s, with 20 s to spare."
+    script.sight("unheard", 200, "c1")
+    assert overview(watch_of(script)).outlook == "Round 1 will end in 80 s, at this pace 100 examples short."
+    script.now += 20
+    assert overview(watch_of(script)).outlook == "Round 1 will end within 14 s unless another device calls."
+    assert overview(watch_of(script, waiting=1)).ends_in_s == 60
+    script.close()
+    assert explain_round(watch_of(script)).sentences[0] == "Round 1 closed 0 s ago: every device is done."
+
+
+def test_it_follows_an_update_through_its_life(script, watch_of):
+    def facts():
+        return explain_update(watch_of(script), leg.update_id).facts
+
+    leg = script.seat("waiting", "c1")
+    assert facts()["outcome"] == "not handed in"
+    script.close()
+    script.hand_in(leg, script.train(leg, 8))
+    assert (facts()["outcome"], facts()["carried"]) == ("saved", True)
+    script.open()
+    script.publish("c1")
+    assert (facts()["outcome"], facts()["version"]) == ("merged", script.state.clusters["c1"].head.number)
+    leg = script.seat("waiting", "c1")
+    script.propose(r.Refusal(leg.number, Reason.NOT_FINITE, "a NaN"))
+    assert facts()["reason"] == "not_finite"
+    assert explain_update(watch_of(script), "u99999").facts["outcome"] == "unknown"
+    with pytest.raises(UserError, match="like u1234"):
+        explain_update(watch_of(script), "yesterday's")
+
+
+def test_on_a_running_cluster(tmp_path):
+    workload = calm_workload(tmp_path / "workload", devices=2, examples=24, nights=1, window_s=1000)
+    absent, present = trouble_devices(workload, [{"join_s": 900}, {}])
+    few = ("--split-servers", 1, "--aggregators", 1, "--coordinators", 1)
+    night = start("emulate", workload, "--out", tmp_path / "run", *few)
+
+    def status(*options):
+        result = CliRunner().invoke(main, ["status", "--cluster", str(tmp_path / "run/cluster.toml"), *options])
+        assert result.exit_code == 0, result.output
+        return result.output
+
+    try:
+        history = tmp_path / "run/devices" / present / "history.jsonl"
+        while not (history.exists() and '"finished"' in history.read_text()):
+            assert night.poll() is None, night.stdout.read()
+            time.sleep(0.2)
+        view = json.loads(status("--json"))
+        assert "1 device not heard from in this round" in view["waiting_for"]
+        assert [server["health"] for server in view["servers"] if server["role"] == "store"] == ["up"] * 3
+        assert f"{absent} is not heard from" in status("--device", absent)
+        update = next(line for line in map(json.loads, history.open()) if line["event"] == "acked")["update"]
+        assert f"{update} was saved in round 1" in status("--update", update)
+    finally:
+        night.terminate()
+        night.communicate()
