@@ -16,8 +16,8 @@ class Settings:
     grace_s: float = 30.0
     """A round closes early once its unfinished devices have been unheard for this long, with all servers up."""
     opens_at: datetime.time | None = None
-    """The local time at which a round opens each night. Without it, rounds are opened by hand."""
+    """The local time at which a round opens each night, such as "22:00". Without it, rounds are opened by hand."""
     window_s: float = 4 * 3600.0
-    """The longest that a scheduled round stays open."""
+    """The longest that a round stays open."""
     idle_call_s: float = 10.0
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""

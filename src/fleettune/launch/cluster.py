@@ -105,7 +105,7 @@ class StoreSettings(_Section):
 
 class Cluster(_Section):
     model: Path = SMALL_MODEL
-    """A Hugging Face folder of the Llama family. Every path is relative to this file."""
+    """A Hugging Face folder of the Llama family. By default, the small one that ships. Paths are from this file."""
     token_limit: int = Field(default=DEFAULT_LIMIT, ge=2)
     """A longer example loses the start of its prompt."""
     authority: Path = Path("authority")

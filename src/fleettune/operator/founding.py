@@ -46,7 +46,7 @@ def machines(hosts: Sequence[str], port: int) -> list[dict[str, Any]]:
     first, others = hosts[:REPLICAS], hosts[REPLICAS:]
     stores = [len(range(index, REPLICAS, len(first))) for index in range(len(first))]
     shared = {"port": port, "split": split}
-    tables = [
+    tables: list[dict[str, Any]] = [
         {"hosts": [host], "store": store, "coordinator": 1, "aggregator": 1}
         for host, store in zip(first, stores, strict=True)
     ]

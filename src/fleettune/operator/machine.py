@@ -73,6 +73,8 @@ class Machine:
         if not wanted:
             raise UserError(f"{self._host} has no server to run: give it one under [[machines]].")
         new = [server for server in wanted if server not in self._running]
+        if self._running and any(server.role == "store" for server in self._running.keys() ^ set(wanted)):
+            raise UserError("Store nodes cannot be added, moved or removed by a reload: see docs/runbook.md.")
         prepare(cluster, new)
         for server in new:
             log.info("Starting %s at %s.", server.name, server.address)

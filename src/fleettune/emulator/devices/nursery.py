@@ -3,19 +3,17 @@
 It never uses gRPC itself, whose threads would not survive a fork.
 """
 
-import ctypes
 import gc
 import json
 import os
-import socket
 import sys
 import traceback
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 from fleettune.coordinator.planning import smallest_plan_bytes
 from fleettune.device.examples import Examples, Source, encoder
+from fleettune.emulator.devices import overhead
 from fleettune.emulator.devices.board import OVER_CAP_CODE, RESTART_CODE, Board
 from fleettune.emulator.devices.life import Life
 from fleettune.emulator.disks import replace_disk
@@ -26,15 +24,10 @@ from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.parts import identity_of
-from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import HELLO
-from fleettune.wire.identity import Authority, Credentials
-from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import TryAgain
+from fleettune.wire.identity import Authority
 
 _SCANNER_MB, _SCANNER_HEADROOM = 1024, 1.25
 """Memory is scaled so that a scanner has this much more than the smallest plan needs, whatever the model."""
-_THREAD_STACK_BYTES = 256 << 10
 _HEAP_BYTES = 8 << 20
 """The part of the fixed cost that cannot be measured beforehand: buffers, and threads that come later."""
 
@@ -42,15 +35,20 @@ _HEAP_BYTES = 8 << 20
 def raise_devices(share: Share, board: Board, tap: int | None) -> None:
     cluster, authority = share.cluster, Authority.load(share.cluster.authority)
     credentials = [authority.issue("device", spec.id) for spec in share.devices]
-    _shrink_thread_stacks()
+    overhead.shrink_thread_stacks()
     _warm(BaseModel(cluster.model), cluster.token_limit)
     gc.collect()
-    fixed_bytes = status_bytes(os.getpid(), "VmData") + _connection_bytes(credentials[0]) + _HEAP_BYTES
+    connection = overhead.measure(credentials[0])
+    fixed_bytes = status_bytes(os.getpid(), "VmData") + connection.bytes + _HEAP_BYTES
     # The weights that every device needs are shared too, but come out of its own allowance.
     _warm(base := BaseModel(cluster.model), cluster.token_limit)
     scanner_bytes = _SCANNER_HEADROOM * smallest_plan_bytes(base.config, cluster.recipe, cluster.token_limit)
     coordinators = [server.address for server in cluster.of_role("coordinator")]
-    life = Life(share, board, base, coordinators, fixed_bytes, scanner_bytes / _SCANNER_MB, tap)
+    lines = None
+    if (most := overhead.most_connected(len(share.devices), connection)) < len(share.devices):
+        print(f"For lack of process ids, at most {most:,} devices are connected at once.", flush=True)
+        lines = os.eventfd(most, os.EFD_SEMAPHORE)
+    life = Life(share, board, base, coordinators, fixed_bytes, scanner_bytes / _SCANNER_MB, tap, lines)
     gc.freeze()
 
     living: dict[int, int] = {}
@@ -98,31 +96,6 @@ def _warm(base: BaseModel, token_limit: int) -> None:
     identity_of(base)
     half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0)
     half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))
-
-
-def _connection_bytes(credentials: Credentials) -> int:
-    """What gRPC's threads and tables add on this machine, found by a child that dials a port where nobody listens."""
-    reading, writing = os.pipe()
-
-    def dial() -> None:
-        before = status_bytes(os.getpid(), "VmData")
-        with socket.socket() as unanswered, suppress(TryAgain):
-            unanswered.bind(("127.0.0.1", 0))
-            GrpcLink(credentials).call(f"127.0.0.1:{unanswered.getsockname()[1]}", HELLO, pb.HelloRequest(), 5)
-        os.write(writing, b"%d" % (status_bytes(os.getpid(), "VmData") - before))
-
-    os.waitpid(_fork(dial), 0)
-    os.close(writing)
-    with os.fdopen(reading, "rb") as pipe:
-        return int(pipe.read())
-
-
-def _shrink_thread_stacks() -> None:
-    """A thread's whole stack counts against the cap, and the usual 8 MB each would dwarf everything else."""
-    libc, attributes = ctypes.CDLL(None), ctypes.create_string_buffer(128)
-    libc.pthread_attr_init(attributes)
-    libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(_THREAD_STACK_BYTES))
-    libc.pthread_setattr_default_np(attributes)
 
 
 if __name__ == "__main__":
