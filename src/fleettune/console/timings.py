@@ -42,10 +42,14 @@ class Timings:
         self._training: list[tuple[int | None, float]] = []
         self._given_up_at: dict[int | None, float] = {}
 
-    def hear(self, event: Event) -> None:
+    def hear(self, event: Event, is_normal: bool) -> None:
+        """Only a normal device's waits count, since the others' include the delays that the emulator gave them."""
+        if event.event == "trained":
+            self._training.append((event.leg, event.seconds))
+        if not is_normal:
+            return
         if event.event == "trained":
             self._waits["step"].add(event.t, event.step_ms)
-            self._training.append((event.leg, event.seconds))
         elif event.event == "handed" and event.check_in_ms is not None:
             self._waits["check_in"].add(event.t, [event.check_in_ms])
         elif event.event == "acked" and event.ms is not None:
@@ -60,7 +64,7 @@ class Timings:
         return max((self._given_up_at.get(leg, -math.inf) for leg in legs), default=-math.inf)
 
     def most_at_once(self, seated_at: dict[int, float]) -> int:
-        """Counts only legs that were trained to their end. The ledger's times, since devices' clocks differ."""
+        """A leg counts for as long as its steps took, from the ledger's time of seating: devices' clocks differ."""
         spans = [(seated_at[leg], seconds) for leg, seconds in self._training if leg in seated_at]
         changes = sorted([(start, 1) for start, _ in spans] + [(start + seconds, -1) for start, seconds in spans])
         return int(np.cumsum([change for _, change in changes]).max(initial=0))

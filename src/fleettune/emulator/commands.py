@@ -1,5 +1,6 @@
 """`fleettune emulate` and `fleettune demo`."""
 
+import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import click
 
 from fleettune.errors import UserError
+from fleettune.launch.children import ONE_THREAD
 
 _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
 
@@ -28,6 +30,7 @@ _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
 @click.option("--machine", help="This machine's host in that file.  [default: its host name]")
 def emulate(seats: int | None, codec: str | None, assignments: tuple[str, ...], **given: Any) -> None:
     """Take the fleet in the folder WORKLOAD through its nights, with every node a real process."""
+    _leave_the_cores_to_the_fleet()
     from fleettune.emulator import emulation
 
     counts = {role: given.pop(role) for role in ("split", "aggregator", "coordinator")}
@@ -36,26 +39,41 @@ def emulate(seats: int | None, codec: str | None, assignments: tuple[str, ...], 
     named = [f"{key}={value}" for key, value in (("split.seats", seats), ("coordinator.codec", codec)) if value]
     options = emulation.Options(counts=counts, assignments=[*named, *assignments], **given)
     if report := emulation.emulate(options):
-        _summarise(report, options.out)
+        _summarise(report)
+        _point_to(options.out)
 
 
 @click.command()
 @click.option("--out", type=_PATH, help="A new folder for the workload and the run.  [default: runs/demo-<time>]")
 def demo(out: Path | None) -> None:
     """Train a small made-up fleet for a night, and show what its adapters have learnt."""
-    from fleettune.emulator import demo
+    _leave_the_cores_to_the_fleet()
+    from fleettune.emulator import demo, emulation
 
     workload, run = demo.prepare(out)
-    _summarise(demo.train(workload, run), run, demo.lessons(workload, run))
+    report = emulation.emulate(emulation.Options(workload, run))
+    assert report is not None
+    _summarise(report)
+    for line in demo.lessons(workload, run, report["nights"][0]["devices"]):
+        click.echo(line)
+    _point_to(run)
 
 
-def _summarise(report: Mapping[str, Any], run: Path, lessons: str = "") -> None:
+def _leave_the_cores_to_the_fleet() -> None:
+    """Before numpy is imported. On crowded cores its spinning threads turn a second of work into a minute."""
+    os.environ.update(ONE_THREAD)
+
+
+def _summarise(report: Mapping[str, Any]) -> None:
     click.echo()
     for night in report["nights"]:
-        merged = sum(device["outcome"] == "merged" for device in night["devices"].values())
+        had_work = [device for device in night["devices"].values() if device["examples_usable"]]
+        in_full = sum(device["outcome"] == "merged" for device in had_work)
         click.echo(
             f"Night {night['night']}: {night['examples_merged']:,} examples and {night['tokens_merged']:,} tokens "
-            f"merged in {night['seconds']:.1f} s; {merged:,} of {len(night['devices']):,} devices in full."
+            f"merged in {night['seconds']:.1f} s; {in_full:,} of {len(had_work):,} devices with examples in full."
         )
-    click.echo(f"{lessons}\nReport:    {run / 'report.html'}\nAdapters:  {run / 'adapters'}")
-    click.echo(f"To check the promises:  fleettune audit {run}")
+
+
+def _point_to(run: Path) -> None:
+    click.echo(f"\nReport:    {run / 'report.html'}\nAdapters:  {run / 'adapters'}\nPromises:  fleettune audit {run}")

@@ -1,0 +1,54 @@
+"""The audit can fail: whole nights of real processes, each with one part broken on purpose."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from fleettune.cli import main
+from tests.support.emulation import calm_workload, start, succeed, trouble_devices
+
+FEW_SERVERS = ["--split-servers", 1, "--aggregators", 1, "--coordinators", 1, "--set", "coordinator.grace_s=3"]
+
+SABOTAGES = [
+    ("acknowledge_without_saving", {1}, "the ledger has not saved it"),
+    ("sum_an_update_twice", {1}, "its sum is not that of the updates that it names"),
+    ("number_versions_within_a_cluster", {2}, "went from version"),
+    ("apply_another_versions_gradients", {3}, "applied a gradient of another leg, version or step"),
+    ("accept_stale_activations", {3}, "sent again, and accepted"),
+    ("drop_late_updates", {1, 4}, "said to be carried, and was dropped"),
+    ("send_token_ids_and_log_them", {5}, "as 16-bit token ids, in a call to Forward"),
+]
+
+
+@pytest.fixture(scope="module")
+def workload(tmp_path_factory):
+    folder = calm_workload(tmp_path_factory.mktemp("broken") / "workload", devices=4, examples=48, nights=1)
+    trouble_devices(folder, [{"behaviour": behaviour} for behaviour in ("late", "duplicate", "replay", "replay")])
+    return folder
+
+
+def audited(workload, run):
+    succeed(start("emulate", workload, "--out", run, *FEW_SERVERS))
+    audit = CliRunner().invoke(main, ["audit", str(run), "--json"])
+    return audit.exit_code, json.loads(audit.output)
+
+
+def test_the_sound_system_passes_every_check(workload, tmp_path):
+    status, verdicts = audited(workload, tmp_path / "run")
+    assert (status, [verdict["outcome"] for verdict in verdicts]) == (0, ["held"] * 5), verdicts
+    assert all(count > 0 for verdict in verdicts for count in verdict["checked"].values()), verdicts
+
+
+@pytest.mark.parametrize(("sabotage", "promises", "words"), SABOTAGES, ids=[name for name, *_ in SABOTAGES])
+def test_a_broken_system_is_caught(workload, tmp_path, monkeypatch, sabotage, promises, words):
+    monkeypatch.setenv("SABOTAGE", sabotage)
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("sabotage")), prepend=os.pathsep)
+    status, verdicts = audited(workload, tmp_path / "run")
+    breaches = [breach["what"] for verdict in verdicts for breach in verdict["breaches"]]
+    assert status == 1
+    assert {verdict["promise"] for verdict in verdicts if verdict["breaches"]} == promises, breaches
+    assert any(words in what for what in breaches), breaches
+    assert 5 not in promises or any("server.log holds" in what for what in breaches), breaches
