@@ -1,6 +1,6 @@
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from fleettune.model.adapter import initial_adapter, of_layers, pack, packed_size, unpack
@@ -12,6 +12,7 @@ from tests.support.reference import distance, products
 ERROR = {Codec.EXACT: 0, Codec.HALF: 5e-5, Codec.INT8: 0.015, Codec.INT4: 0.25}
 CONFIG = ModelConfig(layers=3, width=48, mlp_width=130, heads=4, kv_heads=2, head_dim=12, vocab=50, eos_id=0)
 
+pytestmark = pytest.mark.usefixtures("build")
 every_codec = pytest.mark.parametrize("codec", Codec)
 
 
@@ -59,7 +60,7 @@ def test_a_wrong_size_is_refused(codec):
 
 
 @every_codec
-@settings(deadline=None)
+@settings(deadline=None, suppress_health_check=[HealthCheck.function_scoped_fixture])
 @given(st.data())
 def test_any_bytes_are_refused_or_finite(codec, data):
     size = encoded_size((2, 70), codec)

@@ -39,9 +39,10 @@ def packed_version(config, layers):
     return pack(of_layers(initial_adapter(config, VERSION_RANK), layers), VERSION_CODEC)
 
 
-@pytest.mark.usefixtures("build")
 @pytest.mark.parametrize(("cut", "rank", "examples"), [(1, 4, 2), (1, 4, 8), (2, 8, 16), (2, 32, 4)])
-def test_a_device_peaks_where_the_planner_expects(folder, cut, rank, examples):
+def test_a_device_peaks_where_the_planner_expects(folder, build, cut, rank, examples):
+    if build != "numpy" and folder != SMALL_MODEL:
+        pytest.skip("a large model runs on numpy whatever the build")
     base = BaseModel(folder)
     config, data = base.config, packed_version(base.config, range(cut))
     batch = Batch.of(random_examples(config, examples, lengths=(30, 80)))
@@ -67,21 +68,22 @@ def test_a_server_holds_what_it_budgets(folder, cut):
     config, layers = engine.base.config, range(engine.base.config.layers)
     layout = Layout(lengths=(50,) * 6, answers=(50,) * 6)  # a budget is for the worst case
 
-    def seat(start, keep_graph):
+    def seat(start, keep_graph, cut=cut):
         half = engine.open(start, cut, 1e-3)
         engine.forward([(half, np.ones((layout.positions, config.width), np.float32), layout, keep_graph)])
         return half
 
     data = packed_version(config, layers)
-    seat(engine.load(unpack(data, config, layers, VERSION_RANK, VERSION_CODEC), 16), True)  # reads the weights
+    seat(engine.load(unpack(data, config, layers, VERSION_RANK, VERSION_CODEC), 16), True, cut=1)  # reads the weights
     marks = [held()]
     start = engine.load(unpack(data, config, layers, VERSION_RANK, VERSION_CODEC), 16)
-    seats = [seat(start, False)]
-    for keep_graph in (None, False, True):
-        if keep_graph is not None:
-            seats.append(seat(start, keep_graph))
+    seat(start, False, cut=1)
+    marks.append(held())
+    seats = []
+    for keep_graph in False, True:
+        seats.append(seat(start, keep_graph))
         marks.append(held())
-    first, without_graph, with_graph = np.diff(marks)
-    assert footprint.start_bytes(config, VERSION_RANK) == pytest.approx(first - without_graph, rel=0.1)
+    shared, without_graph, with_graph = np.diff(marks)
+    assert footprint.start_bytes(config, VERSION_RANK) == pytest.approx(shared, rel=0.1)
     assert footprint.seat_bytes(config, cut, 16, layout.positions) == pytest.approx(without_graph, rel=0.1)
     assert footprint.graph_bytes(config, cut, layout.positions) == pytest.approx(with_graph - without_graph, rel=0.1)

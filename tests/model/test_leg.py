@@ -10,7 +10,7 @@ from transformers import AutoModelForCausalLM
 
 from fleettune.model import weights
 from fleettune.model.adapter import initial_adapter, of_layers
-from fleettune.model.base import BaseModel
+from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.engine import Engine
 from fleettune.model.export import export_peft
@@ -36,6 +36,7 @@ VARIANTS = {
     "all biases": {"attention_bias": True, "mlp_bias": True},
     "wide heads": {"head_dim": 64},
     "odd sizes": {"hidden_size": 60, "num_attention_heads": 6, "intermediate_size": 77, "vocab_size": 101},
+    "a ragged vocabulary": {"vocab_size": 301},
     "float16": {"dtype": "float16"},
     "bfloat16 shards": {"dtype": "bfloat16", "shard_size": "50KB"},
 }
@@ -74,20 +75,24 @@ def folder(tmp_path_factory):
 
 @pytest.mark.parametrize("cut", [1, 2, 3])
 @pytest.mark.parametrize(("device_rank", "server_rank"), [(1, 3), (4, 16), (16, 8)])
-def test_every_cut_and_rank(folder, cut, device_rank, server_rank):
+def test_every_cut_and_rank(folder, build, cut, device_rank, server_rank):
     assert_matches_peft(folder, cut, device_rank, server_rank)
+
+
+def test_the_shipped_model(build):
+    assert_matches_peft(SMALL_MODEL, cut=2, server_rank=16)
 
 
 def test_a_first_version(folder):
     assert_matches_peft(folder, make_version=initial_adapter)
 
 
-def test_the_longest_examples(folder):
+def test_the_longest_examples(folder, build):
     assert_matches_peft(folder, lengths=(150, 192))
 
 
 @pytest.mark.parametrize("variant", VARIANTS)
-def test_every_architecture(tmp_path, variant):
+def test_every_architecture(tmp_path, build, variant):
     assert_matches_peft(random_model(tmp_path, **VARIANTS[variant]))
 
 
@@ -104,7 +109,7 @@ def test_matrices_too_large_to_keep(tmp_path, monkeypatch):
     assert_matches_peft(random_model(tmp_path, "qwen2", "bfloat16", tie_word_embeddings=False))
 
 
-def test_recomputing_the_graph_changes_nothing(folder):
+def test_recomputing_the_graph_changes_nothing(folder, build):
     base = BaseModel(folder)
     version, batches = random_adapter(base.config, 8), [random_examples(base.config, 4, seed) for seed in range(3)]
     kept, recomputed = (train(base, version, batches, 1, 4, 4, keep_graph) for keep_graph in (True, False))

@@ -15,9 +15,11 @@ def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, po
     tables = [(config.vocab, config.width)] * (1 if config.tied_head else 2)
     matrices = [config.shape(projection) for projection in PROJECTIONS]
     weights = sum(math.prod(shape) for shape in tables + matrices * cut if is_kept(shape))
-    tiles = 0 if all(map(is_kept, matrices)) else 5 * TILE // 2
+    tile = 0 if all(map(is_kept, matrices)) else TILE
     leg = cut * (_start(config, version_rank) + 3 * rank * _direction(config))
-    backward = positions * (cut * _graph(config) + 3 * config.mlp_width + 2 * config.width) + tiles
+    widest = positions * config.mlp_width
+    in_flight = 2 * widest + tile + max(widest, 3 * tile // 2)  # a product's result, or the next tile as it is read
+    backward = positions * (cut * _graph(config) + 2 * config.width) + in_flight
     return _FLOAT * (weights + leg + max(backward, 3 * cut * rank * _direction(config)))
 
 

@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-
-
 from fleettune.model import kernels
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.batch import Layout
@@ -82,5 +80,7 @@ class LastLayer(Layer):
         rows_A, (norm, projections), (saved_q, saved_kv) = graph.layout.answer_rows_A, self._qkv, graph.saved[0]
         back = self._run.project_gradient
         gradient_TD = back(Group(norm, projections[1:]), graph.input_TD, saved_kv, qkv[1:], into, None, True)
-        gradient_TD[rows_A] += back(Group(norm, projections[:1]), graph.input_TD[rows_A], saved_q, qkv[:1], into, residual_AD, True)
+        gradient_TD[rows_A] += back(
+            Group(norm, projections[:1]), graph.input_TD[rows_A], saved_q, qkv[:1], into, residual_AD, True
+        )
         return gradient_TD

@@ -32,7 +32,7 @@ class Stack:
         return hidden_TD, graphs
 
     def backward(self, graphs: list[Graph], gradient_TD: Floats) -> Floats:
-        """Uses up the graphs and takes one optimizer step. Returns the input's gradient, unless that is the embedding."""
+        """Uses up the graphs, takes one optimizer step, and returns the gradient of the input."""
         gradient = np.empty_like(self._parameters)
         gradients, gradient_TD = self._as_factors(gradient), np.ascontiguousarray(gradient_TD, np.float32)
         for layer in reversed(self._layers):

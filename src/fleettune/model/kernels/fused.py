@@ -38,7 +38,14 @@ class Fused:
         return outputs, self._native.project(_flatten(group), x, start, outputs)
 
     def project_gradient(
-        self, group: Group, x: Floats, saved: bytes, gradients: Sequence[Floats], into: Adapter, start: Floats | None, wanted: bool
+        self,
+        group: Group,
+        x: Floats,
+        saved: bytes,
+        gradients: Sequence[Floats],
+        into: Adapter,
+        start: Floats | None,
+        wanted: bool,
     ) -> Floats:
         out = self._empty(*x.shape) if wanted else None
         self._native.project_gradient(_flatten(group, into), x, saved, tuple(gradients), start, out)
@@ -48,9 +55,7 @@ class Fused:
         out_TD = self._empty(*x_TD.shape)
         return out_TD, self._native.mlp(_flatten(group), x_TD, out_TD)
 
-    def mlp_gradient(
-        self, group: Group, x_TD: Floats, saved: bytes, gradient_TD: Floats, into: Adapter
-    ) -> Floats:
+    def mlp_gradient(self, group: Group, x_TD: Floats, saved: bytes, gradient_TD: Floats, into: Adapter) -> Floats:
         self._native.mlp_gradient(_flatten(group, into), x_TD, saved, gradient_TD, out_TD := self._empty(*x_TD.shape))
         return out_TD
 

@@ -38,16 +38,21 @@ class Kernels(Protocol):
         """Each projection of the normed input. A group of one may be added to `start`."""
 
     def project_gradient(
-        self, group: Group, x: Floats, saved: Any, gradients: Sequence[Floats], into: Adapter, start: Floats | None, wanted: bool
+        self,
+        group: Group,
+        x: Floats,
+        saved: Any,
+        gradients: Sequence[Floats],
+        into: Adapter,
+        start: Floats | None,
+        wanted: bool,
     ) -> Floats:
         """Writes the factors' gradients, and returns `start` plus the input's, or no rows if that is not wanted."""
 
     def mlp(self, group: Group, x_TD: Floats) -> tuple[Floats, Any]:
         """The input plus down(silu(gate) * up)."""
 
-    def mlp_gradient(
-        self, group: Group, x_TD: Floats, saved: Any, gradient_TD: Floats, into: Adapter
-    ) -> Floats:
+    def mlp_gradient(self, group: Group, x_TD: Floats, saved: Any, gradient_TD: Floats, into: Adapter) -> Floats:
         """Writes the factors' gradients, and returns the input's."""
 
     def attend(self, qkv: Sequence[Floats], heads: Heads) -> Floats:

@@ -42,9 +42,7 @@ def mlp(group: Group, x_TD: Floats) -> tuple[Floats, Sequence[Floats]]:
     return x_TD + _forward(group.projections[2], product_TF), (gate_TF, up_TF)
 
 
-def mlp_gradient(
-    group: Group, x_TD: Floats, saved: Sequence[Floats], gradient_TD: Floats, into: Adapter
-) -> Floats:
+def mlp_gradient(group: Group, x_TD: Floats, saved: Sequence[Floats], gradient_TD: Floats, into: Adapter) -> Floats:
     """Works in the memory of what was saved: these are a step's widest tensors."""
     (gate_TF, up_TF), down = saved, group.projections[2]
     silu_TF = _sigmoid(gate_TF)
