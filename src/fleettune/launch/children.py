@@ -33,7 +33,7 @@ class Child:
             [sys.executable, "-m", *map(str, module_and_arguments)],
             env={"GRPC_VERBOSITY": "ERROR", **os.environ, **ONE_THREAD, **environment},
             stdin=subprocess.DEVNULL,
-            start_new_session=True,
+            process_group=0,  # not a session: the scheduler would give a thousand devices the share of one server
             preexec_fn=lambda: die_with(parent),
             **how,
         )
