@@ -15,11 +15,12 @@ import numpy as np
 
 from fleettune.coordinator.bisection import divide
 from fleettune.coordinator.separation import Group, separation
-from fleettune.wire.fingerprint import decode, examples_in, is_valid, points
+from fleettune.wire.fingerprint import decode, examples_in, is_valid, points, unit
 
 MOST_CLUSTERS = 32
 SAMPLE = 5000  # devices that one regrouping looks at
 TELLING = 16  # examples; a fingerprint of fewer is placed in a cluster, but shapes none
+ALIKE = 0.25  # two devices of one task have a likeness of 0.3 or more, and made-up bytes one near 0
 LOYALTY = 0.02  # by how much another centre must fit better before a device moves
 STILL = 0.01  # how far a centre may be out of date
 REUNION = 0.7  # clusters part above a separation of 1, and join again only below this
@@ -67,7 +68,8 @@ def regroup(fingerprints: Sequence[bytes], centres: Mapping[str, bytes]) -> Regr
     """From each device's latest fingerprint. None leaves things as they are."""
     if not (sample := _sample(fingerprints)):
         return None
-    fleet, fewest = Group.of(*sample), 2 if len(sample) < 300 else 3
+    everyone = Group.of(*sample)
+    fleet, fewest = everyone[_has_a_peer(everyone)], 2 if len(sample) < 300 else 3
     if centres:
         nearest_N = (points(fleet.parts) @ _centre_points(*centres.values()).T).argmax(axis=1)
         drafts = [
@@ -76,7 +78,7 @@ def regroup(fingerprints: Sequence[bytes], centres: Mapping[str, bytes]) -> Regr
             for draft in _successors(name, centre, fleet[nearest_N == index], fewest)
         ]
     else:
-        drafts = [_Draft(piece) for piece in divide(fleet, fewest, MOST_CLUSTERS)]
+        drafts = [_Draft(piece) for piece in divide(fleet or everyone, fewest, MOST_CLUSTERS)]
     return _change(centres, _largest(_joined(_largest(drafts, 2 * MOST_CLUSTERS)), MOST_CLUSTERS))
 
 
@@ -89,11 +91,22 @@ def _sample(fingerprints: Sequence[bytes]) -> list[bytes]:
     return [telling[index] for index in np.random.default_rng(0).choice(len(telling), SAMPLE, replace=False)]
 
 
+def _has_a_peer(fleet: Group) -> np.ndarray:
+    """Which fingerprints resemble the rest of the fleet, or at least one other. Made-up bytes do neither."""
+    points_ND = points(fleet.parts)
+    likeness_N = np.einsum("nd,nd->n", points_ND, unit(points_ND.sum(axis=0) - points_ND))
+    misfits = np.flatnonzero(likeness_N < ALIKE)
+    likeness_MN = points_ND[misfits] @ points_ND.T
+    likeness_MN[np.arange(len(misfits)), misfits] = 0
+    likeness_N[misfits] = likeness_MN.max(axis=1)
+    return likeness_N >= ALIKE
+
+
 def _successors(name: str, centre: bytes, members: Group, fewest: int) -> list[_Draft]:
     """A cluster's devices, in as many drafts as they have tasks. The one most like the centre keeps the name."""
     old = Group.of(centre)
     pieces = divide(members, fewest, MOST_CLUSTERS) if len(members) >= fewest else []
-    pieces = sorted((piece for piece in pieces if piece.is_coherent), key=lambda piece: _shift(centre, piece.centre))
+    pieces.sort(key=lambda piece: _shift(centre, piece.centre))
     if pieces and separation(old, pieces[0]) < STRANGER:
         heir = _Draft(pieces.pop(0), name)
     else:

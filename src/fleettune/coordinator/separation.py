@@ -15,11 +15,11 @@ from fleettune.wire import fingerprint as wire
 SPREADS = 1.5
 """The bar rises by this many times a typical member's distance from its group."""
 FORM_BAR = (0.3, 0.55)
-MAPPING_BAR = (0.35, 0.8)
+MAPPING_BAR = (0.35, 0.6)
 """Each bar's least and most. Without a least, a depot would be a task; without a most, ten tasks would be one."""
 ANSWERS_FIRST = 6.0
 """Prompts may add this many times what the answers show, so alone they part nobody."""
-WORDS_EXPLAIN = 4.0
+WORDS_EXPLAIN = 5.0
 """Groups that use other words are bound to pair them otherwise: so many times their distance is no sign of a task."""
 LUCK = 2.0
 """The distance that searching finds in pure noise, in units of its theoretical order."""
@@ -57,11 +57,6 @@ class Group:
     def centre(self) -> bytes:
         return wire.encode([cloud.sketch() for cloud in self.clouds], examples=0)
 
-    @property
-    def is_coherent(self) -> bool:
-        """Real devices of one task agree at 0.4 or more, and made-up bytes near 0."""
-        return float(np.average([cloud.shared for cloud in self.clouds], weights=wire.WEIGHTS)) > 0.25
-
 
 def separation(one: Group, other: Group, caution: float = 1.0) -> float:
     """Above 1, the groups do different work. With no `caution`, a difference in form counts even if it may be luck."""
@@ -93,6 +88,7 @@ class _Cloud:
         alone = self.count == 1
         agreement_N = members.signal_N if alone else (members.directions_ND @ total_D - 1) / (self.count - 1)
         self.shared = max(float(agreement_N.mean()), 1e-3)  # the square of the mean, without its noise
+        self.noise = max(1 - float(members.signal_N.mean()), 0) / self.shared
         self.strays_N = 1 - agreement_N / np.sqrt(members.signal_N * self.shared)
 
     def sketch(self) -> wire.Sketch:
@@ -108,7 +104,7 @@ def _luck(one: _Cloud, other: _Cloud) -> float:
     """The distance that a search for the best such pair of groups could find by chance."""
     total, width = one.count + other.count, len(one.mean_D)
     return LUCK * sum(
-        (1 - cloud.shared) / cloud.shared * (np.log(np.e * total / cloud.count) / cloud.count / width) ** 0.5
+        cloud.noise * (np.log(np.e * total / cloud.count) / cloud.count / width) ** 0.5
         for cloud in (one, other)
     )
 
