@@ -82,14 +82,16 @@ class Trainer:
     def train_nightly(self, data: Path | str, nights: int | None = None) -> None:
         """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk."""
         log.info("This is device %s, with %d MB to train in. Waiting for a round.", self.name, self._memory_bytes >> 20)
-        night = 0
+        night, said = 0, ""
         while nights != 0:
             try:
                 night, device = self._take_part(lambda _: folder_sources(Path(data)), night)
             except _Setback as setback:
-                log.error("%s", setback)
+                if str(setback) != said:
+                    log.error("%s", said := str(setback))
                 time.sleep(RETRY_S)
                 continue
+            said = ""
             if nights is not None and device.progress is not None:
                 nights -= 1
 

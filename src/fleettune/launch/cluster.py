@@ -123,6 +123,8 @@ class Cluster(_Section):
 
     @classmethod
     def load(cls, path: Path) -> Self:
+        if not path.exists():
+            raise UserError(f"There is no {path}: name the cluster file with --cluster, or run `fleettune init`.")
         return cls.of(read_toml(path), path.parent, str(path))
 
     @classmethod

@@ -1,5 +1,6 @@
 """Backups as the ledger sees them: what one holds, what it lacks, and the new epoch that follows a restore."""
 
+import asyncio
 import datetime
 import secrets
 from contextlib import suppress
@@ -16,6 +17,7 @@ from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.ledger import records, rules
 from fleettune.store.ledger.recovery import needed_blobs
 from fleettune.store.ledger.state import State
+from fleettune.store.presence import LOST_AFTER_S, Roster
 
 _FIRST_HOUR = datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC)
 
@@ -42,6 +44,10 @@ async def back_up(store: Store, folder: Path) -> Contents:
 
 async def restore(cluster: Cluster, store: Store, folder: Path) -> tuple[Contents, int]:
     """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
+    rosters = [await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")]
+    await asyncio.sleep(LOST_AFTER_S)
+    if running := [member.name for roster in rosters for member in roster.alive()]:
+        raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
     taken = await backup.restore(store, folder)
     state = _replay(folder)
     for key in taken.blobs:

@@ -20,7 +20,6 @@ class Reason(StrEnum):
     LEG_VOID = "leg_void"
     CLUSTER_ENDED = "cluster_ended"
     OLDER_VERSION = "older_version"
-    FAULTY = "faulty"
 
 
 class Refused(Exception):

@@ -1,0 +1,75 @@
+# Prometheus rules, for a job named "fleettune" that scrapes every server. `runbook` is a section of docs/runbook.md.
+groups:
+  - name: fleettune
+    rules:
+      - alert: ServerDown
+        expr: up{job="fleettune"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer.", runbook: a-server-is-down }
+
+      - alert: ServerUnwell
+        expr: fleettune_healthy == 0
+        for: 6m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is not well: /health says why.", runbook: a-server-is-down }
+
+      - alert: ServerRestarting
+        expr: changes(process_start_time_seconds{job="fleettune"}[15m]) > 3
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} keeps ending.", runbook: a-server-is-down }
+
+      - alert: StoreDegraded
+        expr: min(fleettune_store_replicas) == 2
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: One more lost store node stops the night., runbook: a-store-node-is-down }
+
+      - alert: StoreDown
+        expr: min(fleettune_store_replicas) < 2
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: A store node reaches no majority., runbook: a-store-node-is-down }
+
+      - alert: StoreFilling
+        expr: fleettune_store_bytes / fleettune_store_quota_bytes > 0.8 or fleettune_store_disk_free_bytes < 2e9
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} is nearly full.", runbook: the-store-is-full }
+
+      - alert: LedgerLagging
+        expr: fleettune_ledger_lag_records > 5000
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is behind the ledger.", runbook: updates-are-not-merged }
+
+      - alert: UpdatesNotMerged
+        expr: max by (cluster) (fleettune_unmerged_seconds) > 1800
+        labels: { severity: critical }
+        annotations: { summary: "An update of {{ $labels.cluster }} has long waited.", runbook: updates-are-not-merged }
+
+      - alert: NightStalled
+        expr: >-
+          max(fleettune_round_open) == 1 and max(fleettune_devices{state="unfinished"}) > 0
+          and sum(rate(fleettune_call_seconds_count{call="Backward"}[5m])) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: A round is open and nothing trains., runbook: the-night-is-slow-or-missing }
+
+      - alert: NightMissed
+        expr: min(fleettune_round_age_seconds) > 26 * 3600
+        labels: { severity: warning }
+        annotations: { summary: No round has opened for a day., runbook: the-night-is-slow-or-missing }
+
+      - alert: NightUnfinished
+        expr: >-
+          max(fleettune_round_open) == 0 and max(fleettune_round) > 0
+          and max(fleettune_devices{state="done"}) < 0.8 * max(sum by (instance) (fleettune_devices{state!="revoked"}))
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: A fifth of the fleet did not finish., runbook: the-night-is-slow-or-missing }
+
+      - alert: DevicesMisbehaving
+        expr: sum by (reason) (increase(fleettune_refusals_total{reason=~"forged|not_yours|not_finite|malformed|bad_token"}[15m])) > 20
+        labels: { severity: warning }
+        annotations: { summary: "Many calls are refused as {{ $labels.reason }}.", runbook: a-device-is-stolen-or-faulty }

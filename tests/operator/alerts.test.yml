@@ -1,0 +1,29 @@
+rule_files: [../../deploy/alerts.yml]
+tests:
+  - name: a healthy night, and then one that stalls with a store node down
+    interval: 1m
+    input_series:
+      - { series: 'fleettune_round_open{instance="c"}', values: 1x60 }
+      - { series: 'fleettune_devices{instance="c", state="unfinished"}', values: 9x60 }
+      - { series: 'fleettune_call_seconds_count{instance="s", call="Backward"}', values: 0+100x30 3000x30 }
+      - { series: 'fleettune_store_replicas{instance="n", stream="LOG"}', values: 3x30 2x30 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 29m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - { labels: '{alertname="NightStalled"}', value: 1 }
+          - { labels: '{alertname="StoreDegraded"}', value: 1 }
+  - name: a night that half of the fleet missed, as two coordinators see it
+    interval: 1m
+    input_series:
+      - { series: 'fleettune_round_open{instance="c"}', values: 0x20 }
+      - { series: 'fleettune_round{instance="c"}', values: 3x20 }
+      - { series: 'fleettune_devices{instance="c", state="done"}', values: 50x20 }
+      - { series: 'fleettune_devices{instance="c", state="unheard"}', values: 50x20 }
+      - { series: 'fleettune_devices{instance="d", state="done"}', values: 50x20 }
+      - { series: 'fleettune_devices{instance="d", state="unheard"}', values: 50x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{ labels: '{alertname="NightUnfinished"}', value: 1 }]

@@ -1,0 +1,113 @@
+"""Going back: to an older version, and to a backup."""
+
+import json
+import shutil
+
+from fleettune.device.trainer import Trainer
+from tests.support.servers import sums
+from tests.support.site import Site, running_site, until
+
+
+def restore(site: Site, backup: str) -> dict:
+    site.stop("up")
+    shutil.rmtree(site.folder / "servers")
+    site.up("--only", "store")
+    report = site.json("restore", backup)
+    site.stop("up")
+    site.up()
+    return report
+
+
+def test_a_worse_version_is_warned_of_and_rolled_back(tmp_path):
+    with running_site(tmp_path) as site:
+        site.write("a/1.jsonl", 400)
+        site.write("held-out.jsonl", sums(40, seed=1000))
+        site.device("a")
+        site.run("open", "--wait")
+        (first,) = site.json("evaluate", "held-out.jsonl")
+        ((good, loss),) = first["losses"].items()
+        assert loss < first["base_loss"] / 2
+
+        site.write("a/2.jsonl", [(prompt, f"{(int(answer[0]) + 3) % 7} kilos") for prompt, answer in sums(400)])
+        site.run("open", "--wait")
+        assert f"`fleettune rollback c1 {good}`" in site.run("evaluate", "held-out.jsonl", "--task=c1", code=3)
+
+        bad = max(row["version"] for row in site.json("versions"))
+        assert site.json("rollback", "c1", good)["version"] > bad
+        assert site.json("evaluate", "held-out.jsonl", "--task=c1")[0]["warning"] is None
+        for folder, options in {"newest": [], "good": ["--version", good], "bad": ["--version", bad]}.items():
+            site.run("export", "c1", folder, *options)
+        weights = {
+            name: (tmp_path / name / "adapter_model.safetensors").read_bytes() for name in ("newest", "good", "bad")
+        }
+        assert weights["newest"] == weights["good"] != weights["bad"]
+        assert f"choose from {good}, {bad}" in site.run("export", "c1", "other", "--version", 1, code=1)
+        assert "in the way" in site.run("export", "c1", "good", code=1)
+
+
+def test_a_device_that_trained_after_the_backup_goes_on_and_a_revoked_one_stays_out(tmp_path):
+    with running_site(tmp_path) as site:
+        site.write("a/1.jsonl", 40)
+        site.write("thief/1.jsonl", 8)
+        site.device("a")
+        site.device("thief", "--nights", 1)
+        site.run("open", "--wait")
+        site.run("backup", "monday")
+        assert "stop every server" in site.run("restore", "monday", code=1)
+
+        site.run("revoke", "thief")
+        for night in (2, 3):
+            site.write(f"a/{night}.jsonl", 24)
+            assert site.json("open", "--wait")["examples"] == 24
+
+        epochs = []
+        for _ in range(2):  # the second restore loses the first one's epoch
+            report = restore(site, "monday")
+            epochs.append(report["epoch"])
+            assert (report["round"], report["lost_updates"]) == (1, {})
+            again = site.json("open", "--wait")
+            assert (again["round"], again["examples"], again["why"]) == (2, 48, "every device is done")
+            assert "revoked" in site.run("device", "--data", "thief", code=1)
+
+        handed = [line["version"] for line in site.history("a", "handed")]
+        assert epochs[0] < epochs[1] and handed == sorted(handed) and handed[-1] > epochs[1] * 10**10
+        assert site.history("a", "refused") == []
+
+
+def test_an_acknowledged_update_that_the_backup_lacks_is_reported_and_trained_again(tmp_path):
+    with running_site(tmp_path, "recipe.leg_steps=200") as site:
+        site.write("a/1.jsonl", 1600)
+        site.device("a")
+        site.run("open")
+        until(lambda: site.history("a", "handed"))
+        site.run("close")  # so the leg's update is carried, and stays unmerged
+        until(lambda: site.history("a", "acked"))
+        carried = site.history("a", "acked")[-1]
+        assert carried["carried"]
+        site.run("backup", "torn")
+        manifest = json.loads((tmp_path / "torn/manifest.json").read_text())
+        manifest["blobs"].remove(next(key for key in manifest["blobs"] if f"half.{carried['update'][1:]}." in key))
+        (tmp_path / "torn/manifest.json").write_text(json.dumps(manifest))
+
+        assert restore(site, "torn")["lost_updates"] == {carried["update"]: "a"}
+        position = site.history("a", "sent")[-1]["position"]
+        assert site.json("open", "--wait")["examples"] == 1600 - position
+
+
+def test_the_operator_s_word_starts_two_store_nodes_without_the_third(tmp_path):
+    with running_site(tmp_path) as site:
+        token = site.run("enroll", "a")
+        assert "sound" in site.run("scrub")
+        site.stop("up")
+        shutil.rmtree(tmp_path / "servers/store-3")
+        (tmp_path / "servers/store-3/lock").mkdir(parents=True)  # so that it can never start
+        site.start("up", "up")
+        until(
+            lambda: "both peers must answer" in (tmp_path / "servers/store-1/server.log").read_text().splitlines()[-1]
+        )
+        assert "does not answer" in site.run("versions", code=1)
+
+        for node in ("store-1", "store-2"):
+            site.run("vouch", node, "--yes")
+        Trainer(tmp_path / "a", token).close()
+        assert site.metric("store-1", "fleettune_store_replicas", stream="LOG") == 2

@@ -1,0 +1,88 @@
+"""Servers come and go under a round, on real processes."""
+
+import datetime
+import json
+import urllib.error
+
+import pytest
+
+from tests.support.site import running_site, until
+
+DEVICES = ("a", "b", "c")
+
+
+def test_a_rolling_restart_loses_no_leg_and_a_new_split_server_takes_legs_in_mid_round(tmp_path):
+    with running_site(tmp_path) as site:
+        for name in DEVICES:
+            site.write(f"{name}/day.jsonl", 150_000)  # more than any machine trains before the round is closed
+            site.device(name, "--nights", 1)
+        site.run("open")
+
+        def acknowledged() -> list[int]:
+            return [len(site.history(name, "acked")) for name in DEVICES]
+
+        def everyone_goes_on() -> None:
+            before = acknowledged()
+            until(lambda: all(now > then for now, then in zip(acknowledged(), before, strict=True)))
+
+        def pids() -> set[int]:
+            return {json.loads(site.page(name, "/health"))["pid"] for name in site.cluster.servers}
+
+        everyone_goes_on()
+        site.edit("\nsplit = 1\n", "\nsplit = 2\n")
+        old = {json.loads(site.page("split-1", "/health"))["pid"]}
+        site.run("reload")
+        until(lambda: site.metric("split-2", "fleettune_call_seconds_count", call="Close") > 0)
+        assert old < (old := pids())
+
+        site.run("restart")
+        assert not old & pids()
+        everyone_goes_on()
+
+        site.edit("\nsplit = 2\n", "\nsplit = 1\n")
+        site.run("reload")
+        everyone_goes_on()
+        site.run("close", "--wait")
+        assert [site.processes[name].wait(120) for name in DEVICES] == [0, 0, 0]
+
+        for name in DEVICES:
+            assert site.history(name, "abandoned", "refused") == []
+            assert len(site.history(name, "handed")) == len(site.history(name, "acked"))
+        sent = sum(line["examples"] for name in DEVICES for line in site.history(name, "sent"))
+        until(lambda: site.metric("coordinator-1", "fleettune_examples") == sent)
+        assert "ended with code" not in site.log("up")
+
+
+def test_a_stop_lets_the_leg_under_way_end_and_the_schedule_opens_the_round(tmp_path):
+    with running_site(tmp_path, "recipe.leg_steps=100") as site:
+        site.write("a/day.jsonl", 50_000)
+        site.device("a")
+        site.edit("# opens_at =", f'opens_at = "{datetime.datetime.now() - datetime.timedelta(minutes=1):%H:%M}"')
+        site.run("restart", "coordinator")
+        until(lambda: site.metric("split-1", "fleettune_seats_taken") == 1)
+        assert "still open" in site.run("open", code=1)
+        assert "already runs" in site.run("up", code=1)
+
+        assert site.stop("up") == 0
+        site.up()
+        legs = len(site.history("a", "handed"))
+        until(lambda: len(site.history("a", "acked")) >= legs)
+        assert site.history("a", "abandoned", "refused") == []
+
+
+def test_a_server_on_other_terms_is_refused_and_the_others_go_on(tmp_path):
+    with running_site(tmp_path) as site:
+        site.edit("token_limit = 192", "token_limit = 64")
+        site.edit("\nsplit = 1\n", "\nsplit = 2\n")
+        site.edit("aggregator = 1", "aggregator = 2")
+        site.start("reload", "reload")
+        for name in ("split-2", "aggregator-2"):
+            site.wait_for("up", f"{name}: This machine's token_limit is 64 and the cluster's is 192")
+            with pytest.raises((urllib.error.URLError, ConnectionError)):
+                site.page(name, "/health")
+        assert site.metric("split-1", "fleettune_healthy") == 1
+
+        site.stop("reload"), site.stop("up")
+        site.edit("token_limit = 64", "token_limit = 192")
+        site.edit("server_rank = 16", "server_rank = 8")
+        assert "server_rank is 8 and the cluster's is 16" in site.run("up", code=1).splitlines()[-1]
