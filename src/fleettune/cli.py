@@ -20,6 +20,7 @@ COMMANDS = {
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.operator.commands.adapters"),
     **dict.fromkeys(("backup", "restore", "scrub", "vouch"), "fleettune.operator.commands.store"),
+    "plan": "fleettune.capacity.commands",
     "workload": "fleettune.emulator.workloads.commands",
 }
 """Each command, and the module that defines it under that name."""

@@ -99,8 +99,7 @@ class Planner:
         config, most_positions = self.config, max_positions(rung.batch, self.token_limit)
         examples = min(rung.batch, most_positions / backlog.mean_positions)
         positions, answer_share = examples * backlog.mean_positions, backlog.mean_answer / backlog.mean_positions
-        step_bytes = positions * (2 + 3 * answer_share) * encoded_size((1, config.width), codec)
-        link_s = 2 * pace.round_trip_s + step_bytes / pace.bytes_per_s
+        link_s = 2 * pace.round_trip_s + step_bytes(config, codec, positions, answer_share) / pace.bytes_per_s
         device_s = positions * device_flops(config, rung.cut, rung.rank) / pace.flops_per_s
         server_s = (
             positions * server_flops(config, rung.cut, self.recipe.server_rank, answer_share) / server_flops_per_s
@@ -109,6 +108,11 @@ class Planner:
         return Forecast(
             plan, device_s + link_s + server_s, server_s, (backlog.total - backlog.position + backlog.later) / examples
         )
+
+
+def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share: float) -> float:
+    """Both ways together: two tensors of every position, and three of the scored ones."""
+    return positions * (2 + 3 * answer_share) * encoded_size((1, config.width), codec)
 
 
 def smallest_plan_bytes(config: ModelConfig, recipe: Recipe, token_limit: int) -> int:

@@ -22,14 +22,20 @@ from fleettune.emulator.share import Share
 from fleettune.launch.children import die_with
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
+from fleettune.model.config import ModelConfig
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.parts import identity_of
+from fleettune.model.recipe import Recipe
 from fleettune.wire.identity import Authority
 
 _SCANNER_MB, _SCANNER_HEADROOM = 1024, 1.25
 """Memory is scaled so that a scanner has this much more than the smallest plan needs, whatever the model."""
 _HEAP_BYTES = 8 << 20
 """The part of the fixed cost that cannot be measured beforehand: buffers, and threads that come later."""
+
+
+def bytes_per_mb(config: ModelConfig, recipe: Recipe, token_limit: int) -> float:
+    return _SCANNER_HEADROOM * smallest_plan_bytes(config, recipe, token_limit) / _SCANNER_MB
 
 
 def raise_devices(share: Share, board: Board, tap: int | None) -> None:
@@ -42,13 +48,14 @@ def raise_devices(share: Share, board: Board, tap: int | None) -> None:
     fixed_bytes = status_bytes(os.getpid(), "VmData") + connection.bytes + _HEAP_BYTES
     # The weights that every device needs are shared too, but come out of its own allowance.
     _warm(base := BaseModel(cluster.model), cluster.token_limit)
-    scanner_bytes = _SCANNER_HEADROOM * smallest_plan_bytes(base.config, cluster.recipe, cluster.token_limit)
+    scale = bytes_per_mb(base.config, cluster.recipe, cluster.token_limit)
     coordinators = [server.address for server in cluster.of_role("coordinator")]
     lines = None
     if (most := overhead.most_connected(len(share.devices), connection)) < len(share.devices):
         print(f"For lack of process ids, at most {most:,} devices are connected at once.", flush=True)
-        lines = os.eventfd(most, os.EFD_SEMAPHORE)
-    life = Life(share, board, base, coordinators, fixed_bytes, scanner_bytes / _SCANNER_MB, tap, lines)
+        lines = os.pipe()  # an eventfd would wake every waiting device for each free line
+        os.write(lines[1], bytes(most))
+    life = Life(share, board, base, coordinators, fixed_bytes, scale, tap, lines)
     gc.freeze()
 
     living: dict[int, int] = {}

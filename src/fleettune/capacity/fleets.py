@@ -1,0 +1,73 @@
+"""Fleets to plan for, as groups of like devices: from a few numbers, or from a workload."""
+
+import math
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from statistics import NormalDist, fmean
+
+from fleettune.coordinator.planning import Pace
+from fleettune.device.examples import Examples, jsonl_source
+from fleettune.emulator.spec import Workload
+from fleettune.emulator.workloads.fleet import LINKS, MEMORY_MB, SIZE_SPREAD, SLOWDOWN
+from fleettune.errors import UserError
+from fleettune.model.tokens import Encoder
+
+SIZES = 20
+SAMPLED_FILES = 50
+
+
+@dataclass(frozen=True)
+class Group:
+    kind: str
+    count: float
+    memory_mb: float
+    pace: Pace
+    examples: int
+    positions: float
+    """In an example, on average; and of those, the ones that are scored."""
+    answer: float
+
+
+def pace_of(gflops: float, rtt_ms: float, mbit_s: float, slowdown: float) -> Pace:
+    return Pace(gflops * 1e9 / slowdown, slowdown * max(rtt_ms, 0.5) / 1000, (mbit_s or 1e4) * 125_000 / slowdown)
+
+
+def described(
+    counts: Mapping[str, int],
+    slow: float,
+    examples: int,
+    tokens: tuple[int, int],
+    gflops: float,
+    links: Mapping[str, tuple[float, float]],
+) -> Iterator[Group]:
+    """Devices' days differ in size as they do in `fleettune workload`."""
+    spread = NormalDist(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD)
+    sizes = [max(1, round(examples * math.exp(spread.inv_cdf((index + 0.5) / SIZES)))) for index in range(SIZES)]
+    prompt, completion = tokens
+    for kind, count in counts.items():
+        slow_count = count * slow if kind == "scanner" else 0
+        for name, members, slowdown in (kind, count - slow_count, 1), (f"slow {kind}", slow_count, SLOWDOWN):
+            pace = pace_of(gflops, *{**LINKS, **links}[kind], slowdown)
+            for size in sizes if members else ():
+                yield Group(name, members / SIZES, MEMORY_MB[kind], pace, size, prompt + completion - 1, completion)
+
+
+def of_workload(workload: Workload, encoder: Encoder, gflops: float) -> Iterator[Group]:
+    """Its first night. The examples' lengths are taken from a sample of the files."""
+    files = {device.id: workload.data_folder(device) / "night-1.jsonl" for device in workload.devices}
+    sizes = {name: path.stat().st_size for name, path in files.items() if path.is_file()}
+    sampled = list(sizes)[:: max(1, len(sizes) // SAMPLED_FILES)]
+    shelves = {name: shelf for name in sampled if len(shelf := Examples(jsonl_source(files[name]), encoder))}
+    if not shelves:
+        raise UserError(f"{workload.folder} has no examples for night 1: name a workload with its data.")
+    positions = fmean(shelf.mean_positions for shelf in shelves.values())
+    answer = fmean(shelf.mean_answer for shelf in shelves.values())
+    for device in workload.devices:
+        if sizes.get(device.id):
+            with files[device.id].open("rb") as file:
+                examples = sum(1 for _ in file)
+            if device.silent_at is not None and device.silent_for_s is None:
+                examples = max(1, round(examples * device.silent_at))
+            kind = f"slow {device.kind}" if device.slowdown > 1 else device.kind
+            pace = pace_of(gflops, device.rtt_ms, device.mbit_s, device.slowdown)
+            yield Group(kind, 1, device.memory_mb, pace, examples, positions, answer)

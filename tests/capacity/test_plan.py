@@ -1,0 +1,44 @@
+"""`fleettune plan` answers in proportion to what it is asked."""
+
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from fleettune.cli import main
+
+
+def plan(*arguments: object) -> dict:
+    result = CliRunner().invoke(main, ["plan", "--json", *map(str, arguments)])
+    assert result.exit_code == 0, result.output
+    return json.loads(result.output)
+
+
+def small(*arguments: object) -> dict:
+    return plan(*arguments)["the small model"]
+
+
+def test_the_servers_that_it_asks_for_are_enough_and_half_of_them_are_not():
+    asked = small()
+    assert asked["spare_servers"] >= 1
+    assert asked["tokens"] == pytest.approx(40_000 * 3000 * 80, rel=0.03)
+    assert small("--servers", asked["servers"])["kinds"]["scanner"]["finished"] == 1
+    assert small("--servers", asked["servers"] // 2)["kinds"]["scanner"]["examples"] < 0.8
+
+
+def test_a_fleet_twice_the_size_needs_twice_the_servers():
+    twice = small("--scanners", 60_000, "--tablets", 16_000, "--boxes", 4000)
+    assert twice["servers"] == pytest.approx(2 * small()["servers"], abs=1)
+
+
+def test_at_1b_a_scanner_runs_one_layer_and_a_slow_one_finishes_only_a_part():
+    projection = plan()["a 1B model, on GPUs"]
+    assert projection["projected"]
+    assert projection["kinds"]["scanner"]["cut"] == 1
+    assert 0 < projection["kinds"]["slow scanner"]["examples"] < 0.5
+
+
+def test_a_workload_gives_the_fleet(tmp_path):
+    assert CliRunner().invoke(main, ["workload", str(tmp_path / "w"), "--devices", "40"]).exit_code == 0
+    kinds = small("--workload", tmp_path / "w", "--servers", 2)["kinds"]
+    assert [kinds[kind]["cut"] for kind in ("scanner", "tablet", "box")] == [1, 2, 3]
