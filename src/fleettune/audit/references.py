@@ -23,7 +23,7 @@ from fleettune.errors import UserError
 from fleettune.model.tokens import Encoded, Encoder
 
 RATES = (0.002, 0.005, 0.01)
-RANK, ALPHA, BATCH = 16, 16, 64
+RANK, ALPHA, BATCH = 16, 32, 64
 
 
 class TaskExamples(NamedTuple):

@@ -101,8 +101,7 @@ class Truth:
 
 
 def _words(example: Example) -> Iterator[tuple[str, str]]:
-    """Also each prompt word paired with the answer's first, for tasks that differ only in what they answer."""
-    answer = example.completion.split() or [""]
+    """Tasks may share their prompts, so each word of the prompt brings the completion too, alone and as a pair."""
     for word in example.prompt.split():
-        yield from (("prompt:", word), (answer[0], word))
-    yield from (("completion:", word) for word in answer)
+        yield from (("in a prompt", word), (example.completion, word))
+        yield from (("in a completion", answer) for answer in example.completion.split())
