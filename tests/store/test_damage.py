@@ -2,11 +2,13 @@
 
 import asyncio
 import os
+import shutil
 from pathlib import Path
 
 import pytest
 
 from fleettune.store.client import Store
+from fleettune.store.gate import vouch_for_disk
 from tests.support.store import running_trio
 from tests.support.store_traffic import read_log
 
@@ -79,6 +81,49 @@ async def test_a_scrub_finds_the_damaged_node_and_emptying_it_mends_it(tmp_path)
         trio.swap_disk(1, None)
         trio.start(1)
         await scrub_until(store, [])
+
+
+async def test_a_disk_lost_while_no_other_is_whole_stops_the_store_but_loses_nothing(tmp_path):
+    """The leader commits with a node that is still fetching old entries, while the third is down. Then its disk dies."""
+    leader, behind, fetching = 0, 1, 2
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        writes = [b"entry-%04d" % number for number in range(40)]
+        for data in writes[:20]:
+            await store.log.append(data)
+        await trio.wait_until_level()
+        for index in (fetching, behind, leader):
+            trio.processes[index].terminate()
+            trio.processes[index].wait()
+        trio.kill(0, 1, 2)
+        flip_a_bit(trio.nodes[leader].data_folder, b"entry-0010", 3)  # so that the fetch cannot finish
+        for index in (leader, behind):
+            vouch_for_disk(trio.nodes[index].folder)
+        trio.start(leader, behind)
+        while await trio.leader("LOG") != leader:
+            await trio.call("LOG", "LEADER.STEPDOWN", {})
+            await asyncio.sleep(2)
+        trio.swap_disk(fetching, None)
+        trio.start(fetching)
+        async with asyncio.timeout(60):
+            while "loading message for catchup" not in trio.nodes[leader].server_log.read_text():
+                await asyncio.sleep(0.1)
+        trio.kill(behind)
+        for data in writes[20:]:
+            await store.log.append(data)
+        trio.kill(leader, fetching)
+        trio.swap_disk(leader, None)
+        trio.start(0, 1, 2)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(trio.connect(), 20)
+
+        trio.kill(0, 1, 2)
+        source, target = (trio.nodes[index].data_folder / "jetstream/$G/streams/LOG" for index in (behind, fetching))
+        shutil.rmtree(target)
+        shutil.copytree(source, target)
+        trio.start(0, 1, 2)
+        await asyncio.wait_for(trio.connect(), 90)
+        assert [entry.data for entry in await read_log(store)] == writes
 
 
 async def scrub_until(store: Store, findings: list[str]) -> None:

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from fleettune.errors import UserError
 from fleettune.store.gate import vouch_for_disk
 from fleettune.store.positions import read_positions
 from tests.support.store import Trio, running_trio
@@ -118,6 +119,8 @@ async def test_the_operator_can_go_on_without_a_node_that_will_never_return(tmp_
         assert [entry.data for entry in await read_log(store)] == [b"before", b"after"]
 
         trio.swap_disk(0, None)  # a new machine takes the lost one's place
+        with pytest.raises(UserError):
+            vouch_for_disk(trio.nodes[0].folder)
         trio.start(0)
         await trio.wait_until_level()
         assert await (await trio.connect(only=0)).blobs.get(key) == b"weights"

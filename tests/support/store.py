@@ -23,8 +23,8 @@ from pathlib import Path
 import psutil
 
 from fleettune.store.client import Store
-from fleettune.store.layout import Address
-from fleettune.store.link import Link
+from fleettune.store.layout import READ_PREFIX, Address
+from fleettune.store.link import Link, NoAnswer, status_of
 from fleettune.store.node import StoreNode, run_store_node
 from fleettune.store.provision import provision
 from fleettune.store.server import running_server
@@ -141,9 +141,10 @@ class Trio:
     async def wait_until_level(self) -> None:
         """Until all three nodes serve, and have caught up."""
         async with asyncio.timeout(120):
-            for stream in self.nodes[0].streams:
-                while not _is_level(await self.call(stream, "INFO", {})):
-                    await asyncio.sleep(0.1)
+            for name in self.nodes[0].streams:
+                async with self.stream(name) as stream:
+                    while not (_is_level(await stream.call("INFO", {})) and await _all_serve(stream)):
+                        await asyncio.sleep(0.1)
 
     def server(self, index: int) -> psutil.Process | None:
         """The node's NATS server, if its gate has started it."""
@@ -186,6 +187,17 @@ async def running_trio(
 def _is_level(info: dict) -> bool:
     followers = info["cluster"].get("replicas", [])
     return len(followers) == 2 and all(each["current"] and 0 < each["active"] < 1.5e9 for each in followers)
+
+
+async def _all_serve(stream: Stream) -> bool:
+    """NATS calls a replica current once its Raft log is, even if it has yet to fetch the stream's older messages."""
+    last = (await stream.call("INFO", {}))["state"]["last_seq"]
+    request = json.dumps({"seq": last, "next_by_subj": ">"} if last else {"seq": 1}).encode()
+    try:
+        replies = [await link.request(f"{READ_PREFIX}.{stream.name}", request, 1.0) for link in stream.links]
+    except NoAnswer:
+        return False
+    return len({status_of(reply) for reply in replies}) == 1
 
 
 def _free_ports(count: int) -> list[int]:

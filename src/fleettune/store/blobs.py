@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.layout import BLOB_PREFIX, CHUNK_BYTES, READ_PREFIX
 from fleettune.store.link import Link, NoAnswer, status_of
-from fleettune.store.stream import PATIENCE_S, RETRY_PAUSE_S, Stream
+from fleettune.store.stream import PATIENCE_S, RETRY_PAUSE_S, SCRUB_TRIES, Stream
 
 logger = logging.getLogger(__name__)
 
@@ -80,16 +80,18 @@ class Blobs:
         return sorted(keys)
 
     async def scrub(self) -> list[str]:
-        suspects = []
-        for key in await self.keys():
-            stream = self._stream_of(key)
-            for link in stream.links:
-                try:
-                    await self._read(stream, link, key)
-                except (NoAnswer, BlobMissing):
-                    suspects.append((link.address, key))
+        suspects = [(link, key) for key in await self.keys() for link in self._stream_of(key).links]
+        for _ in range(SCRUB_TRIES):
+            suspects = [(link, key) for link, key in suspects if not await self._supplies(link, key)]
         kept = set(await self.keys())
-        return [f"{address} cannot supply the blob {key}" for address, key in suspects if key in kept]
+        return [f"{link.address} cannot supply the blob {key}" for link, key in suspects if key in kept]
+
+    async def _supplies(self, link: Link, key: str) -> bool:
+        try:
+            await self._read(self._stream_of(key), link, key)
+        except (NoAnswer, BlobMissing):
+            return False
+        return True
 
     def _stream_of(self, key: str) -> Stream:
         if not _KEY.fullmatch(key):

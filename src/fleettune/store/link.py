@@ -80,9 +80,9 @@ class Link:
             return await self._next_reply(replies, timeout)
 
     async def request_batch(self, subject: str, data: bytes, timeout: float) -> list[Msg]:
-        """The replies up to the status that ends them."""
+        """The replies up to the status that ends them, or as many as came, if any."""
         batch = []
-        with self._replies() as (reply_subject, replies):
+        with self._replies() as (reply_subject, replies), suppress(NoAnswer):
             await self.send(subject, data, reply_subject)
             while status_of(reply := await self._next_reply(replies, timeout)) is None:
                 batch.append(reply)
@@ -121,7 +121,7 @@ class Link:
     async def _stay_connected(self) -> None:
         failures = 0
         while True:
-            client = Client()
+            client = _PromptClient()
             try:
                 await self._dial(client)
                 failures = 0
@@ -132,7 +132,9 @@ class Link:
             finally:
                 self._client = None
                 self.give_up_waiting()
-                await _discard(client)
+                with suppress(Exception):
+                    async with asyncio.timeout(2 * _WATCH_S):
+                        await client.close()
             await asyncio.sleep(_REDIAL_S[min(failures, len(_REDIAL_S) - 1)])
             failures += 1
 
@@ -158,20 +160,21 @@ class Link:
         logger.debug("store node %s: %s", self.address, self.trouble)
 
 
-async def _discard(client: Client) -> None:
-    """With unsent data and a dead or silent node, the client's own closing hangs or fails, and leaves tasks behind."""
-    subscriptions = list(client._subs.values())
-    writer = getattr(client._transport, "_io_writer", None)
-    try:
-        with suppress(Exception):
-            async with asyncio.timeout(_WATCH_S):
-                await client.close()
-    finally:
-        for subscription in subscriptions:
-            subscription._stop_processing()
-        if writer is not None:
-            with suppress(Exception):
-                writer.transport.abort()
+class _PromptClient(Client):
+    """The stock client waits for its socket to drain before it closes, which hangs or fails if the node is gone."""
+
+    async def _close(self, status: int, do_cbs: bool = True) -> None:
+        writer = getattr(self._transport, "_io_writer", None)
+        if writer is not None and not writer.is_closing():
+            writer.writelines(self._pending)
+            asyncio.get_running_loop().call_later(_WATCH_S, _abort, writer.transport)
+        self._pending, self._pending_data_size = [], 0
+        await super()._close(status, do_cbs)
+
+
+def _abort(transport: asyncio.WriteTransport) -> None:
+    with suppress(AttributeError):  # asyncio's way of saying that it has closed already
+        transport.abort()
 
 
 def _as_callback(listener: Listener) -> Callable[[Msg], Awaitable[None]]:

@@ -17,8 +17,8 @@ from typing import NamedTuple
 from nats.aio.msg import Msg
 
 from fleettune.store.layout import LARGEST_MESSAGE, LOG_ECHO, LOG_SUBJECT, READ_PREFIX
-from fleettune.store.link import Link, NoAnswer
-from fleettune.store.stream import RETRY_PAUSE_S, Stream
+from fleettune.store.link import Link
+from fleettune.store.stream import RETRY_PAUSE_S, SCRUB_TRIES, Stream
 
 logger = logging.getLogger(__name__)
 
@@ -95,11 +95,12 @@ class Log:
 
     async def scrub(self) -> list[str]:
         last, findings = await self.last_sequence(), []
-        await asyncio.sleep(_QUIET_S)  # a healthy replica is only a moment behind
         for link in self._stream.links:
-            after = 0
-            while after < last and (entries := await self._read_from(link, after)):
-                after += len(entries)
+            after = failures = 0
+            while after < last and failures < SCRUB_TRIES:
+                entries = await self._read_from(link, after)
+                after, failures = after + len(entries), 0 if entries else failures + 1
+                await asyncio.sleep(failures * _QUIET_S)
             if after < last:
                 findings.append(f"{link.address} cannot supply entry {after + 1} of the log")
         return findings
@@ -125,10 +126,7 @@ class Log:
 
     async def _read_from(self, link: Link, after: int) -> list[Entry]:
         request = json.dumps({"seq": after + 1, "next_by_subj": LOG_SUBJECT, **_BATCH}).encode()
-        try:
-            batch = await link.request_batch(f"{READ_PREFIX}.{self._stream.name}", request, self._stream.attempt_s)
-        except NoAnswer:
-            return []
+        batch = await link.request_batch(f"{READ_PREFIX}.{self._stream.name}", request, self._stream.attempt_s)
         entries: list[Entry] = []
         for entry in map(_entry, batch):
             if entry.sequence != (expected := after + len(entries) + 1):

@@ -14,6 +14,7 @@ from fleettune.store.link import Link, NoAnswer
 
 PATIENCE_S = 30.0  # an election takes up to 9 s, and may have to be held twice
 RETRY_PAUSE_S = 0.1
+SCRUB_TRIES = 3  # a sound replica may be slow, or a moment behind
 
 _ELECTED = "$JS.EVENT.ADVISORY.STREAM.LEADER_ELECTED"
 _FULL = ("maximum bytes exceeded", "insufficient resources", "insufficient storage")
