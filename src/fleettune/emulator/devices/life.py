@@ -31,6 +31,8 @@ class Life:
     fixed_bytes: int
     bytes_per_mb: float
     tap: int | None
+    lines: tuple[int, int] | None
+    """A pipe with a byte for each free line, on a machine that cannot have all its devices connected at once."""
 
     def old_disk(self, spec: DeviceSpec) -> Path:
         return self.share.scratch / "devices" / spec.id
@@ -50,6 +52,7 @@ class Life:
 
         setting = links.Setting(spec, self.share.device_folder(spec), self.board, row)
         setting.folder.mkdir(parents=True, exist_ok=True)
+        (setting.folder / "history.jsonl").touch()
         restarted_on = int(row["ready"])
         link = self._link(GrpcLink(credentials), setting, restarted_on)
         device = Device(
@@ -76,6 +79,8 @@ class Life:
     def _link(self, link: Link, setting: links.Setting, restarted_on: int) -> Link:
         """From the socket inwards."""
         spec = setting.spec
+        if self.lines is not None:
+            link = links.Rationed(link, setting, self.lines)
         if spec.clock_skew_s:
             link = links.Skewed(link, setting)
         if self.tap is not None:

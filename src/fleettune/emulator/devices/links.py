@@ -87,6 +87,24 @@ class Tapped(Wrapper):
         return self.inner.call(address, call, request, timeout_s)
 
 
+class Rationed(Wrapper):
+    """Holds one of the machine's lines from its first call until it hangs up."""
+
+    def __init__(self, inner: Link, setting: Setting, lines: tuple[int, int]) -> None:
+        super().__init__(inner, setting)
+        self._take, self._give_back = lines
+        self._held = b""
+
+    def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
+        self._held = self._held or os.read(self._take, 1)
+        return self.inner.call(address, call, request, timeout_s)
+
+    def hang_up(self) -> None:
+        super().hang_up()
+        os.write(self._give_back, self._held)
+        self._held = b""
+
+
 class Skewed(Wrapper):
     """Sets the device's wall clock wrong, except inside gRPC, whose deadlines must agree with its C core's clock."""
 
@@ -185,4 +203,5 @@ class Restarting(Wrapper):
         spec = self.spec
         if point == spec.restart_point and self.setting.has_trained(spec.restart_at) and self.first_time_tonight():
             self.setting.note("restart", point=point, disk=spec.restart_disk)
+            self.hang_up()
             os._exit(RESTART_CODE)
