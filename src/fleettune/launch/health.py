@@ -1,13 +1,14 @@
 """Asks servers how they are, as any probe would."""
 
 import asyncio
-import json
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import aiohttp
+
 from fleettune.launch.cluster import LOOPBACK, Server
 
-_PATIENCE_S = 5
+_PATIENCE = aiohttp.ClientTimeout(5)
 
 
 class Health(NamedTuple):
@@ -19,15 +20,10 @@ async def health_of(server: Server, is_local: bool) -> Health:
     """This machine may not be able to reach itself by the name that others use."""
     host = LOOPBACK if is_local and server.listen_host == "0.0.0.0" else server.host
     try:
-        async with asyncio.timeout(_PATIENCE_S):
-            reader, writer = await asyncio.open_connection(host, server.monitor_port)
-            try:
-                writer.write(b"GET /health HTTP/1.0\r\n\r\n")
-                answer = json.loads((await reader.read()).partition(b"\r\n\r\n")[2])
-            finally:
-                writer.close()
+        async with aiohttp.request("GET", f"http://{host}:{server.monitor_port}/health", timeout=_PATIENCE) as reply:
+            answer = await reply.json()
         return Health(answer["pid"], answer["trouble"])
-    except (OSError, ValueError, KeyError):
+    except (aiohttp.ClientError, OSError, ValueError, KeyError):
         return Health(None, "it does not answer")
 
 

@@ -1,22 +1,21 @@
 """A server's /health and /metrics. They are answered on its event loop, so a server that hangs fails its check."""
 
 import asyncio
-import json
 import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 
+from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, REGISTRY, generate_latest
 from prometheus_client.core import GaugeMetricFamily, Metric
 
 from fleettune.errors import UserError
 from fleettune.launch.cluster import Server
 
-_PATIENCE_S = 5
+_IDLE_S = 75
 _FRESH_S = 0.5
-_LONGEST_REQUEST = 4096
 
 
 @dataclass
@@ -48,32 +47,28 @@ class Monitor:
 
     @asynccontextmanager
     async def listening(self) -> AsyncIterator[None]:
-        host, port = self._server.listen_host, self._server.monitor_port
+        host, port, site = self._server.listen_host, self._server.monitor_port, web.Application()
+        site.add_routes([web.get("/health", self._health), web.get("/metrics", self._metrics)])
+        runner = web.AppRunner(site, access_log=None, keepalive_timeout=_IDLE_S, shutdown_timeout=_FRESH_S)
+        await runner.setup()
         try:
-            listener = await asyncio.start_server(self._answer, host, port, limit=_LONGEST_REQUEST)
+            await web.TCPSite(runner, host, port).start()
         except OSError:
-            raise UserError(
-                f"Cannot listen on {host}:{port}: stop what is using that port, or choose another."
-            ) from None
-        with closing(listener):
+            raise UserError(f"Cannot listen on {host}:{port}: stop what is using it, or choose another port.") from None
+        try:
             yield
+        finally:
+            await runner.cleanup()
 
-    async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        # aiohttp would do this too, for a fifth more memory in every server.
-        with closing(writer), suppress(OSError, EOFError, asyncio.LimitOverrunError):
-            request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), _PATIENCE_S)
-            status, kind, body = await self._page(request)
-            head = f"HTTP/1.0 {status}\r\nContent-Type: {kind}\r\nContent-Length: {len(body)}\r\n\r\n"
-            writer.write(head.encode() + body)
+    async def _health(self, _: web.Request) -> web.Response:
+        trouble = (await self._read()).trouble
+        answer = {"name": self._server.name, "pid": os.getpid(), "trouble": trouble}
+        return web.json_response(answer, status=503 if trouble else 200)
 
-    async def _page(self, request: bytes) -> tuple[str, str, bytes]:
-        if request.startswith(b"GET /metrics "):
-            return "200 OK", CONTENT_TYPE_PLAIN_0_0_4, generate_latest(await self._read())
-        if request.startswith(b"GET /health "):
-            trouble = (await self._read()).trouble
-            body = json.dumps({"name": self._server.name, "pid": os.getpid(), "trouble": trouble}) + "\n"
-            return "503 Service Unavailable" if trouble else "200 OK", "application/json", body.encode()
-        return "404 Not Found", "text/plain", b"There are /health and /metrics.\n"
+    async def _metrics(self, _: web.Request) -> web.Response:
+        return web.Response(
+            body=generate_latest(await self._read()), headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4}
+        )
 
     async def _read(self) -> Reading:
         async with self._one_at_a_time:
