@@ -24,7 +24,9 @@ def nights(tmp_path):
     script.hand_in(twice, update)
     script.hand_in(broken, script.train(broken, 20), r.Refusal(broken.number, Reason.NOT_FINITE, "NaN"))
     script.fault("aggregator", "kill", "aggregator0")
-    script.now += 6
+    script.now += 4
+    script.propose(r.Takeover(cluster, "aggregator1", 2))
+    script.now += 2
     script.leg("whole", cluster, 16)
     script.leg("late", cluster, 10)
     late = script.seat("late", cluster)
@@ -76,6 +78,7 @@ def test_an_idle_split_server_still_counts_as_a_core(nights):
 
 def test_pauses_and_concurrency(nights):
     assert [(fault["at_s"], fault["pause_s"]) for fault in nights[0]["faults"]] == [(2.0, 7.0)]
+    assert nights[0]["faults"][0]["pauses_s"]["taking_over"] == 4.0
     assert nights[0]["most_training_at_once"] == 2
 
 

@@ -111,7 +111,8 @@ class Script:
         self._merged[blob], self._merged[carry] = version, momentum
         probes = (probe.tolist() for probe in (total, momentum, residual, version))
         sums = r.Arithmetic(*probes, DECAY, 0.0, 1.0, 0.0, 1e-5, 1e-5)
-        self.propose(r.Publish(name, 1, cluster.head.generation, blob, carry, 32, weights, self.now, sums, dropped))
+        parent = cluster.head.generation
+        self.propose(r.Publish(name, cluster.term, parent, blob, carry, 32, weights, self.now, sums, dropped))
 
     def fault(self, role: str, action: str, node: str, for_s: float | None = 5) -> None:
         fault = {"t": self.now, "role": role, "action": action, "nodes": [node], "for_s": for_s}

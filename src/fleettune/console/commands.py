@@ -1,12 +1,14 @@
 """The commands that look at a running cluster. Neither changes anything."""
 
 import json
+import os
 import secrets
 from pathlib import Path
 
 import click
 
 from fleettune.errors import UserError
+from fleettune.launch.children import ONE_THREAD
 from fleettune.operator.options import cluster_option, json_option
 
 
@@ -44,6 +46,7 @@ def dashboard(cluster_file: Path, host: str, port: int, token: str | None) -> No
 
     It speaks plain HTTP. To reach it across a network that you do not trust, use an SSH tunnel or a TLS proxy.
     """
+    os.environ.update(ONE_THREAD)  # before numpy loads: on a busy machine its threads make the map far slower
     import asyncio
     from contextlib import suppress
     from urllib.parse import quote

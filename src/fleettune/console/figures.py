@@ -2,7 +2,7 @@
 
 import csv
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +26,7 @@ class Run:
         self.emulation = Emulation.read(folder)
         self.ledger = lines.Transcript.read(folder / "ledger.jsonl")
         self.updates = {line.update: line for line in self.ledger.of(lines.Update)}
+        self.takeovers = self.ledger.of(lines.Takeover)
         self.tasks = _true_tasks(Path(self.emulation.workload) / "truth.csv")
         self.devices = DeviceNights(self.ledger)
         self.trends = Trends()
@@ -93,7 +94,7 @@ def _night(run: Run, measured: Night) -> Figures:
         "devices_moved": len({move.device for move in run.trends.nights[number].moves}),
         "refusals": dict(run.refusals[number].most_common()),
         "lines": dict(run.lines_read[number]),
-        "faults": [_fault(fault, ledger, timings, opened_at) for fault in measured.faults],
+        "faults": [_fault(fault, run, ledger, timings) for fault in measured.faults],
         "devices": {device: _device(night, opened_at) for device, night in fleet.items()},
     }
 
@@ -168,8 +169,8 @@ def _clustering(fleet: Mapping[str, DeviceNight], tasks: Mapping[str, str]) -> F
     return {"accuracy": accuracy, "devices": len(judged), "cluster_of_task": homes, "devices_by_task": dict(table)}
 
 
-def _fault(fault: Fault, ledger: lines.Transcript, timings: Timings, opened_at: float) -> Figures:
-    """`pause_s` is the worst of three: the whole fleet's, one update's, and that of a device whose server failed."""
+def _fault(fault: Fault, run: Run, ledger: lines.Transcript, timings: Timings) -> Figures:
+    """`pause_s` is the worst of four: the fleet's, an update's, a stranded device's and an ownerless cluster's."""
     until = fault.t + (fault.for_s or 0) + AFTERMATH_S
     latencies = timings.latencies(fault.t, until)
     saved_at = [update.t for update in ledger.of(lines.Update) if not update.carried]
@@ -179,9 +180,10 @@ def _fault(fault: Fault, ledger: lines.Transcript, timings: Timings, opened_at: 
         "nothing_saved": longest_gap(saved_at, fault.t, until),
         "acknowledgement": (latencies["acknowledgement"] or {}).get("longest", 0) / 1000,
         "leaving_the_server": max(0.0, timings.last_given_up(stranded) - fault.t),
+        "taking_over": _until_taken_over(fault, run.takeovers, until),
     }
     return {
-        "at_s": round(fault.t - opened_at, 3),
+        "at_s": round(fault.t - run.trends.nights[ledger.lines[0].night].opened_at, 3),
         "role": fault.role,
         "action": fault.action,
         "nodes": fault.nodes,
@@ -190,6 +192,12 @@ def _fault(fault: Fault, ledger: lines.Transcript, timings: Timings, opened_at: 
         "pauses_s": {name: round(seconds, 3) for name, seconds in pauses.items()},
         "latency_ms": latencies,
     }
+
+
+def _until_taken_over(fault: Fault, takeovers: Sequence[lines.Takeover], until: float) -> float:
+    owners = {takeover.cluster: takeover.aggregator for takeover in takeovers if takeover.t <= fault.t}
+    first_after = {takeover.cluster: takeover.t for takeover in reversed(takeovers) if fault.t < takeover.t <= until}
+    return max((t - fault.t for cluster, t in first_after.items() if owners.get(cluster) in fault.nodes), default=0.0)
 
 
 def _true_tasks(path: Path) -> dict[int, dict[str, str]]:

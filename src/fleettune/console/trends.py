@@ -83,8 +83,8 @@ class Trends:
 def _in_words(line: lines.AnyLine) -> str | None:
     match line:
         case lines.Regrouped(founded=founded, ended=ended, why=why) if founded or ended:
-            changes = [f"{name} founded" for name in founded] + [f"{name} ended" for name in ended]
-            return f"{', '.join(changes)}: {why}"
+            changes = (f"{', '.join(names)} {how}" for names, how in ((founded, "founded"), (ended, "ended")) if names)
+            return f"{'; '.join(changes)}: {why}"
         case lines.Takeover(cluster=cluster, aggregator=aggregator, term=term) if term > 1:
             return f"{aggregator} took over {cluster}"
         case lines.Version(cause="rollback", cluster=cluster, origin=(_, version)):

@@ -1,0 +1,54 @@
+# An audit that can fail
+
+**The problem.** A check that always says "held" is worth nothing, and a correct system cannot show that its check works.
+So most of the effort went into making the checks fail.
+
+## Where the evidence comes from
+
+The log holds proposals, and only the rules know which were accepted. There were two ways to get `ledger.jsonl`: write the
+rules a second time, or replay the real ones and record what they did. I chose the second, and did not build the first: a
+second copy by the same hands has the same mistakes, and drifts. Independence comes from elsewhere. The export reads updates
+and versions off the state after each record, so a broken rule writes down its own crime. The checks then know nothing of the
+rules, and compare that file with what devices and split servers wrote.
+
+## Ids are not enough
+
+An aggregator that sums an update twice and names it once has a perfect ledger. So every merge is redone on 64-value linear
+probes, and the exported adapters are probed from their files, which ties the chain to something that no server reported.
+
+Measured on two nights of 200 devices (73 merges, 958 updates, two faults, some devices misbehaving): the worst error in a sum
+was 1.5% of its tolerance, and the smallest update was 17 times its tolerance. Any one update lost or doubled would have shown.
+
+Two holes turned up on reading the identities. The aggregator states its own tolerance, so the audit now counts updates
+that are too small for that tolerance to expose. And the residual is defined as target minus version, so *any* version
+satisfies the identity with the right residual. The audit now bounds the residual by the share that recompression says it
+dropped, times 4; the worst real ratio was 1.0.
+
+## Searching the traffic
+
+The first plan was a capture file for each device, searched afterwards. That is about 0.5 GB for 300 devices with 200 examples,
+and terabytes for a full night (projected). So requests are searched as they stream by. Sixteen canaries make 336 patterns, and
+one Aho-Corasick automaton finds them all at 375 MB/s on one core (measured). A canary's first and last tokens are left out,
+because they merge with the text around them. Patterns under 8 bytes are left out too: tensors would hold them by chance.
+
+## Breaking things on purpose
+
+- Seven broken systems run as real processes (`tests/audit/sabotage`), at least one for each promise. Each must break exactly
+  the promises expected. A sound system on the same workload must pass with every count above zero.
+- Thirty-three single falsehoods are planted in a scripted run, to reach the checks that those seven do not.
+
+## The property test was weaker than it looked
+
+A Hypothesis state machine proposes records from stale states, late and repeatedly. It reproduced one hole, first seen by
+reading: an update with zero steps made the version that held it divide by zero, in every replica and at every replay. Split
+servers refuse such a leg, but a rule must never be able to raise, so it was mended there too.
+
+Then I removed or bent 14 of the rules' guards, one at a time. **The first version of the test missed four**, the fence against
+a deposed aggregator among them. Random moves almost never line up a merge, a rival and a late landing. A move that pauses an
+aggregator in mid-merge, and devices whose disk is ahead of the ledger, caught those four, but the shift in the random stream
+lost another: two live legs for one device. Handing in every unanswered leg at the end caught that. Now all 14 fail.
+
+## Size
+
+On a scripted night of 40,000 devices and 520,000 lines, the audit took 17 s and 570 MB, and the report 17 s and 560 MB, each
+on one core (measured once). Histories are read one device at a time.
