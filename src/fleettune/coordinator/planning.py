@@ -7,6 +7,7 @@ from typing import NamedTuple
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_bytes, device_flops, server_flops
+from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import Recipe
 from fleettune.store.ledger.records import Plan
 from fleettune.wire import fleet_pb2 as pb
@@ -111,8 +112,9 @@ class Planner:
 
 
 def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share: float) -> float:
-    """Both ways together: two tensors of every position, and three of the scored ones."""
-    return positions * (2 + 3 * answer_share) * encoded_size((1, config.width), codec)
+    """Both ways together: two tensors of every position, and a prediction and a gradient for the scored ones."""
+    row = 1, config.width
+    return positions * ((2 + answer_share) * encoded_size(row, codec) + answer_share * prediction_size(row, codec))
 
 
 def smallest_plan_bytes(config: ModelConfig, recipe: Recipe, token_limit: int) -> int:

@@ -10,7 +10,8 @@ from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.footprint import device_flops
-from fleettune.model.halves import DeviceHalf, Prediction
+from fleettune.model.halves import DeviceHalf
+from fleettune.model.prediction import EncodedPrediction, decode_prediction
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
@@ -64,16 +65,11 @@ class Leg:
         forward = self._call(calls.FORWARD, request)
         check_stamp(forward.stamp, stamp)
         answers, width = layout.answer_positions, self._base.config.width
-        loss, gradient_AD = half.loss(
-            Prediction(
-                self._decode(forward.mean_row, answers, width),
-                self._decode(forward.hidden, answers, width),
-                self._decode(forward.log_sum_exp, answers),
-            )
-        )
-        backward = self._call(
-            calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec))
-        )
+        prediction = EncodedPrediction(forward.mean_row, forward.hidden, forward.log_sum_exp)
+        with refusing_bad_tensors():
+            loss, gradient_AD = half.loss(decode_prediction(prediction, (answers, width), self._codec))
+        gradient = encode(gradient_AD, self._codec)
+        backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=gradient))
         check_stamp(backward.stamp, stamp)
         half.backward(self._decode(backward.gradient, layout.positions, width))
 
@@ -83,7 +79,7 @@ class Leg:
         self._computing_s += (computing_s := time.thread_time() - cpu_s)
         self._waiting_s.append(self.step_s[-1] - computing_s - forward.server_s - backward.server_s)
         self._positions += layout.positions
-        self._bytes += len(hidden) + len(backward.gradient) + 3 * len(forward.hidden)
+        self._bytes += sum(map(len, (hidden, *prediction, gradient, backward.gradient)))
 
     def close(self, half: DeviceHalf) -> pb.HandInRequest:
         started = time.monotonic()

@@ -52,9 +52,22 @@ def encode(array: Floats, codec: Codec) -> bytes:
         return _encode_half(rows) if codec == Codec.HALF else _encode_blocks(rows, codec)
 
 
+def encode_and_round(array: Floats, codec: Codec) -> tuple[bytes, Floats]:
+    """The bytes, and the array as the receiver will see it."""
+    data = encode(array, codec)
+    return data, _decode(data, array.shape, codec)
+
+
 def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Floats:
     if len(data) != encoded_size(shape, codec):
         raise BadTensor(f"{len(data)} bytes are not a tensor of shape {shape} in {Codec(codec).name}")
+    array = _decode(data, shape, codec)
+    if not np.isfinite(array).all():
+        raise BadTensor("a value is not finite")
+    return array
+
+
+def _decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Floats:
     with np.errstate(all="ignore"):
         if codec == Codec.EXACT or len(shape) < 2 or not data:
             array = np.frombuffer(data, "<f4").astype(np.float32)
@@ -62,8 +75,6 @@ def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Fl
             array = _decode_half(data, math.prod(shape[:-1]))
         else:
             array = _decode_blocks(data, math.prod(shape[:-1]), shape[-1], codec)
-    if not np.isfinite(array).all():
-        raise BadTensor("a value is not finite")
     return array.reshape(shape)
 
 

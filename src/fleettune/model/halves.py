@@ -10,16 +10,9 @@ from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Layout
 from fleettune.model.layer import Graph
+from fleettune.model.prediction import Prediction
 from fleettune.model.stack import Stack
 from fleettune.model.weights import Weight
-
-
-class Prediction(NamedTuple):
-    """All of the head's work that needs no label."""
-
-    mean_row_AD: Floats  # the head's rows, weighted by the softmax
-    hidden_AD: Floats  # what the head was given
-    log_sum_exp_A: Floats
 
 
 class DeviceHalf:

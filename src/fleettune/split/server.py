@@ -16,6 +16,7 @@ from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode, encode, encoded_size
 from fleettune.model.engine import Engine
 from fleettune.model.footprint import server_flops
+from fleettune.model.prediction import encode_prediction
 from fleettune.split.batcher import Batcher
 from fleettune.split.room import Room
 from fleettune.split.seat import Seat
@@ -168,13 +169,8 @@ class SplitServer:
             seat.half, hidden_TD, layout, self.room.keep_graph(seat, layout.positions)
         )
         seat.in_flight = layout
-        return pb.ForwardReply(
-            stamp=seat.stamp,
-            mean_row=encode(prediction.mean_row_AD, codec),
-            hidden=encode(prediction.hidden_AD, codec),
-            log_sum_exp=encode(prediction.log_sum_exp_A, codec),
-            server_s=time.monotonic() - started,
-        )
+        tensors = encode_prediction(prediction, codec)._asdict()
+        return pb.ForwardReply(stamp=seat.stamp, **tensors, server_s=time.monotonic() - started)
 
     async def _backward(self, seat: Seat, layout: Layout, gradient_AD: Floats) -> pb.BackwardReply:
         started, stamp, ticket = time.monotonic(), seat.stamp, seat.ticket

@@ -1,0 +1,54 @@
+"""What a split server sends down after a forward pass, and how it travels.
+
+The gradient is the mean row minus the label's row. As the model learns, the two come close, and eight bits of the
+mean row would leave mostly rounding. The hidden state serves only to report the loss. So under either block codec the
+mean row gets eight bits and then four more for what those missed, and the hidden state gets four.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.model.arrays import Floats
+from fleettune.model.codec import Codec, decode, encode, encode_and_round, encoded_size
+
+_BLOCK_CODECS = (Codec.INT8, Codec.INT4)
+
+
+class Prediction(NamedTuple):
+    """All of the head's work that needs no label."""
+
+    mean_row_AD: Floats  # the head's rows, weighted by the softmax
+    hidden_AD: Floats  # what the head was given
+    log_sum_exp_A: Floats
+
+
+class EncodedPrediction(NamedTuple):
+    mean_row: bytes
+    hidden: bytes
+    log_sum_exp: bytes
+
+
+def encode_prediction(prediction: Prediction, codec: Codec) -> EncodedPrediction:
+    if codec not in _BLOCK_CODECS:
+        return EncodedPrediction(*(encode(array, codec) for array in prediction))
+    mean_row_AD, hidden_AD, log_sum_exp_A = prediction
+    coarse, coarse_AD = encode_and_round(mean_row_AD, Codec.INT8)
+    hidden, rounded_AD = encode_and_round(hidden_AD, Codec.INT4)
+    # Moving the log-sum-exp as rounding moved the mean logit leaves the loss an error in proportion to its gradient.
+    log_sum_exp_A = log_sum_exp_A + np.vecdot(rounded_AD - hidden_AD, mean_row_AD)
+    return EncodedPrediction(coarse + encode(mean_row_AD - coarse_AD, Codec.INT4), hidden, encode(log_sum_exp_A, codec))
+
+
+def decode_prediction(data: EncodedPrediction, shape: tuple[int, int], codec: Codec) -> Prediction:
+    log_sum_exp_A = decode(data.log_sum_exp, shape[:1], codec)
+    if codec not in _BLOCK_CODECS:
+        return Prediction(decode(data.mean_row, shape, codec), decode(data.hidden, shape, codec), log_sum_exp_A)
+    split = encoded_size(shape, Codec.INT8)
+    mean_row_AD = decode(data.mean_row[:split], shape, Codec.INT8) + decode(data.mean_row[split:], shape, Codec.INT4)
+    return Prediction(mean_row_AD, decode(data.hidden, shape, Codec.INT4), log_sum_exp_A)
+
+
+def prediction_size(shape: tuple[int, int], codec: Codec) -> int:
+    parts = (Codec.INT8, Codec.INT4, Codec.INT4) if codec in _BLOCK_CODECS else (codec, codec)
+    return sum(encoded_size(shape, part) for part in parts) + encoded_size(shape[:1], codec)
