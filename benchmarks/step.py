@@ -21,7 +21,8 @@ from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.config import ModelConfig
 from fleettune.model.engine import Engine
-from fleettune.model.halves import DeviceHalf, Prediction
+from fleettune.model.halves import DeviceHalf
+from fleettune.model.prediction import decode_prediction, encode_prediction
 
 VERSION_RANK, SERVER_RANK, RATE = 32, 16, 1e-3
 
@@ -82,7 +83,10 @@ def train(engine: Engine, version: Adapter, legs: list[list[Batch]], cut: int, r
             hidden_TD = clock.send(hidden_TD, "device", "server")
             with clock.on("server step"):
                 [prediction] = engine.forward([(server, hidden_TD, batch.layout, keep_graph)])
-            prediction = Prediction(*(clock.send(array, "server", "device") for array in prediction))
+            with clock.on("server codec"):
+                data = encode_prediction(prediction, Codec.INT8)
+            with clock.on("device codec"):
+                prediction = decode_prediction(data, prediction.hidden_AD.shape, Codec.INT8)
             with clock.on("device step"):
                 _, gradient_AD = device.loss(prediction)
             gradients.append(clock.send(gradient_AD, "device", "server"))

@@ -1,6 +1,8 @@
 """Each codec's bytes and time for a step, and how far it turns the gradient, on a trained adapter.
 
-    python benchmarks/step_codecs.py EXAMPLES.jsonl      (a few hundred lines or more, such as a workload's held-out file)
+    python benchmarks/step_codecs.py EXAMPLES.jsonl
+
+Give it a few hundred lines or more, such as a workload's held-out file.
 """
 
 import json
@@ -16,8 +18,9 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.engine import Engine
-from fleettune.model.halves import DeviceHalf, Prediction
+from fleettune.model.halves import DeviceHalf
 from fleettune.model.optimizer import Optimizer
+from fleettune.model.prediction import Prediction, decode_prediction, encode_prediction
 from fleettune.model.tokens import Encoder
 
 BASE, RANK, BATCH = BaseModel(SMALL_MODEL), 16, 8
@@ -40,13 +43,20 @@ class Link:
         self.bytes, self.seconds = self.bytes + len(data), self.seconds + time.thread_time() - started
         return array
 
+    def send_prediction(self, prediction: Prediction, codec: Codec) -> Prediction:
+        started = time.thread_time()
+        data = encode_prediction(prediction, codec)
+        prediction = decode_prediction(data, prediction.hidden_AD.shape, codec)
+        self.bytes, self.seconds = self.bytes + sum(map(len, data)), self.seconds + time.thread_time() - started
+        return prediction
+
 
 def leg(version: Adapter, batches: list[Batch], cut: int, codecs: tuple[Codec, Codec], link: Link) -> Adapter:
     (forward, backward), engine = codecs, Engine(BASE)
     device, server = DeviceHalf(BASE, version, cut, RANK, 0.003), engine.open(engine.load(version, RANK), cut, 0.003)
     for batch in batches:
         prediction = server.forward(link.send(device.forward(batch), forward), batch.layout, True)
-        _, gradient_AD = device.loss(Prediction(*(link.send(array, forward) for array in prediction)))
+        _, gradient_AD = device.loss(link.send_prediction(prediction, forward))
         device.backward(link.send(server.backward(link.send(gradient_AD, backward)), backward))
     return device.change() | server.change()
 

@@ -26,7 +26,9 @@ CONFIG = BASE.config
 Tensors = dict[str, torch.Tensor]
 
 
-def layer(x_TD: torch.Tensor, frozen: Tensors, legs: list[Tensors], sizes: list[int], real_EL: torch.Tensor) -> torch.Tensor:
+def layer(
+    x_TD: torch.Tensor, frozen: Tensors, legs: list[Tensors], sizes: list[int], real_EL: torch.Tensor
+) -> torch.Tensor:
     """`real_EL` marks each example's positions in the padded form that attention wants."""
 
     def project(name: str, x: torch.Tensor) -> torch.Tensor:
@@ -67,7 +69,9 @@ def main(batch: int, together: int, steps: int, compiled: bool) -> None:
     }
 
     def factors(i: int) -> Tensors:
-        named = ((f"{name}.{side}", x) for name in PROJECTIONS for side, x in zip("ab", start.top(i, name), strict=True))
+        named = (
+            (f"{name}.{side}", x) for name in PROJECTIONS for side, x in zip("ab", start.top(i, name), strict=True)
+        )
         return {name: torch.tensor(x, requires_grad=True) for name, x in named}
 
     legs = {i: [factors(i) for _ in range(together)] for i in layers}
@@ -81,7 +85,9 @@ def main(batch: int, together: int, steps: int, compiled: bool) -> None:
         real_EL = torch.arange(max(whole.lengths)) < torch.tensor(whole.lengths)[:, None]
         x_TD, rows = torch.ones(whole.positions, CONFIG.width, requires_grad=True), real_EL.flatten().nonzero()[:, 0]
         for i in layers:
-            x_TD = run_layer(x_TD, frozen[i] | shared | {"rows": rows}, legs[i], [x.positions for x in layouts], real_EL)
+            x_TD = run_layer(
+                x_TD, frozen[i] | shared | {"rows": rows}, legs[i], [x.positions for x in layouts], real_EL
+            )
         hidden_AD = functional.rms_norm(x_TD[whole.answer_rows_A], [CONFIG.width], final_norm, CONFIG.norm_epsilon)
         with torch.no_grad():
             gradient_AD = (hidden_AD @ head.T).softmax(1) @ head / len(hidden_AD)
@@ -97,10 +103,14 @@ def main(batch: int, together: int, steps: int, compiled: bool) -> None:
         if index >= 0:
             seconds, tokens = seconds + time.thread_time() - started, tokens + sum(x.tokens for x in layouts)
             for x in layouts:
-                flops += x.positions * footprint.server_flops(CONFIG, CUT, SERVER_RANK, x.answer_positions / x.positions)
+                flops += x.positions * footprint.server_flops(
+                    CONFIG, CUT, SERVER_RANK, x.answer_positions / x.positions
+                )
             rates.append(matrix_rate())
     rate = harmonic_mean(rates)
-    click.echo(f"server: {tokens / seconds:,.0f} tokens/s; useful {flops / seconds / rate:.0%} of {rate / 1e9:.0f} GFLOP/s")
+    click.echo(
+        f"server: {tokens / seconds:,.0f} tokens/s; useful {flops / seconds / rate:.0%} of {rate / 1e9:.0f} GFLOP/s"
+    )
 
 
 if __name__ == "__main__":

@@ -7,7 +7,8 @@ from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.halves import Prediction, ServerHalf
-from fleettune.model.projection import Start
+from fleettune.model.heap import keep_freed_memory
+from fleettune.model.projection import Start, folds
 
 
 class Engine:
@@ -15,6 +16,8 @@ class Engine:
 
     def __init__(self, base: BaseModel) -> None:
         self.base = base
+        if folds(base.config):
+            keep_freed_memory()
 
     def load(self, version: Adapter, rank: int) -> Start:
         return Start(self.base, version, rank)

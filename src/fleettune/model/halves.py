@@ -12,16 +12,9 @@ from fleettune.model.batch import Batch, Layout
 from fleettune.model.kernels.interface import Norm
 from fleettune.model.kernels.portable import rms_norm, rms_norm_gradient
 from fleettune.model.layer import Graph
+from fleettune.model.prediction import Prediction
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
-
-
-class Prediction(NamedTuple):
-    """All of the head's work that needs no label."""
-
-    mean_row_AD: Floats  # the head's rows, weighted by the softmax
-    hidden_AD: Floats  # what the head was given
-    log_sum_exp_A: Floats
 
 
 class DeviceHalf:
