@@ -85,7 +85,7 @@ def main(examples: Path) -> None:
             server, device = np.reshape([x @ y for x, y in zip(ours, exact, strict=True)], (-1, 2)).mean(axis=0)
             click.echo(
                 f"cut {cut}, {name}: {link.bytes / sum(x.layout.tokens for x in held_out):.0f} bytes a token, "
-                f"{1e3 * link.seconds / len(held_out):.2f} ms a step, cosine {device:.5f} (device) {server:.5f} (server)"
+                f"{1e3 * link.seconds / len(held_out):.2f} ms a step, cosine {device:.4f} below, {server:.4f} above"
             )
 
 

@@ -8,10 +8,17 @@
 #include "attention.h"
 #include "layer.h"
 
-#define PARSE(tuple, ...) if (!PyArg_ParseTuple(tuple, __VA_ARGS__)) return 0
-#define REQUIRE(holds) if (!(holds)) return PyErr_SetString(PyExc_ValueError, "a kernel needs " #holds), 0
+#define PARSE(tuple, ...) \
+    if (!PyArg_ParseTuple(tuple, __VA_ARGS__)) return 0
+#define REQUIRE(holds)                                               \
+    if (!(holds)) {                                                  \
+        PyErr_SetString(PyExc_ValueError, "a kernel needs " #holds); \
+        return 0;                                                    \
+    }
 
-INLINE bool has_shape(Matrix m, Index rows, Index columns) { return m.values && m.rows == rows && m.columns == columns; }
+INLINE bool has_shape(Matrix m, Index rows, Index columns) {
+    return m.values && m.rows == rows && m.columns == columns;
+}
 
 INLINE bool alike(Matrix a, Matrix b) { return has_shape(a, b.rows, b.columns); }
 
@@ -23,7 +30,8 @@ static int view(PyObject *array, Matrix *matrix, int flags) {
     if (PyObject_GetBuffer(array, &buffer, PyBUF_RECORDS_RO | flags)) return 0;
     const int last = buffer.ndim - 1;
     const bool float32_rows = strcmp(buffer.format, "f") == 0 && (last == 0 || last == 1) && buffer.strides[last] == 4;
-    if (float32_rows) *matrix = (Matrix){buffer.buf, last ? buffer.shape[0] : 1, buffer.shape[last], buffer.strides[0] / 4, 1};
+    if (float32_rows)
+        *matrix = (Matrix){buffer.buf, last ? buffer.shape[0] : 1, buffer.shape[last], buffer.strides[0] / 4, 1};
     PyBuffer_Release(&buffer);
     REQUIRE(float32_rows);
     return 1;
@@ -45,8 +53,8 @@ static int several(PyObject *tuple, void *matrices) {
    transposed, so that both read their own copy from start to end. */
 static int projection(PyObject *tuple, Projection *p) {
     *p = (Projection){NONE};
-    PARSE(tuple, "O&O&O&O&|O&O&", readable, &p->weight, readable, &p->bias, readable, &p->a, readable, &p->b,
-          writable, &p->a_gradient, writable, &p->b_gradient);
+    PARSE(tuple, "O&O&O&O&|O&O&", readable, &p->weight, readable, &p->bias, readable, &p->a, readable, &p->b, writable,
+          &p->a_gradient, writable, &p->b_gradient);
     if (p->a_gradient.values) p->weight = transposed(p->weight);
     const Index outputs = p->weight.rows, inputs = p->weight.columns, rank = p->a.rows;
     REQUIRE(outputs % LANES == 0 && inputs % LANES == 0 && (!p->bias.values || has_shape(p->bias, 1, outputs)));
@@ -103,7 +111,7 @@ static bool maps(const Group *group, Matrix x, const Matrix *outputs) {
 
 static bool is_mlp(const Group *group, Matrix x) {
     const Projection *p = group->projections;
-    return group->count == 3 && p[0].weight.columns == x.columns && alike(p[1].weight, p[0].weight) &&
+    return x.rows > 0 && group->count == 3 && p[0].weight.columns == x.columns && alike(p[1].weight, p[0].weight) &&
            alike(p[2].weight, transposed(p[0].weight));
 }
 
@@ -112,4 +120,6 @@ INLINE Index bytes_for(Index floats) { return floats * sizeof(float) + 64; }
 
 INLINE PyObject *new_memory(Index floats) { return PyBytes_FromStringAndSize(NULL, bytes_for(floats)); }
 
-INLINE float *floats_in(PyObject *memory) { return (float *)(((uintptr_t)PyBytes_AsString(memory) + 63) & ~(uintptr_t)63); }
+INLINE float *floats_in(PyObject *memory) {
+    return (float *)(((uintptr_t)PyBytes_AsString(memory) + 63) & ~(uintptr_t)63);
+}

@@ -49,9 +49,11 @@ static Matrix attention_weights(Matrix q, Matrix k, Across *restrict weights) {
             peak[i] = score > peak[i] ? score : peak[i];
         }
     }
-    for (Index j = 0; j < k.rows; j++) EACH_QUERY(i) total[i] += weights[j][i] = exponential(weights[j][i] - peak[i]);
+    for (Index j = 0; j < k.rows; j++)
+        EACH_QUERY(i) total[i] += weights[j][i] = exponential(weights[j][i] - peak[i]);
     EACH_QUERY(i) total[i] = 1 / total[i];
-    for (Index j = 0; j < k.rows; j++) EACH_QUERY(i) weights[j][i] *= total[i];
+    for (Index j = 0; j < k.rows; j++)
+        EACH_QUERY(i) weights[j][i] *= total[i];
     return pairs;
 }
 
@@ -77,8 +79,10 @@ static void attend_head_gradient(Matrix q, Matrix k, Matrix v, Matrix gradient, 
         Matrix weight_pairs = attention_weights(some_q, rows_of(k, 0, keys), weights);
         Matrix slope_pairs = pair_up(rows_of(v, 0, keys), some_gradient, slopes);
         Across mean = {0};
-        for (Index j = 0; j < keys; j++) EACH_QUERY(i) mean[i] += weights[j][i] * slopes[j][i];
-        for (Index j = 0; j < keys; j++) EACH_QUERY(i) slopes[j][i] = (slopes[j][i] - mean[i]) * weights[j][i] * scale;
+        for (Index j = 0; j < keys; j++)
+            EACH_QUERY(i) mean[i] += weights[j][i] * slopes[j][i];
+        for (Index j = 0; j < keys; j++)
+            EACH_QUERY(i) slopes[j][i] = (slopes[j][i] - mean[i]) * weights[j][i] * scale;
         multiply(transposed(slope_pairs), k, NONE, rows_of(dq, first, count));
         multiply(slope_pairs, some_q, written ? dk : NONE, rows_of(dk, 0, keys));
         multiply(weight_pairs, some_gradient, written ? dv : NONE, rows_of(dv, 0, keys));
@@ -94,10 +98,11 @@ typedef struct {
 /* Every head of every example: forward into out, or backward from it if there are gradients to fill. */
 static void attend(const Matrix *qkv, Heads heads, Matrix out, const Matrix *gradients, float *scratch) {
     const Index width = 2 * heads.sines.columns, sharers = qkv[0].columns / qkv[1].columns;
-    for (Index i = 0, key = 0, query = 0; i < heads.examples; key += heads.counts[i][0], query += heads.counts[i++][1]) {
+    for (Index i = 0, key = 0, query = 0; i < heads.examples;
+         key += heads.counts[i][0], query += heads.counts[i++][1]) {
         const Index keys = heads.counts[i][0], queries = heads.counts[i][1];
 #define KEYED(m) part(m, key, keys, head / sharers * width, width)
-#define ASKED(m) part(m, query, queries, head * width, width)
+#define ASKED(m) part(m, query, queries, head *width, width)
         if (gradients[0].values) {
             for (Index head = 0; head < qkv[0].columns / width; head++)
                 attend_head_gradient(ASKED(qkv[0]), KEYED(qkv[1]), KEYED(qkv[2]), ASKED(out), ASKED(gradients[0]),

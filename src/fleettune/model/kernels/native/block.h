@@ -31,7 +31,8 @@ typedef struct {
 
 INLINE void inverse_rms(Matrix x, Norm norm, float *restrict inverse) {
     EACH_POSITION(t) inverse[t] = 0;
-    for (Index i = 0; i < x.rows; i++) EACH_POSITION(t) inverse[t] += row(x, i)[t] * row(x, i)[t];
+    for (Index i = 0; i < x.rows; i++)
+        EACH_POSITION(t) inverse[t] += row(x, i)[t] * row(x, i)[t];
     EACH_POSITION(t) inverse[t] = 1 / sqrtf(inverse[t] / x.rows + norm.epsilon);
 }
 
@@ -62,5 +63,6 @@ static void normalize_gradient(Matrix x, Norm norm, Matrix gradient) {
 }
 
 static void add_to(Matrix sum, Matrix other) {
-    for (Index i = 0; i < sum.rows; i++) EACH_POSITION(t) row(sum, i)[t] += row(other, i)[t];
+    for (Index i = 0; i < sum.rows; i++)
+        EACH_POSITION(t) row(sum, i)[t] += row(other, i)[t];
 }

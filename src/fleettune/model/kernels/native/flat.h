@@ -5,7 +5,7 @@
 
 #include "multiply.h"
 
-#define CODED 64  /* values under one scale */
+#define CODED 64   /* values under one scale */
 #define AT_ONCE 32 /* blocks, rotated into a buffer that stays in the first cache */
 
 static void adam_step(Index count, float *parameters, const float *gradient, float *mean_square, float blend,

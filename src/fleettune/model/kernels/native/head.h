@@ -25,10 +25,12 @@ static void predict(Matrix head, Matrix hidden, Matrix mean_rows, float *log_sum
             EACH_POSITION(t) total[t] *= shrink[t] = exponential(last_peak[t] - peak[t]);
             for (Index i = 0; i < rows.rows; i++)
                 EACH_POSITION(t) total[t] += row(logits, i)[t] = exponential(row(logits, i)[t] - peak[t]);
-            for (Index i = 0; i < sum.rows; i++) EACH_POSITION(t) row(sum, i)[t] *= shrink[t];
+            for (Index i = 0; i < sum.rows; i++)
+                EACH_POSITION(t) row(sum, i)[t] *= shrink[t];
             multiply(transposed(rows), logits, sum, sum);
         }
-        for (Index i = 0; i < sum.rows; i++) EACH_POSITION(t) row(sum, i)[t] /= total[t];
+        for (Index i = 0; i < sum.rows; i++)
+            EACH_POSITION(t) row(sum, i)[t] /= total[t];
         store_block(sum, mean_rows, first);
         for (Index t = 0; t < x.columns; t++) log_sum_exp[first + t] = peak[t] + logf(total[t]);
     }

@@ -1,4 +1,4 @@
-/* The projections and the MLP, a block of positions at a time. portable.py says what each computes.
+/* The projections and the MLP, a block of positions at a time. interface.py says what each computes.
 
    A forward kernel leaves what its gradient needs in `saved`, block after block. `scratch` is used again for every
    block, so it stays in the cache. */
@@ -9,8 +9,8 @@
 typedef struct {
     Matrix weight, bias, a, b;
     Matrix a_gradient, b_gradient;
-    Errands *errands;
     Matrix a_sum, b_sum; /* the same over the blocks so far, turned over so that the rank lies across the lanes */
+    Errands *errands;    /* its group's */
 } Projection;
 
 /* Up to three projections that work together, and the norm before them. */
@@ -50,7 +50,8 @@ static void project_block(const Projection *p, Matrix x, float **saved, Matrix s
     Matrix thin = take_block(saved, p->a.rows, x.columns);
     multiply(p->a, x, NONE, thin);
     multiply_all((Product[]){{p->weight, x, p->errands}, {transposed(p->b), thin, p->errands}}, 2, &start, &y);
-    for (Index i = 0; i < p->bias.columns; i++) EACH_POSITION(t) row(y, i)[t] += p->bias.values[i];
+    for (Index i = 0; i < p->bias.columns; i++)
+        EACH_POSITION(t) row(y, i)[t] += p->bias.values[i];
 }
 
 /* sum += wide @ thin.T */
@@ -63,9 +64,11 @@ static void add_outer(Matrix wide, Matrix thin, Matrix sum, float *scratch) {
 /* Adds to b's gradient and, unless x_gradient is NONE, gives the input's. Returns what `add_outer` needs for a's. */
 static Matrix unproject_block(const Projection *p, Matrix gradient, float **saved, Matrix start, Matrix x_gradient,
                               float **scratch) {
-    Matrix thin = take_block(saved, p->a.rows, gradient.columns), thin_gradient = take_block(scratch, thin.rows, thin.columns);
+    Matrix thin = take_block(saved, p->a.rows, gradient.columns);
+    Matrix thin_gradient = take_block(scratch, thin.rows, thin.columns);
     multiply(p->b, gradient, NONE, thin_gradient);
-    const Product products[] = {{transposed(p->weight), gradient, p->errands}, {transposed(p->a), thin_gradient, p->errands}};
+    const Product products[] = {{transposed(p->weight), gradient, p->errands},
+                                {transposed(p->a), thin_gradient, p->errands}};
     if (x_gradient.values) multiply_all(products, 2, &start, &x_gradient);
     add_outer(gradient, thin, p->b_sum, *scratch);
     return thin_gradient;
@@ -169,7 +172,8 @@ static void mlp_gradient(Group *group, Matrix input, Matrix gradients, Matrix ou
         for (int i = 0; i < 2 && first == 0; i++) fetch_weight_soon(&p[i], false);
         Matrix gradient = load_block(&spare, gradients, first);
         const Index features = p->weight.rows, positions = gradient.columns;
-        const float *gate = take_block(&saved, features, positions).values, *up = take_block(&saved, features, positions).values;
+        const float *gate = take_block(&saved, features, positions).values;
+        const float *up = take_block(&saved, features, positions).values;
         float *saved_thin = saved;
         saved += (p[0].a.rows + p[1].a.rows) * BLOCK;
         Matrix product = take_block(&spare, features, positions);

@@ -8,7 +8,8 @@
 
 #if defined(__AVX512F__)
 #define LANES 16
-#define ZIP(n) n, 16 + n, 1 + n, 17 + n, 2 + n, 18 + n, 3 + n, 19 + n, 4 + n, 20 + n, 5 + n, 21 + n, 6 + n, 22 + n, 7 + n, 23 + n
+#define ZIP(n) \
+    n, 16 + n, 1 + n, 17 + n, 2 + n, 18 + n, 3 + n, 19 + n, 4 + n, 20 + n, 5 + n, 21 + n, 6 + n, 22 + n, 7 + n, 23 + n
 #elif defined(__AVX2__)
 #define LANES 8
 #define ZIP(n) n, 8 + n, 1 + n, 9 + n, 2 + n, 10 + n, 3 + n, 11 + n
@@ -19,7 +20,7 @@
 
 #define INLINE static inline __attribute__((always_inline))
 #define ALIGNED __attribute__((aligned(64)))
-#define UNROLLED _Pragma("GCC unroll 16")
+#define UNROLLED(i, count) _Pragma("GCC unroll 16") for (int i = 0; i < (count); i++)
 #define LESSER(a, b) ((a) < (b) ? (a) : (b))
 
 typedef ptrdiff_t Index;
@@ -57,18 +58,19 @@ INLINE Matrix transposed(Matrix m) { return (Matrix){m.values, m.columns, m.rows
 /* A square of LANES, or its top left corner, turned over in registers. It reads and writes whole vectors. */
 INLINE void transpose_square(const float *from, Index from_down, Index rows, float *to, Index to_down, Index columns) {
     Vector square[LANES], zipped[LANES];
-    UNROLLED for (int i = 0; i < LANES; i++) {
+    UNROLLED(i, LANES) {
         square[i] = (Vector){0};
         if (i < rows) square[i] = *(const Vector *)(from + i * from_down);
     }
-    UNROLLED for (int round = 0; round < __builtin_ctz(LANES); round++) {
-        UNROLLED for (int i = 0; i < LANES / 2; i++) {
+    UNROLLED(round, __builtin_ctz(LANES)) {
+        UNROLLED(i, LANES / 2) {
             zipped[2 * i] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(0));
             zipped[2 * i + 1] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(LANES / 2));
         }
-        UNROLLED for (int i = 0; i < LANES; i++) square[i] = zipped[i];
+        UNROLLED(i, LANES) square[i] = zipped[i];
     }
-    UNROLLED for (int i = 0; i < LANES; i++) if (i < columns) *(Vector *)(to + i * to_down) = square[i];
+    UNROLLED(i, LANES)
+        if (i < columns) *(Vector *)(to + i * to_down) = square[i];
 }
 
 /* The rows of both must have room for whole vectors. Those of `to` are padded with zeros. */
@@ -85,9 +87,21 @@ static void transpose(Matrix from, float *to, Index to_down) {
 
 #define ROUNDER 0x1.8p23f /* adding it leaves a small number, rounded, in the low bits */
 
-INLINE uint32_t bits_of(float x) { return (union { float value; uint32_t bits; }){.value = x}.bits; }
+INLINE uint32_t bits_of(float x) {
+    return (union {
+               float value;
+               uint32_t bits;
+           }){.value = x}
+        .bits;
+}
 
-INLINE float float_of(uint32_t x) { return (union { float value; uint32_t bits; }){.bits = x}.value; }
+INLINE float float_of(uint32_t x) {
+    return (union {
+               float value;
+               uint32_t bits;
+           }){.bits = x}
+        .value;
+}
 
 /* e to the x within 3e-7, in plain arithmetic so that loops around it vectorize. NaN stays NaN. */
 INLINE float exponential(float x) {

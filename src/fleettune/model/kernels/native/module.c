@@ -8,21 +8,25 @@
 
 #ifdef __x86_64__ /* a subnormal number costs a hundred cycles here, so a kernel treats them as zero */
 #include <xmmintrin.h>
-#define FLUSHING(call) const unsigned mode = _mm_getcsr(); _mm_setcsr(mode | 0x8040); call; _mm_setcsr(mode)
+#define FLUSHING(call)                  \
+    const unsigned mode = _mm_getcsr(); \
+    _mm_setcsr(mode | 0x8040);          \
+    call;                               \
+    _mm_setcsr(mode)
 #else
 #define FLUSHING(call) call
 #endif
 
 #define KERNEL(name) static PyObject *py_##name(PyObject *module, PyObject *arguments)
-#undef REQUIRE
-#define REQUIRE(holds) if (!(holds)) return PyErr_Format(PyExc_ValueError, "a kernel needs %s", #holds)
 
 /* Runs the call with `scratch` pointing at so many floats, then returns `result`, a new reference or NULL. */
-#define RUN(result, floats, call)                                     \
+#define RUN(result, floats, call)                                            \
     PyObject *answer = result, *memory = answer ? new_memory(floats) : NULL; \
-    if (!memory) return Py_DecRef(answer), NULL;                      \
-    float *scratch __attribute__((unused)) = floats_in(memory);       \
-    Py_BEGIN_ALLOW_THREADS FLUSHING(call); Py_END_ALLOW_THREADS       \
+    if (!memory) return Py_DecRef(answer), NULL;                             \
+    float *scratch __attribute__((unused)) = floats_in(memory);              \
+    Py_BEGIN_ALLOW_THREADS                                                   \
+    FLUSHING(call);                                                          \
+    Py_END_ALLOW_THREADS                                                     \
     return Py_DecRef(memory), answer
 #define NOTHING Py_NewRef(Py_None)
 
@@ -70,7 +74,8 @@ KERNEL(mlp_gradient) {
 }
 
 static PyObject *run_attend(const Matrix *qkv, Heads heads, Matrix out, const Matrix *gradients) {
-    RUN(NOTHING, attention_scratch(heads.longest, 2 * heads.sines.columns), attend(qkv, heads, out, gradients, scratch));
+    RUN(NOTHING, attention_scratch(heads.longest, 2 * heads.sines.columns),
+        attend(qkv, heads, out, gradients, scratch));
 }
 
 /* Forward into out, or with gradients to fill, backward from it. */
@@ -103,9 +108,11 @@ KERNEL(predict) {
 KERNEL(adam_step) {
     Matrix values, gradient, mean_square;
     float blend, rate, epsilon;
-    PARSE(arguments, "O&O&O&fff", writable, &values, readable, &gradient, writable, &mean_square, &blend, &rate, &epsilon);
+    PARSE(arguments, "O&O&O&fff", writable, &values, readable, &gradient, writable, &mean_square, &blend, &rate,
+          &epsilon);
     REQUIRE(values.rows == 1 && alike(gradient, values) && alike(mean_square, values));
-    RUN(NOTHING, 0, adam_step(values.columns, values.values, gradient.values, mean_square.values, blend, rate, epsilon));
+    RUN(NOTHING, 0,
+        adam_step(values.columns, values.values, gradient.values, mean_square.values, blend, rate, epsilon));
 }
 
 KERNEL(encode_blocks) {
@@ -138,15 +145,17 @@ KERNEL(misalignment) {
 KERNEL(runnable) {
 #ifdef __x86_64__
     if (__builtin_cpu_supports("avx512bw")) return Py_BuildValue("(sss)", "avx512", "avx2", "baseline");
-    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return Py_BuildValue("(ss)", "avx2", "baseline");
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"))
+        return Py_BuildValue("(ss)", "avx2", "baseline");
 #endif
     return Py_BuildValue("(s)", "baseline");
 }
 
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
-    METHOD(project), METHOD(project_gradient), METHOD(mlp), METHOD(mlp_gradient), METHOD(attend), METHOD(predict),
-    METHOD(adam_step), METHOD(encode_blocks), METHOD(decode_blocks), METHOD(misalignment), METHOD(runnable), {NULL},
+    METHOD(project),       METHOD(project_gradient), METHOD(mlp),       METHOD(mlp_gradient),
+    METHOD(attend),        METHOD(predict),          METHOD(adam_step), METHOD(encode_blocks),
+    METHOD(decode_blocks), METHOD(misalignment),     METHOD(runnable),  {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "kernels", .m_methods = methods};
 

@@ -24,40 +24,46 @@ INLINE void accumulate(Vector sums[][WIDEST], const Product *p, Index i, Index j
     const float *errand = vectors == WIDEST ? take_errand(p->errands, p->a.columns) : NULL;
     for (Index turn = 0; turn < p->a.columns; turn++, a += across, b += b_down) {
         if (errand) __builtin_prefetch(errand + turn * LINE, 0, 2);
-        UNROLLED for (int r = 0; r < height; r++)
-            UNROLLED for (int v = 0; v < vectors; v++) sums[r][v] += a[r * down] * ((const Vector *)b)[v];
+        UNROLLED(r, height)
+            UNROLLED(v, vectors) sums[r][v] += a[r * down] * ((const Vector *)b)[v];
     }
 }
 
 /* Fills out's rows from i in whole tiles, and returns where it stopped. */
-INLINE Index multiply_tiles(const Product *products, int count, const Matrix *start, const Matrix *out, Index i, Index j,
-                            int height, int vectors) {
+INLINE Index multiply_tiles(const Product *products, int count, const Matrix *start, const Matrix *out, Index i,
+                            Index j, int height, int vectors) {
     for (; i + height <= out->rows; i += height) {
         Vector sums[8][WIDEST];
         const Index down = out->down;
         float *to = row(*out, i) + j;
-        UNROLLED for (int r = 0; r < height; r++)
-            UNROLLED for (int v = 0; v < vectors; v++) {
+        UNROLLED(r, height)
+            UNROLLED(v, vectors) {
                 sums[r][v] = (Vector){0};
-                if (start->values) sums[r][v] = ((const Vector *)(row(*start, i + r) + j))[v];
-                else if (vectors == WIDEST) __builtin_prefetch(to + r * down + v * LANES);
+                if (start->values)
+                    sums[r][v] = ((const Vector *)(row(*start, i + r) + j))[v];
+                else if (vectors == WIDEST)
+                    __builtin_prefetch(to + r * down + v * LANES);
             }
         for (const Product *p = products; p < products + count; p++) accumulate(sums, p, i, j, height, vectors);
-        UNROLLED for (int r = 0; r < height; r++)
-            UNROLLED for (int v = 0; v < vectors; v++) ((Vector *)(to + r * down))[v] = sums[r][v];
+        UNROLLED(r, height)
+            UNROLLED(v, vectors) {
+                ((Vector *)(to + r * down))[v] = sums[r][v];
+            }
     }
     return i;
 }
 
 /* Each shape of tile is a function of its own, or the compiler runs out of registers. */
-#define TILES(height, vectors)                                                                                      \
-    static __attribute__((noinline)) Index tiles_##height##x##vectors(const Product *products, int count,           \
-                                                                      const Matrix *start, const Matrix *out,       \
-                                                                      Index i, Index j) {                           \
-        return multiply_tiles(products, count, start, out, i, j, height, vectors);                                  \
+#define TILES(height, vectors)                                                                          \
+    static __attribute__((noinline)) Index tiles_##height##x##vectors(                                  \
+        const Product *products, int count, const Matrix *start, const Matrix *out, Index i, Index j) { \
+        return multiply_tiles(products, count, start, out, i, j, height, vectors);                      \
     }
-TILES(8, 3) TILES(8, 2) TILES(8, 1) TILES(4, 3) TILES(4, 2) TILES(4, 1) TILES(2, 3) TILES(2, 2) TILES(2, 1)
-TILES(1, 3) TILES(1, 2) TILES(1, 1)
+#define WIDTHS(height) TILES(height, 1) TILES(height, 2) TILES(height, 3)
+WIDTHS(8)
+WIDTHS(4)
+WIDTHS(2)
+WIDTHS(1)
 
 static void multiply_all(const Product *products, int count, const Matrix *start, const Matrix *out) {
     static __typeof__(tiles_1x1) *const TALL_TO_SHORT[WIDEST][4] = {
@@ -73,5 +79,6 @@ static void multiply_all(const Product *products, int count, const Matrix *start
     }
 }
 
-INLINE void multiply(Matrix a, Matrix b, Matrix start, Matrix out) { multiply_all(&(Product){a, b, NULL}, 1, &start, &out); }
-
+INLINE void multiply(Matrix a, Matrix b, Matrix start, Matrix out) {
+    multiply_all(&(Product){a, b, NULL}, 1, &start, &out);
+}
