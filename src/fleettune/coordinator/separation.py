@@ -19,7 +19,7 @@ MAPPING_BAR = (0.35, 0.6)
 """Each bar's least and most. Without a least, a depot would be a task; without a most, ten tasks would be one."""
 ANSWERS_FIRST = 6.0
 """Prompts may add this many times what the answers show, so alone they part nobody."""
-WORDS_EXPLAIN = 5.0
+PROMPTS_EXPLAIN, ANSWERS_EXPLAIN = 8.0, 2.0
 """Groups that use other words are bound to pair them otherwise: so many times their distance is no sign of a task."""
 LUCK = 2.0
 """The distance that searching finds in pure noise, in units of its theoretical order."""
@@ -63,7 +63,7 @@ def separation(one: Group, other: Group, caution: float = 1.0) -> float:
     pairs = list(zip(one.clouds, other.clouds, strict=True))
     distances, lucks, spreads = (np.array([of(*pair) for pair in pairs]) for of in (_distance, _luck, _spread))
     by_form = _of_form(np.maximum(distances - caution * lucks, 0)) / _bar(FORM_BAR, _of_form(spreads))
-    explained = WORDS_EXPLAIN * max(distances[wire.PROMPT_WORDS], distances[wire.VOCABULARY])
+    explained = max(PROMPTS_EXPLAIN * distances[wire.PROMPT_WORDS], ANSWERS_EXPLAIN * distances[wire.VOCABULARY])
     by_mapping = (distances - lucks)[wire.MAPPING] / (_bar(MAPPING_BAR, spreads[wire.MAPPING]) + explained)
     return float(max(by_form, by_mapping))
 
