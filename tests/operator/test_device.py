@@ -31,7 +31,7 @@ import sys
 
 class OnlyWhatADeviceInstalls:
     def find_spec(self, name, path=None, target=None):
-        allowed = "fleettune click cryptography _cffi_backend grpc numpy google tokenizers typing_extensions".split()
+        allowed = "fleettune click cryptography _cffi_backend h2 hpack hyperframe numpy google tokenizers typing_extensions".split()
         if name.partition(".")[0] not in {*allowed, *sys.stdlib_module_names}:
             raise ModuleNotFoundError(name, name=name)
 

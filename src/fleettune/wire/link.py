@@ -1,14 +1,18 @@
 """The calling end: a device's connections to servers, over gRPC with mutual TLS."""
 
+import os
+import ssl
+import time
 from typing import Protocol
 
-import grpc
+from google.protobuf.message import DecodeError
 
 from fleettune.wire.calls import Call, Reply, Request
-from fleettune.wire.identity import Credentials
+from fleettune.wire.connection import Connection, Response
+from fleettune.wire.identity import Credentials, dns_name
 from fleettune.wire.refusals import Refused, TryAgain
 
-MAX_REPLY_BYTES = 256 << 20
+_OK, _FAILED_PRECONDITION = 0, 9
 
 
 class Link(Protocol):
@@ -23,39 +27,49 @@ class GrpcLink:
     """Keeps one connection for each role: the one to the server that was called last."""
 
     def __init__(self, credentials: Credentials) -> None:
-        self._credentials = credentials
-        self._channels: dict[str, tuple[str, grpc.Channel]] = {}
+        self._tls = _tls_context(credentials)
+        self._connections: dict[str, Connection] = {}
 
     def call(self, address: str, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
-        method = self._channel(call.role, address).unary_unary(call.path)
         try:
-            return call.reply.FromString(method(request.SerializeToString(), timeout=timeout_s))
-        except grpc.RpcError as error:
-            if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
-                raise Refused.parse(error.details() or "") from None
-            # A silent connection stays silent, and a failed one backs off: a fresh one does neither.
-            self._close(call.role)
-            raise TryAgain(f"{call.role} at {address}: {error.details()}") from None
+            response = self._exchange(address, call, request.SerializeToString(), time.monotonic() + timeout_s)
+            if response.status == _OK:
+                return call.reply.FromString(response.message)
+            if response.status == _FAILED_PRECONDITION:
+                raise Refused.parse(response.details)
+            trouble = response.details
+        except (OSError, DecodeError) as error:
+            trouble = str(error)
+        self._close(call.role)
+        raise TryAgain(f"{call.role} at {address}: {trouble}")
 
     def hang_up(self) -> None:
-        for role in list(self._channels):
+        for role in list(self._connections):
             self._close(role)
 
-    def _channel(self, role: str, address: str) -> grpc.Channel:
-        if role in self._channels and self._channels[role][0] != address:
-            self._close(role)
-        if role not in self._channels:
-            own = self._credentials
-            tls = grpc.ssl_channel_credentials(own.servers_ca_pem, own.key_pem or None, own.certificate_pem or None)
-            options = [
-                ("grpc.ssl_target_name_override", f"{role}.fleettune"),
-                ("grpc.max_receive_message_length", MAX_REPLY_BYTES),
-                ("grpc.use_local_subchannel_pool", 1),
-                ("grpc.enable_retries", 0),
-                ("grpc.enable_http_proxy", 0),
-            ]
-            self._channels[role] = address, grpc.secure_channel(address, tls, options)
-        return self._channels[role][1]
+    def _exchange(self, address: str, call: Call, message: bytes, deadline: float) -> Response:
+        kept = self._connections.get(call.role)
+        if kept and kept.address == address:
+            try:
+                return kept.call(call.path, message, deadline)
+            except (ConnectionError, ssl.SSLError):
+                pass  # servers close idle connections, and every call is safe to repeat
+        self._close(call.role)
+        fresh = self._connections[call.role] = Connection(address, dns_name(call.role), self._tls, deadline)
+        return fresh.call(call.path, message, deadline)
 
     def _close(self, role: str) -> None:
-        self._channels.pop(role)[1].close()
+        if connection := self._connections.pop(role, None):
+            connection.close()
+
+
+def _tls_context(credentials: Credentials) -> ssl.SSLContext:
+    """A device that is still joining has no key."""
+    tls = ssl.create_default_context(cadata=credentials.servers_ca_pem.decode())
+    tls.minimum_version = ssl.TLSVersion.TLSv1_3
+    tls.set_alpn_protocols(["h2"])
+    if credentials.key_pem:
+        with os.fdopen(os.memfd_create("key"), "wb", buffering=0) as file:  # `ssl` reads a key only from a path
+            file.write(credentials.key_pem + credentials.certificate_pem)
+            tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+    return tls

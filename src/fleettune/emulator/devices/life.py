@@ -1,6 +1,7 @@
 """An emulated device's process, from its fork to its end."""
 
 import resource
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,8 +32,6 @@ class Life:
     fixed_bytes: int
     bytes_per_mb: float
     tap: int | None
-    lines: tuple[int, int] | None
-    """A pipe with a byte for each free line, on a machine that cannot have all its devices connected at once."""
 
     def old_disk(self, spec: DeviceSpec) -> Path:
         return self.share.scratch / "devices" / spec.id
@@ -43,6 +42,9 @@ class Life:
         files = self.share.workload.data_folder(spec).glob("*.jsonl")
         example_bytes = _HELD_PER_BYTE * max((path.stat().st_size for path in files), default=0)
         resource.setrlimit(resource.RLIMIT_DATA, (self.fixed_bytes + example_bytes + memory_bytes,) * 2)
+        if spec.clock_skew_s:
+            true_time = time.time
+            time.time = lambda: true_time() + spec.clock_skew_s
 
         def data(night: int) -> Path:
             return self.share.workload.data_folder(spec) / f"night-{night}.jsonl"
@@ -64,6 +66,7 @@ class Life:
                 device.night(after=night - 1)
                 link.hang_up()
             row["finished"] = night
+        setting.wait_for(Phase.SETTLED)  # the meter cannot read a process that has gone
 
     def _join(self, setting: links.Setting, data: Path) -> bool:
         """Waits for the device's time to call. False if the round is over by then."""
@@ -79,10 +82,6 @@ class Life:
     def _link(self, link: Link, setting: links.Setting, restarted_on: int) -> Link:
         """From the socket inwards."""
         spec = setting.spec
-        if self.lines is not None:
-            link = links.Rationed(link, setting, self.lines)
-        if spec.clock_skew_s:
-            link = links.Skewed(link, setting)
         if self.tap is not None:
             link = links.Tapped(link, setting, tap.sender(self.tap, spec.id))
         if spec.slowdown > 1 or spec.rtt_ms or spec.mbit_s:

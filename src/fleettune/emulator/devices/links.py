@@ -87,43 +87,6 @@ class Tapped(Wrapper):
         return self.inner.call(address, call, request, timeout_s)
 
 
-class Rationed(Wrapper):
-    """Holds one of the machine's lines from its first call until it hangs up."""
-
-    def __init__(self, inner: Link, setting: Setting, lines: tuple[int, int]) -> None:
-        super().__init__(inner, setting)
-        self._take, self._give_back = lines
-        self._held = b""
-
-    def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
-        self._held = self._held or os.read(self._take, 1)
-        return self.inner.call(address, call, request, timeout_s)
-
-    def hang_up(self) -> None:
-        super().hang_up()
-        os.write(self._give_back, self._held)
-        self._held = b""
-
-
-class Skewed(Wrapper):
-    """Sets the device's wall clock wrong, except inside gRPC, whose deadlines must agree with its C core's clock."""
-
-    def __init__(self, inner: Link, setting: Setting) -> None:
-        super().__init__(inner, setting)
-        self._true_time = time.time
-        time.time = self._skewed_time
-
-    def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
-        time.time = self._true_time
-        try:
-            return self.inner.call(address, call, request, timeout_s)
-        finally:
-            time.time = self._skewed_time
-
-    def _skewed_time(self) -> float:
-        return self._true_time() + self.spec.clock_skew_s
-
-
 class Slow(Wrapper):
     """Adds the link's delay, and stretches that and the device's computing by its slowdown.
 

@@ -1,7 +1,4 @@
-"""The parent of a machine's devices. It loads what they have in common, then forks them, so that they share it.
-
-It never uses gRPC itself, whose threads would not survive a fork.
-"""
+"""The parent of a machine's devices. It loads what they have in common, then forks them, so that they share it."""
 
 import gc
 import json
@@ -13,7 +10,6 @@ from functools import partial
 
 from fleettune.coordinator.planning import smallest_plan_bytes
 from fleettune.device.examples import Examples, Source, encoder
-from fleettune.emulator.devices import overhead
 from fleettune.emulator.devices.board import OVER_CAP_CODE, RESTART_CODE, Board
 from fleettune.emulator.devices.life import Life
 from fleettune.emulator.disks import replace_disk
@@ -31,7 +27,7 @@ from fleettune.wire.identity import Authority
 _SCANNER_MB, _SCANNER_HEADROOM = 1024, 1.25
 """Memory is scaled so that a scanner has this much more than the smallest plan needs, whatever the model."""
 _HEAP_BYTES = 8 << 20
-"""The part of the fixed cost that cannot be measured beforehand: buffers, and threads that come later."""
+"""The part of the fixed cost that cannot be measured beforehand: connections and their buffers."""
 
 
 def bytes_per_mb(config: ModelConfig, recipe: Recipe, token_limit: int) -> float:
@@ -41,21 +37,14 @@ def bytes_per_mb(config: ModelConfig, recipe: Recipe, token_limit: int) -> float
 def raise_devices(share: Share, board: Board, tap: int | None) -> None:
     cluster, authority = share.cluster, Authority.load(share.cluster.authority)
     credentials = [authority.issue("device", spec.id) for spec in share.devices]
-    overhead.shrink_thread_stacks()
     _warm(BaseModel(cluster.model), cluster.token_limit)
     gc.collect()
-    connection = overhead.measure(credentials[0])
-    fixed_bytes = status_bytes(os.getpid(), "VmData") + connection.bytes + _HEAP_BYTES
+    fixed_bytes = status_bytes(os.getpid(), "VmData") + _HEAP_BYTES
     # The weights that every device needs are shared too, but come out of its own allowance.
     _warm(base := BaseModel(cluster.model), cluster.token_limit)
     scale = bytes_per_mb(base.config, cluster.recipe, cluster.token_limit)
     coordinators = [server.address for server in cluster.of_role("coordinator")]
-    lines = None
-    if (most := overhead.most_connected(len(share.devices), connection)) < len(share.devices):
-        print(f"For lack of process ids, at most {most:,} devices are connected at once.", flush=True)
-        lines = os.pipe()  # an eventfd would wake every waiting device for each free line
-        os.write(lines[1], bytes(most))
-    life = Life(share, board, base, coordinators, fixed_bytes, scale, tap, lines)
+    life = Life(share, board, base, coordinators, fixed_bytes, scale, tap)
     gc.freeze()
 
     living: dict[int, int] = {}
