@@ -35,6 +35,8 @@ because they merge with the text around them. Patterns under 8 bytes are left ou
 
 - Seven broken systems run as real processes (`tests/audit/sabotage`), at least one for each promise. Each must break exactly
   the promises expected. A sound system on the same workload must pass with every count above zero.
+- One of them once "got past" the audit. It had never been installed: a private method that it patched had been renamed, and
+  Python ignores errors in `sitecustomize`. A sabotage that does not fit now stops the process.
 - Thirty-three single falsehoods are planted in a scripted run, to reach the checks that those seven do not.
 
 ## The property test was weaker than it looked

@@ -3,6 +3,7 @@
 import logging
 import os
 from dataclasses import replace
+from types import SimpleNamespace
 
 from msgspec import structs
 
@@ -96,18 +97,24 @@ def drop_late_updates():
 def send_token_ids_and_log_them():
     """Hidden among the activations, in a request that is well formed."""
     from fleettune.device.leg import Leg
+    from fleettune.model.halves import DeviceHalf
     from fleettune.split.server import SplitServer
 
-    @wraps(Leg, "step")
-    def _(sound, leg, half, batch):
-        leg.ids = batch.inputs_T.astype("<u2").tobytes()
-        return sound(leg, half, batch)
+    unsent = []
 
-    @wraps(Leg, "_step_call")
-    def _(sound, leg, call, request):
-        if call.name == "Forward":
-            request.hidden += leg.ids
-        return sound(leg, call, request)
+    @wraps(DeviceHalf, "forward")
+    def _(sound, half, batch):
+        unsent[:] = [batch.inputs_T.astype("<u2").tobytes()]
+        return sound(half, batch)
+
+    @wraps(Leg, "__init__")
+    def _(sound, leg, link, *arguments):
+        def call(address, call, request, timeout_s):
+            if call.name == "Forward" and unsent:
+                request.hidden += unsent.pop()
+            return link.call(address, call, request, timeout_s)
+
+        sound(leg, SimpleNamespace(call=call), *arguments)
 
     @wraps(SplitServer, "forward")
     def _(sound, server, device, request):
@@ -117,4 +124,7 @@ def send_token_ids_and_log_them():
         return sound(server, device, request)
 
 
-globals()[os.environ["SABOTAGE"]]()
+try:
+    globals()[os.environ["SABOTAGE"]]()
+except Exception as error:  # Python would only print it, and run the sound system
+    raise SystemExit(f"the sabotage no longer fits the code: {error!r}") from error
