@@ -113,9 +113,7 @@ class Device:
             log.warning("%s has been rewritten, and is left out: give new examples a new name.", source.name)
             return None
         if unusable := examples.counts["broken"] + examples.counts["skipped"]:
-            log.warning(
-                "%s: left out %d lines that lack a prompt or a completion, or are too long.", source.name, unusable
-            )
+            log.warning("%s: left out %d, for lack of a prompt or a completion, or as too long.", source.name, unusable)
         self._disk.record(
             self._night, "read", source=source.id, name=source.name, usable=len(examples), **examples.counts
         )

@@ -31,7 +31,7 @@ async def invite(cluster: Cluster, ledger: Ledger, name: str, depot_size: int | 
 async def revoke(cluster: Cluster, ledger: Ledger, name: str) -> str:
     """A device for good, or the unused tokens of a device or a depot. Says what it did."""
     if name not in ledger.state.devices:
-        await enact(ledger, records.Withdraw(name), "name a device or a depot that `fleettune enroll` was given")
+        await enact(ledger, records.Withdraw(name), "give a device's whole name, or a depot's")
         return f"The tokens for {name} are withdrawn. Devices that have joined with them are still enrolled."
     with _revoked_file(cluster).open("a") as file:
         print(name, file=file)

@@ -139,9 +139,10 @@ async def reload(cluster: Cluster, host: str) -> None:
 
 async def restart(cluster: Cluster, server: Server) -> None:
     """Drains the server, and returns once its successor is well. A store node goes only while its group is whole."""
+    supervisor = _supervisor(cluster, server.host)
     group = next((group for group in cluster.store_groups if server in group), [])
     await wait_until_well(cluster, group, server.host)
-    for process in _supervisor(cluster, server.host).children():
+    for process in supervisor.children():
         with suppress(psutil.NoSuchProcess):
             if process.cmdline()[-1:] == [server.name]:
                 process.terminate()

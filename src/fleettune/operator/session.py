@@ -75,4 +75,4 @@ def on_store(cluster_file: Path, work: Callable[[Cluster, Store], Awaitable[T]])
 
 async def enact(ledger: Ledger, record: AnyRecord, advice: str) -> None:
     if isinstance(verdict := await ledger.propose(record), Rejected):
-        raise UserError(f"The ledger says that {verdict.why}: {advice}.")
+        raise UserError(f"Nothing was done, since {verdict.why}: {advice}.")

@@ -28,7 +28,7 @@ class Kept(NamedTuple):
 def kept_versions(state: State, name: str) -> list[Kept]:
     """Oldest first. A version that stood for several rounds is listed under the first."""
     if (cluster := state.clusters.get(name)) is None:
-        known = f"choose from {', '.join(state.clusters)}" if state.clusters else "none is found before the first round"
+        known = f"choose from {', '.join(state.clusters)}" if state.clusters else "run a round first"
         raise UserError(f"There is no cluster {name!r}: {known}.")
     rounds: dict[Version, int | None] = {cluster.head: None}
     rounds |= {version: number for number, version in sorted(cluster.kept.items(), reverse=True)}

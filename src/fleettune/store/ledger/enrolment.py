@@ -16,7 +16,7 @@ def invite(state: State, record: Invite) -> str | None:
 def withdraw(state: State, record: Withdraw) -> str | None:
     before = len(state.invitations)
     state.invitations = {token: each for token, each in state.invitations.items() if each.name != record.name}
-    return None if len(state.invitations) < before else f"{record.name} has no token"
+    return None if len(state.invitations) < before else f"there is no device or token called {record.name!r}"
 
 
 def withdraw_known_to(state: State, device: str) -> None:
