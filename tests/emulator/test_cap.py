@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 
 from fleettune.emulator.cues import Phase, Stage
 from fleettune.emulator.devices.board import OVER_CAP_CODE, Board
@@ -30,7 +31,10 @@ def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_pa
     board = Board.create(devices=2, nights=1)
     board.announce(Stage(1, Phase.OPEN))
     arguments = [tmp_path, workload, "127.0.0.1", str(board.descriptors), "null"]
-    subprocess.run([sys.executable, "-c", GREEDY_NURSERY, *arguments], pass_fds=board.descriptors, check=True)
+    with subprocess.Popen([sys.executable, "-c", GREEDY_NURSERY, *arguments], pass_fds=board.descriptors) as nursery:
+        while nursery.poll() is None and not (board.rows["finished"] | board.rows["exit_code"]).all():
+            time.sleep(0.05)
+        board.announce(Stage(1, Phase.SETTLED))
     board.close()
     assert board.rows["exit_code"].tolist() == [0, OVER_CAP_CODE]
     assert board.rows["finished"].tolist() == [1, 0]
