@@ -84,7 +84,7 @@ async def test_a_scrub_finds_the_damaged_node_and_emptying_it_mends_it(tmp_path)
 
 
 async def test_a_disk_lost_while_no_other_is_whole_stops_the_store_but_loses_nothing(tmp_path):
-    """The leader commits with a node that is still fetching old entries, while the third is down. Then its disk dies."""
+    """The leader commits with a node that is still fetching old entries, the third being down. Then its disk dies."""
     leader, behind, fetching = 0, 1, 2
     async with running_trio(tmp_path) as trio:
         store = await trio.connect()

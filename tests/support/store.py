@@ -15,6 +15,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import asdict
@@ -45,7 +46,8 @@ class Trio:
         self.credentials_folder = folder / "operator"
         self.authority.issue("operator", "test").save(self.credentials_folder)
         ways = [(source, target) for source in (*NODES, CLIENTS) for target in NODES if source != target]
-        ports = _free_ports(len(NODES) + (len(ways) if relayed else 0))
+        self.claims = ExitStack()
+        ports = [_reserve_ports(self.claims) for _ in range(len(NODES) + (len(ways) if relayed else 0))]
         dialled = dict(zip(ways, ports[len(NODES) :], strict=True)) if relayed else {}
         self.relays = {way: [Relay(port + i, ports[way[1]] + i) for i in range(3)] for way, port in dialled.items()}
 
@@ -83,7 +85,7 @@ class Trio:
         for process in doomed:
             with suppress(psutil.NoSuchProcess):
                 while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
-                    os.sched_yield()
+                    time.sleep(0.005)
 
     def pause(self, index: int) -> None:
         self._signal(self._tree(index), signal.SIGSTOP)
@@ -182,6 +184,7 @@ async def running_trio(
     finally:
         trio.kill(*trio.processes)
         await asyncio.gather(*(each.close() for each in [*trio.stores, *relays]))
+        trio.claims.close()
 
 
 def _is_level(info: dict) -> bool:
@@ -200,17 +203,18 @@ async def _all_serve(stream: Stream) -> bool:
     return len({status_of(reply) for reply in replies}) == 1
 
 
-def _free_ports(count: int) -> list[int]:
-    """The first of three in a row, `count` times; below the range that the kernel hands to outgoing connections."""
-    firsts: list[int] = []
-    with ExitStack() as held:
-        while len(firsts) < count:
-            first = random.SystemRandom().randrange(12000, 32000)
-            with suppress(OSError):
-                for port in range(first, first + 3):
-                    held.enter_context(socket.create_server(("127.0.0.1", port)))
-                firsts.append(first)
-    return firsts
+def _reserve_ports(claims: ExitStack) -> int:
+    """The first of three free ports, below the range that the kernel hands to outgoing connections.
+
+    A killed node's ports look free, so each trio also holds a named socket that tells other trios to keep off.
+    """
+    while True:
+        first = random.SystemRandom().randrange(12000, 32000, 3)
+        with suppress(OSError):
+            claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0fleettune-test-port-{first}")
+            for port in range(first, first + 3):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
 
 
 async def _run_without_gate(node: StoreNode) -> None:

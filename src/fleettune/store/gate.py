@@ -25,8 +25,7 @@ from fleettune.store.tls import STORE_NAME, tls_context
 logger = logging.getLogger(__name__)
 
 _VOUCHED_FILE = "vouched"
-_WAITING_POLL_S = 0.1
-_RUNNING_POLL_S = 1.0
+_QUICKEST_POLL_S, _SLOWEST_POLL_S = 0.1, 1.0
 _ANSWER_S = 2.0
 _BARRIER_S = 2.0
 
@@ -53,23 +52,24 @@ class Gate:
         """Call while the server is stopped. On return the peers are told that it runs."""
         positions = await asyncio.to_thread(read_positions, self._node.data_folder)
         self._report = me = Report(self._node.index, secrets.token_hex(8), positions=positions)
-        reason = ""
+        reason, pause = "", _QUICKEST_POLL_S
         while True:
             decision = await self._consult(me)
             if decision.reason != reason:
-                reason = decision.reason
+                reason, pause = decision.reason, _QUICKEST_POLL_S
                 logger.info("%s: %s: %s", self._node.name, decision.step.value, reason)
             if decision.step is Step.START or (decision.step is Step.START_AFTER_BARRIER and await self._barrier()):
                 self._report = replace(me, is_running=True, invited=decision.invited)
                 self._vouched.unlink(missing_ok=True)
                 return
-            await asyncio.sleep(_WAITING_POLL_S)
+            await asyncio.sleep(pause)
+            pause = min(1.2 * pause, _SLOWEST_POLL_S)
 
     async def wait_for_call_to_stop(self) -> None:
         assert self._report is not None
         while not must_stop(self._report, await self._ask_peers()):
             self._vouched.unlink(missing_ok=True)  # a word given now says nothing of a later start
-            await asyncio.sleep(_RUNNING_POLL_S)
+            await asyncio.sleep(_SLOWEST_POLL_S)
         logger.warning("%s: stopping the server, because both peers wait to compare disks", self._node.name)
 
     def fall_silent(self) -> None:
