@@ -69,11 +69,11 @@ def test_only_what_the_ledger_has_finished_with_is_garbage():
         "snapshot.10.x",
         "snapshot.9.x",
     ]
-    live += ["version-c1.1.weights", "version-c1.2.weights", "version-c1.2.carry", "version-c1.3.about-to-be-published"]
+    live += ["version-c1.1.weights", "version-c1.2.weights", "version-c1.3.about-to-be-published"]
     dead = [
         f"half.{merged.number}.x",
         f"half.{replaced.number}.x",
-        "version-c1.1.carry",
+        "version-c1.1.rival",
         "version-c1.2.rival",
         "snapshot.2.x",
     ]

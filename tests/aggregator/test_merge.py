@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
-from fleettune.aggregator.merge import Merge, Work
+from fleettune.aggregator.merge import LEVELLED, LOWEST_LEVEL, Merge, Work
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, unpack
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.probe import probe
@@ -14,7 +14,7 @@ from fleettune.model.recipe import Recipe
 
 CONFIG = ModelConfig(layers=4, width=64, mlp_width=96, heads=4, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
 RECIPE = Recipe(version_rank=48, server_rank=4)
-FULL_LEG = Work(examples=128, answer_tokens=1000, steps=RECIPE.leg_steps, missed=0)
+FULL_LEG = Work(answer_tokens=1000, missed=0)
 
 
 def random_half(rng, layers, rank):
@@ -32,13 +32,13 @@ def random_update(rng, cut=1, rank=4):
 
 
 def new_merge(recipe=RECIPE):
-    return Merge(CONFIG, recipe, initial_adapter(CONFIG, recipe.version_rank), None)
+    return Merge(CONFIG, recipe, initial_adapter(CONFIG, recipe.version_rank))
 
 
 def merge_cycle(merge, updates, works=None):
     for update, work in zip(updates, works or [FULL_LEG] * len(updates), strict=True):
         merge.add(*update, work)
-    return merge.finish(0.5)
+    return merge.finish()
 
 
 def served(merged, recipe=RECIPE):
@@ -54,14 +54,14 @@ def sum_error(merged, updates, weights):
     return np.linalg.norm(merged.arithmetic.sum - expected)
 
 
-def test_mixed_ranks_and_cuts_merge_to_the_exact_weighted_sum():
+def test_mixed_ranks_and_cuts_merge_to_the_exact_weighted_sum(monkeypatch):
     rng = np.random.default_rng(0)
     updates = [random_update(rng, cut, rank) for cut, rank in [(1, 2), (1, 4), (2, 8), (3, 16)]]
-    works = [Work(8 * steps, 60 * steps, steps, 0) for steps in (16, 4, 20, 9)]
+    works = [Work(60 * steps, 0) for steps in (16, 4, 20, 9)]
+    monkeypatch.setattr("fleettune.aggregator.merge.LOWEST_LEVEL", 1.0)  # so nothing is levelled
     merged = merge_cycle(new_merge(), updates, works)
-    gain = merged.arithmetic.momentum_gain + merged.arithmetic.sum_gain
     for key, factors in served(merged).items():
-        exact = gain * sum(w * product((d | s)[key]) for w, (d, s) in zip(merged.weights, updates, strict=True))
+        exact = sum(w * product((d | s)[key]) for w, (d, s) in zip(merged.weights, updates, strict=True))
         assert np.linalg.norm(product(factors) - exact) < 0.01 * np.linalg.norm(exact)
     assert merged.weights[1] < merged.weights[3] < merged.weights[0] < merged.weights[2]
     assert merged.dropped < 0.01
@@ -77,8 +77,7 @@ def test_the_identities_hold_from_cycle_to_cycle_while_recompression_bites():
         merged = merge_cycle(merge, updates)
         now = merged.arithmetic
         assert sum_error(merged, updates, merged.weights) <= now.sum_tolerance
-        assert np.linalg.norm(now.momentum - now.momentum_decay * parent.momentum - now.sum) <= now.state_tolerance
-        moved = now.residual_decay * parent.residual + now.momentum_gain * now.momentum + now.sum_gain * now.sum
+        moved = now.sum - now.excess
         assert np.linalg.norm(now.version + now.residual - parent.version - moved) <= now.state_tolerance
         np.testing.assert_allclose(now.version, probe(served(merged, recipe)))
         parent = now
@@ -95,16 +94,26 @@ def test_one_wrong_update_in_300_breaks_the_sum(times):
     assert sum_error(merged, updates, wrong) > 10 * merged.arithmetic.sum_tolerance
 
 
-def test_a_merge_rebuilt_from_version_and_carry_continues_as_the_original():
+def test_a_merge_rebuilt_from_its_version_continues_as_the_original():
     rng = np.random.default_rng(3)
     original = new_merge()
     for _ in range(3):
         merged = merge_cycle(original, [random_update(rng) for _ in range(5)])
     updates = [random_update(rng) for _ in range(5)]
     expected = merge_cycle(original, updates)
-    rebuilt = merge_cycle(Merge(CONFIG, RECIPE, served(merged), merged.carry), updates)
-    assert (rebuilt.version, rebuilt.carry, rebuilt.weights) == (expected.version, expected.carry, expected.weights)
-    assert merge_cycle(Merge(CONFIG, RECIPE, served(merged), None), updates).version != expected.version
+    rebuilt = merge_cycle(Merge(CONFIG, RECIPE, served(merged)), updates)
+    assert (rebuilt.version, rebuilt.weights) == (expected.version, expected.weights)
+
+
+@pytest.mark.parametrize("rank", [1, 8, 40])
+def test_levelling_evens_out_the_strongest_directions_and_erases_none(rank):
+    rng = np.random.default_rng(8)
+    update = random_half(rng, range(1), rank), random_half(rng, range(1, CONFIG.layers), rank)
+    merged = merge_cycle(new_merge(), [update])
+    summed = np.linalg.svd(merged.weights[0] * product(update[0][0, "up"]), compute_uv=False)
+    level = max(summed[LEVELLED - 1], LOWEST_LEVEL * np.linalg.norm(summed))
+    strengths = np.linalg.svd(product(served(merged)[0, "up"]), compute_uv=False)
+    np.testing.assert_allclose(strengths, np.minimum(summed, level), atol=0.15 * level)
 
 
 def enlarged(half, times):
@@ -128,13 +137,13 @@ def test_a_huge_device_half_alone_in_its_cycle_is_clipped(times, disguise):
 
 def test_a_late_update_counts_for_less():
     update = random_update(np.random.default_rng(5))
-    fresh, late = merge_cycle(new_merge(), [update] * 2, [FULL_LEG, Work(128, 1000, FULL_LEG.steps, 2)]).weights
+    fresh, late = merge_cycle(new_merge(), [update] * 2, [FULL_LEG, Work(1000, 2)]).weights
     assert 0 < late < fresh / 2
 
 
 def test_a_slow_device_alone_pulls_less_than_a_full_cycle():
     update = random_update(np.random.default_rng(6))
-    alone = merge_cycle(new_merge(), [update], [Work(16, 120, 2, 0)])
+    alone = merge_cycle(new_merge(), [update], [Work(120, 0)])
     assert sum(alone.weights) < sum(merge_cycle(new_merge(), [update] * 8).weights) / 2
 
 

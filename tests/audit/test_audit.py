@@ -111,7 +111,9 @@ FAULTS = [
     (1, "not that of the updates", lambda s: change(merge(s), weights=[0.5, 1.0])),
     (1, "not that of the updates", lambda s: change(merge(s).arithmetic, sum=[None] * 64)),
     (1, "no weight", lambda s: change(merge(s), weights=[0.5, 0.0])),
-    (1, "momentum", lambda s: change(merge(s, 1).arithmetic, momentum=merge(s, 1).arithmetic.sum)),
+    (1, "took away nearly all", lambda s: change(merge(s, 1).arithmetic, excess=merge(s, 1).arithmetic.sum)),
+    (1, "levelling added", lambda s: scale(merge(s, 1).arithmetic.excess, -20)),
+    (1, "not its parent plus", lambda s: scale(merge(s, 1).arithmetic.excess, 1.001)),
     (1, "not its parent plus", lambda s: scale(merge(s, -1).arithmetic.version, 1.001)),
     (1, "cut off more", publish_something_else),
     (1, "new weights but no updates", lambda s: change(line(s, lines.Version, cause="republish"), blob="other")),
@@ -176,13 +178,12 @@ def test_an_update_lost_with_its_devices_disk_is_no_breach(tmp_path):
     assert not breaches(script.write(tmp_path, nights=2), 4)
 
 
-@pytest.mark.parametrize("lost", ["weights", "carry"])
-def test_merges_add_up_after_a_restore_that_lacked_a_blob(tmp_path, lost):
+def test_merges_add_up_after_a_restore_that_lacked_a_blob(tmp_path):
     (script := eventful_run()).open()
     script.sight("a", 50, "c1")
     script.leg("a", "c1", 8)
     script.publish("c1")
-    script.propose(r.Restored(2, [getattr(script.state.clusters["c1"].head, lost)]))
+    script.propose(r.Restored(2, [script.state.clusters["c1"].head.weights]))
     script.leg("a", "c1", 8)
     script.publish("c1")
     assert not breaches(script.write(tmp_path, nights=3), 1)

@@ -17,7 +17,7 @@ from fleettune.wire.refusals import Reason
 
 DEVICES = ("a", "b", "c")
 PLAN = r.Plan(1, 4, 8, 512, 2, "")
-SUMS = r.Arithmetic([], [], [], [], 0, 0, 1, 0, 0, 0)
+SUMS = r.Arithmetic([], [], [], [], 0, 0)
 
 devices = st.sampled_from(DEVICES)
 choices = st.integers(0, 50)
@@ -176,7 +176,7 @@ class Ledgers(RuleBasedStateMachine):
     def version(self, name, cluster, legs):
         weights = f"{cluster.head.weights}+{len(self.proposed)}"
         updates = dict.fromkeys(legs, 1.0)
-        return r.Publish(name, cluster.term, cluster.head.generation, weights, "", 8, updates, self.now, SUMS, 0)
+        return r.Publish(name, cluster.term, cluster.head.generation, weights, 8, updates, self.now, SUMS, 0)
 
     @rule(lag=lags, delayed=rarely, choice=choices)
     def take_over(self, lag, delayed, choice):

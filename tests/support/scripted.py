@@ -16,7 +16,7 @@ from fleettune.wire import fingerprint
 
 PLAN = r.Plan(cut=1, rank=4, batch=8, max_positions=512, codec=2, why="it fits")
 TOKENS_EACH = 50
-DECAY = 0.5
+LEVELLED_OFF = 0.5
 START = 1_800_000_000.0
 
 
@@ -104,15 +104,15 @@ class Script:
             return
         weights = {saved.leg.number: 1 / len(waiting) for saved in waiting}
         total = np.mean([np.frombuffer(saved.update.probe, "<f4") for saved in waiting], axis=0, dtype=np.float64)
-        momentum = DECAY * self._merged[cluster.head.carry] + total
-        target = self._merged[cluster.head.weights] + momentum
+        excess = LEVELLED_OFF * total
+        target = self._merged[cluster.head.weights] + total - excess
         version, residual = (1 - dropped) * target, dropped * target
-        blob, carry = f"version.{self.state.number}", f"carry.{self.state.number}"
-        self._merged[blob], self._merged[carry] = version, momentum
-        probes = (probe.tolist() for probe in (total, momentum, residual, version))
-        sums = r.Arithmetic(*probes, DECAY, 0.0, 1.0, 0.0, 1e-5, 1e-5)
+        blob = f"version.{self.state.number}"
+        self._merged[blob] = version
+        probes = (probe.tolist() for probe in (total, excess, residual, version))
+        sums = r.Arithmetic(*probes, 1e-5, 1e-5)
         parent = cluster.head.generation
-        self.propose(r.Publish(name, cluster.term, parent, blob, carry, 32, weights, self.now, sums, dropped))
+        self.propose(r.Publish(name, cluster.term, parent, blob, 32, weights, self.now, sums, dropped))
 
     def fault(self, role: str, action: str, node: str, for_s: float | None = 5) -> None:
         fault = {"t": self.now, "role": role, "action": action, "nodes": [node], "for_s": for_s}

@@ -5,7 +5,7 @@ from fleettune.store.ledger import rules
 from fleettune.store.ledger.state import Leg, State
 
 PLAN = r.Plan(1, 4, 8, 768, 2, "")
-ARITHMETIC = r.Arithmetic([], [], [], [], 0, 0, 0, 0, 0, 0)
+ARITHMETIC = r.Arithmetic([], [], [], [], 0, 0)
 
 
 class Script:
@@ -44,5 +44,5 @@ class Script:
     def publish(self, name: str, through: float, at: float) -> None:
         cluster = self.state.clusters[name]
         parent, updates = cluster.head.generation, dict.fromkeys(cluster.pending, 1.0)
-        keys = (f"version-{name}.{parent + 1}.{part}" for part in ("weights", "carry"))
-        self.write(r.Publish(name, cluster.term, parent, *keys, 32, updates, through, ARITHMETIC, 0.0), at)
+        weights = f"version-{name}.{parent + 1}.weights"
+        self.write(r.Publish(name, cluster.term, parent, weights, 32, updates, through, ARITHMETIC, 0.0), at)

@@ -1,4 +1,4 @@
-"""Turns a cycle's updates into the cluster's next version: weigh, clip, sum, add momentum, recompress."""
+"""Turns a cycle's updates into the cluster's next version: weigh, clip, sum, level, recompress."""
 
 import math
 from dataclasses import dataclass
@@ -6,41 +6,40 @@ from dataclasses import dataclass
 import numpy as np
 
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
-from fleettune.model.adapter import VERSION_CODEC, Adapter, Factors, initial_adapter, pack, unpack
+from fleettune.model.adapter import ROW_NORM, VERSION_CODEC, Adapter, Factors, pack, unpack
 from fleettune.model.config import ModelConfig
 from fleettune.model.probe import SIZE, probe, probe_matrix
 from fleettune.model.recipe import Recipe
 
+LEVELLED = 16
+"""How many of a sum's strongest directions are brought down to the strength of the last of them."""
+LOWEST_LEVEL = 0.07
+"""As a share of the sum's norm. Without it, a sum of few directions would be levelled to nothing."""
 ROUNDING = 1e-5
 """A generous bound on a probe's float32 rounding, relative to the size of all that was summed."""
 
 
 @dataclass(frozen=True)
 class Work:
-    examples: int
     answer_tokens: int
-    steps: int
     missed: int
     """Versions published since the one that the leg started from."""
 
 
 @dataclass(frozen=True)
 class Arithmetic:
-    """Probes of the real matrices of one merge. With ' for the parent version's, and within the tolerances:
+    """Probes of the real matrices of one merge. Within the tolerances:
 
     sum = SUM weights[i] * probe(update i)
-    momentum = momentum_decay * momentum' + sum
-    version + residual = version' + residual_decay * residual' + momentum_gain * momentum + sum_gain * sum
+    version + residual = the parent's version + sum - excess
     """
 
     sum: np.ndarray
-    momentum: np.ndarray
+    excess: np.ndarray
+    """What levelling took off the sum."""
     residual: np.ndarray
+    """What recompression cut off."""
     version: np.ndarray
-    momentum_decay: float
-    residual_decay: float
-    momentum_gain: float
-    sum_gain: float
     sum_tolerance: float
     state_tolerance: float
 
@@ -48,7 +47,6 @@ class Arithmetic:
 @dataclass(frozen=True)
 class Merged:
     version: bytes
-    carry: bytes
     weights: list[float]
     arithmetic: Arithmetic
     dropped: float
@@ -56,86 +54,76 @@ class Merged:
 
 
 class Merge:
-    """One cluster's merges, cycle after cycle. Between cycles its whole state is the last version and carry."""
+    """One cluster's merges, cycle after cycle. Between cycles its whole state is the last version."""
 
-    def __init__(self, config: ModelConfig, recipe: Recipe, version: Adapter, carry: bytes | None) -> None:
+    def __init__(self, config: ModelConfig, recipe: Recipe, version: Adapter) -> None:
+        self.version = version
         self._config = config
         self._recipe = recipe
         self._sums = {key: StackedSum(*config.shape(key[1])) for key in version}
-        self._begin(version, carry)
+        self._added: list[tuple[Work, float, float]] = []  # with its weight before scaling, and its size
 
     def add(self, device_half: Adapter, server_half: Adapter, work: Work) -> None:
+        """A trusted server made the server half, so it is the yardstick even when an update is alone in its cycle."""
         device_size, server_size = _size(device_half), _size(server_half)
-        allowed = self._recipe.clip * server_size * math.sqrt(len(device_half) / max(len(server_half), 1))
+        allowed = self._recipe.clip * server_size * math.sqrt(len(device_half) / len(server_half))
         clipping = allowed / device_size if device_size > allowed else 1.0
         weight = clipping * work.answer_tokens / (1 + work.missed)
         for key, factors in (device_half | server_half).items():
             self._sums[key].add(factors, weight)
-        self._weights.append(weight)
-        self._answer_tokens += work.answer_tokens
-        self._steps += work.steps
-        self._summed_size += weight * (device_size + server_size)
+        self._added.append((work, weight, device_size + server_size))
 
-    def finish(self, progress: float) -> Merged:
-        """Close the cycle, `progress` of the way through the cluster's examples, and begin the next."""
-        recipe = self._recipe
-        # A cycle with less work than one normal leg pulls the version that much less far.
-        scale = min(1.0, self._steps / recipe.leg_steps) / max(self._answer_tokens, 1)
-        sum_probe, momentum_probe, target_probe = np.zeros((3, SIZE))
+    def finish(self) -> Merged:
+        """Close the cycle, and begin the next."""
+        added, self._added = self._added, []
+        scale = self._scale([work.answer_tokens for work, _, _ in added])
+        sum_probe, target_probe = np.zeros((2, SIZE))
+        excess: Adapter = {}
         version: Adapter = {}
-        momentum: Adapter = {}
         target_energy = kept_energy = 0.0
         for key, stacked in self._sums.items():
+            parent = self.version[key]
             matrix_OI = stacked.take()
             matrix_OI *= np.float32(scale)
             sum_probe += probe_matrix(key, matrix_OI)
-            matrix_OI += np.float32(recipe.momentum) * product(self._momentum[key])
-            momentum_probe += probe_matrix(key, matrix_OI)
-            momentum[key] = truncate(matrix_OI, self._momentum[key].a_RI, passes=1)
-            matrix_OI += product(self._version[key])
+            excess[key] = _excess(matrix_OI, parent.a_RI[:LEVELLED])
+            matrix_OI += product(parent)
+            matrix_OI -= product(excess[key])
             target_probe += probe_matrix(key, matrix_OI)
-            version[key] = truncate(matrix_OI, self._version[key].a_RI)
+            a_RI, b_RO = truncate(matrix_OI, parent.a_RI)
+            version[key] = Factors(a_RI * ROW_NORM, b_RO / ROW_NORM)
             target_energy += float(np.vdot(matrix_OI, matrix_OI))
-            kept_energy += float(np.vdot(version[key].b_RO, version[key].b_RO))
+            kept_energy += float(np.vdot(b_RO, b_RO))
 
         packed = pack(version, VERSION_CODEC)
-        carry = momentum_probe.tobytes() + pack(momentum, VERSION_CODEC)
-        served = self._unpack(packed)
-        version_probe = probe(served)
+        self.version = unpack(packed, self._config, range(self._config.layers), len(a_RI), VERSION_CODEC)
+        version_probe = probe(self.version)
         rounding = ROUNDING * math.sqrt(SIZE)
+        sum_tolerance = rounding * scale * sum(weight * size for _, weight, size in added)
         arithmetic = Arithmetic(
             sum=sum_probe,
-            momentum=momentum_probe,
+            excess=probe(excess),
             residual=target_probe - version_probe,
             version=version_probe,
-            momentum_decay=recipe.momentum,
-            residual_decay=0.0,
-            momentum_gain=1.0,
-            sum_gain=0.0,
-            sum_tolerance=rounding * scale * self._summed_size,
-            state_tolerance=rounding * (math.sqrt(target_energy) + scale * self._summed_size)
-            + recipe.momentum * self._momentum_lost,
+            sum_tolerance=sum_tolerance,
+            state_tolerance=sum_tolerance + rounding * math.sqrt(target_energy),
         )
-        weights = [scale * weight for weight in self._weights]
         dropped = math.sqrt(max(0.0, 1 - kept_energy / target_energy)) if target_energy else 0.0
-        self._begin(served, carry)
-        return Merged(packed, carry, weights, arithmetic, dropped)
+        return Merged(packed, [scale * weight for _, weight, _ in added], arithmetic, dropped)
 
-    def _begin(self, version: Adapter, carry: bytes | None) -> None:
-        self._version = version
-        if carry:
-            whole_probe = np.frombuffer(carry, np.float64, SIZE)
-            self._momentum = self._unpack(carry[whole_probe.nbytes :])
-            self._momentum_lost = float(np.linalg.norm(whole_probe - probe(self._momentum)))
-        else:
-            self._momentum = initial_adapter(self._config, self._recipe.version_rank)
-            self._momentum_lost = 0.0
-        self._weights: list[float] = []
-        self._answer_tokens = self._steps = 0
-        self._summed_size = 0.0
+    def _scale(self, answer_tokens: list[int]) -> float:
+        """Turns the weighted sum into a mean, times the stride for as many equal legs as these are worth."""
+        if not (total := sum(answer_tokens)):
+            return 0.0
+        return self._recipe.stride(total**2 / sum(tokens**2 for tokens in answer_tokens)) / total
 
-    def _unpack(self, data: bytes) -> Adapter:
-        return unpack(data, self._config, range(self._config.layers), self._recipe.version_rank, VERSION_CODEC)
+
+def _excess(sum_OI: np.ndarray, guess_RI: np.ndarray) -> Factors:
+    """Each leg settles the strongest directions by itself, so a stride above 1 would overshoot there."""
+    a_RI, b_RO = truncate(sum_OI, guess_RI)
+    strengths_R1 = np.linalg.norm(b_RO, axis=1, keepdims=True)
+    level = max(float(strengths_R1[-1, 0]), LOWEST_LEVEL * float(np.linalg.norm(sum_OI)), 1e-30)
+    return Factors(a_RI, b_RO * (1 - level / np.maximum(strengths_R1, level)))
 
 
 def _size(half: Adapter) -> float:

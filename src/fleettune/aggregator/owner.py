@@ -70,9 +70,8 @@ class Owner:
         config, recipe, blobs = self._context.base.config, self._context.recipe, self._context.store.blobs
         rank = head.rank or recipe.version_rank
         packed = await blobs.get(head.weights) if head.weights else pack(initial_adapter(config, rank), VERSION_CODEC)
-        carry = await blobs.get(head.carry) if head.carry else None
         return await asyncio.to_thread(
-            lambda: Merge(config, recipe, unpack(packed, config, range(config.layers), rank, VERSION_CODEC), carry)
+            lambda: Merge(config, recipe, unpack(packed, config, range(config.layers), rank, VERSION_CODEC))
         )
 
     async def _sum_pending(self, merge: Merge, summed: dict[int, Saved], generation: int) -> None:
@@ -97,16 +96,14 @@ class Owner:
                 continue
             if isinstance(halves, BaseException):
                 raise halves
-            done, missed = saved.update.work, generation - saved.leg.version.generation
-            await asyncio.to_thread(
-                merge.add, *halves, Work(done.examples, done.answer_tokens, done.steps, max(missed, 0))
-            )
+            missed = max(generation - saved.leg.version.generation, 0)
+            await asyncio.to_thread(merge.add, *halves, Work(saved.update.work.answer_tokens, missed))
             summed[saved.leg.number] = saved
 
     async def _publish(self, merge: Merge, summed: dict[int, Saved], parent: int, cut: Cut) -> bool:
-        merged = await asyncio.to_thread(merge.finish, max(saved.leg.seating.progress for saved in summed.values()))
+        merged = await asyncio.to_thread(merge.finish)
         blobs, label = self._context.store.blobs, str(Label(VERSION + self._name, parent + 1))
-        weights, carry = await asyncio.gather(blobs.put(label, merged.version), blobs.put(label, merged.carry))
+        weights = await blobs.put(label, merged.version)
         updates = dict(zip(summed, map(float, merged.weights), strict=True))
         rank = self._context.recipe.version_rank
         verdict = await self._ledger.propose(
@@ -115,7 +112,6 @@ class Owner:
                 self._term,
                 parent,
                 weights,
-                carry,
                 rank,
                 updates,
                 cut.through,

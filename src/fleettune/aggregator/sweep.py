@@ -17,7 +17,7 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     live_legs = {*state.legs, *(leg for cluster in state.clusters.values() for leg in cluster.pending)}
     live_keys = {leg.version.weights for leg in state.legs.values()}
     for cluster in state.clusters.values():
-        live_keys |= {cluster.head.weights, cluster.head.carry, *(kept.weights for kept in cluster.kept.values())}
+        live_keys |= {cluster.head.weights, *(kept.weights for kept in cluster.kept.values())}
     labels = {key: Label.of(key) for key in keys}
     snapshots = sorted((key for key, label in labels.items() if label.kind == SNAPSHOT), key=labels.__getitem__)
 

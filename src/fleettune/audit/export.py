@@ -137,8 +137,7 @@ def _versions(
             origin = name, record.version
         elif isinstance(record, records.Restored) and head.weights != heads[name].weights:  # the backup lacked them
             origin = next(((name, kept.number) for kept in cluster.kept.values() if kept.weights == head.weights), None)
-        cause, has_carry = _CAUSES[type(record)], bool(head.carry)
-        line = lines.Version(name, head.number, head.rank, [], cause, origin, head.weights, has_carry, **place)
+        line = lines.Version(name, head.number, head.rank, [], _CAUSES[type(record)], origin, head.weights, **place)
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))

@@ -99,13 +99,9 @@ class Arithmetic(msgspec.Struct):
     """A number that was not finite reads as None."""
 
     sum: list[float | None]
-    momentum: list[float | None]
+    excess: list[float | None]
     residual: list[float | None]
     version: list[float | None]
-    momentum_decay: float
-    residual_decay: float
-    momentum_gain: float
-    sum_gain: float
     sum_tolerance: float | None
     state_tolerance: float | None
 
@@ -122,8 +118,6 @@ class Version(Line):
     origin: tuple[str, int] | None
     """The cluster and version whose weights it starts from; None for the initial adapter."""
     blob: str
-    has_carry: bool
-    """Whether momentum and residual go with it into the next merge."""
     weights: list[float | None] = []
     """Of each update in the sum."""
     arithmetic: Arithmetic | None = None

@@ -9,6 +9,8 @@ from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
 from fleettune.model.config import PROJECTIONS, ModelConfig
 
 VERSION_CODEC = Codec.HALF
+ROW_NORM = 1.6
+"""The length of each row of a version's `a_RI`. Under one learning rate, it sets how fast `b` learns beside `a`."""
 
 
 def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
@@ -17,7 +19,7 @@ def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
     for layer, projection in product(range(config.layers), PROJECTIONS):
         outputs, inputs = config.shape(projection)
         random = np.random.default_rng([layer, PROJECTIONS.index(projection)])
-        a_RI = random.uniform(-1, 1, (rank, inputs)) / np.sqrt(inputs)
+        a_RI = random.uniform(-1, 1, (rank, inputs)) * ROW_NORM * np.sqrt(3 / inputs)
         adapter[layer, projection] = Factors(a_RI.astype(np.float32), np.zeros((rank, outputs), np.float32))
     return adapter
 

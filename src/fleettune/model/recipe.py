@@ -2,6 +2,10 @@
 
 from dataclasses import dataclass
 
+LEGS_FOR_HALF_STRIDE = 10
+SETTLED_AFTER_NIGHTS = 9
+"""The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
+
 
 @dataclass(frozen=True)
 class Recipe:
@@ -11,14 +15,20 @@ class Recipe:
     """Examples in a step, on a device that has the memory for them."""
     leg_steps: int = 16
     """The steps that a normal device should get in one cycle."""
-    peak_rate: float = 0.005
+    peak_rate: float = 0.007
     final_share: float = 0.1
     """The share of the peak rate that is left when the round's examples run out."""
-    momentum: float = 0.6
+    most_stride: float = 12.0
+    """How many times the mean of its updates a version moves, when they are very many."""
     clip: float = 3.0
     """How many times larger than its server half, layer for layer, a device's half may be."""
 
     def rate(self, progress: float, night: int) -> float:
         """The local learning rate, `progress` of the way through a cluster's examples on its `night`th night."""
         left = 1 - min(max(progress, 0.0), 1.0)
-        return self.peak_rate * (self.final_share + (1 - self.final_share) * left) / max(night, 1) ** 0.25
+        settled = min(max(night, 1), SETTLED_AFTER_NIGHTS)
+        return self.peak_rate * (self.final_share + (1 - self.final_share) * left) / settled**0.5
+
+    def stride(self, legs: float) -> float:
+        """The mean of more legs holds less noise, so it can be followed further."""
+        return self.most_stride * legs / (legs + LEGS_FOR_HALF_STRIDE)

@@ -7,7 +7,7 @@ HALF = "half"
 SNAPSHOT = "snapshot"
 """Numbered by the last record in it."""
 VERSION = "version-"
-"""Followed by the cluster's name, and numbered by its generation: a version's weights, or its carry."""
+"""Followed by the cluster's name, and numbered by its generation: a version's weights."""
 
 
 class Label(NamedTuple):

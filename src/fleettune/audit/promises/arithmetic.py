@@ -6,7 +6,6 @@ adapter's here from its file. So the chain runs from each acknowledgement to the
 
 import re
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 from numpy.linalg import norm
@@ -21,28 +20,23 @@ PROBE_SPREAD = 4.0
 """How far the norm of a probe may stray from the norm of its matrices."""
 STORAGE_ERROR = 2e-3
 """The share of a version's norm that rounding may change, beyond what recompression reports."""
+LEAST_KEPT = 0.05
+"""The share of a sum's norm that levelling leaves at the very least."""
 
-
-class Probes(NamedTuple):
-    version: np.ndarray
-    momentum: np.ndarray
-    residual: np.ndarray
-
-
-_NOTHING = Probes(*np.zeros((3, SIZE)))
+_NOTHING = np.zeros(SIZE)
 
 
 def check_run(evidence: Evidence) -> Findings:
-    probes: dict[tuple[str, int] | None, Probes] = {None: _NOTHING}
+    probes: dict[tuple[str, int] | None, np.ndarray] = {None: _NOTHING}
     for line in evidence.ledger.of(lines.Version):
         if (before := probes.get(line.origin)) is None:
             yield Breach(f"{_name(line)} starts from a version that does not exist", [line])
             before = _NOTHING
         if sums := line.arithmetic:
-            after = Probes(*(np.array(vector, float) for vector in (sums.version, sums.momentum, sums.residual)))
+            after = np.array(sums.version, float)
             yield from _check_merge(evidence, line, sums, before, after)
         else:
-            after = before if line.has_carry else _NOTHING._replace(version=before.version)
+            after = before
             if line.blob != (origin.blob if line.origin and (origin := evidence.versions.get(line.origin)) else ""):
                 yield Breach(f"{_name(line)} has new weights but no updates", [line])
         probes[line.cluster, line.version] = after
@@ -50,7 +44,7 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _check_merge(
-    evidence: Evidence, line: lines.Version, sums: lines.Arithmetic, before: Probes, after: Probes
+    evidence: Evidence, line: lines.Version, sums: lines.Arithmetic, before: np.ndarray, after: np.ndarray
 ) -> Findings:
     weights_U, total = np.array(line.weights, float), np.array(sums.sum, float)
     if any(name not in evidence.updates for name in line.updates):
@@ -60,15 +54,16 @@ def _check_merge(
         return
     probes_US = np.array([np.frombuffer(evidence.updates[name].probe, "<f4") for name in line.updates])
     terms_US = weights_U[:, None] * probes_US
-    moved = sums.residual_decay * before.residual + sums.momentum_gain * after.momentum + sums.sum_gain * total
-    target = after.version + after.residual
+    step, residual = total - np.array(sums.excess, float), np.array(sums.residual, float)
+    target = after + residual
     cut_off = PROBE_SPREAD * ((line.dropped or 0.0) + STORAGE_ERROR) * norm(target)
     sum_tolerance, tolerance = sums.sum_tolerance or 0.0, sums.state_tolerance or 0.0
     identities = [
         ("its sum is not that of the updates that it names", total - terms_US.sum(axis=0), sum_tolerance),
-        ("it lost or changed the momentum", after.momentum - sums.momentum_decay * before.momentum - total, tolerance),
-        ("it is not its parent plus its step", target - before.version - moved, tolerance),
-        ("recompression cut off more than it reports", after.residual, cut_off + tolerance),
+        ("levelling took away nearly all of its sum", LEAST_KEPT * total, PROBE_SPREAD * norm(step) + tolerance),
+        ("levelling added to its sum", step, PROBE_SPREAD * norm(total) + tolerance),
+        ("it is not its parent plus its step", target - before - step, tolerance),
+        ("recompression cut off more than it reports", residual, cut_off + tolerance),
     ]
     for what, error, allowed in identities:
         if not norm(error) <= allowed:
@@ -79,7 +74,7 @@ def _check_merge(
     yield Checked("merges redone on probes", 1)
 
 
-def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, Probes]) -> Findings:
+def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, np.ndarray]) -> Findings:
     exports = list(evidence.run.glob("adapters/night-*/*/adapter_model.safetensors"))
     if not exports:
         yield Unchecked("the exported adapters: the run has none")
@@ -91,7 +86,7 @@ def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, Prob
         if night == max(nights.values()):
             candidates += versions[-1:]  # with what was carried past the last night
         found = _probe_of_export(path)
-        published = [probes[line.cluster, line.version].version for line in candidates]
+        published = [probes[line.cluster, line.version] for line in candidates]
         if not any(norm(found - version) <= 1e-4 * norm(version) for version in published):
             folder = path.parent.relative_to(evidence.run)
             yield Breach(f"{folder} is not that night's last version", [*candidates])

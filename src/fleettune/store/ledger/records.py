@@ -167,13 +167,9 @@ class Arithmetic(msgspec.Struct, frozen=True, array_like=True):
     """What an audit needs to check a merge's sums. The identities are in `aggregator/merge.py`."""
 
     sum: list[float]
-    momentum: list[float]
+    excess: list[float]
     residual: list[float]
     version: list[float]
-    momentum_decay: float
-    residual_decay: float
-    momentum_gain: float
-    sum_gain: float
     sum_tolerance: float
     state_tolerance: float
 
@@ -186,7 +182,6 @@ class Publish(Record, frozen=True):
     parent: int
     """The generation that it was merged into."""
     weights: str
-    carry: str
     rank: int
     updates: dict[int, float]
     """Each leg, with the weight that it had in the sum."""

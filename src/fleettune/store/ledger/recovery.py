@@ -1,7 +1,5 @@
 """What the ledger needs of the blobs, and how it goes on when a restored backup lacks some of them."""
 
-from msgspec.structs import replace
-
 from fleettune.store.ledger.state import Answer, Cluster, Saved, State, Version
 from fleettune.wire.refusals import Reason
 
@@ -9,7 +7,7 @@ from fleettune.wire.refusals import Reason
 def needed_blobs(state: State) -> set[str]:
     keys: set[str] = set()
     for cluster in state.clusters.values():
-        keys |= {cluster.head.weights, cluster.head.carry, *(kept.weights for kept in cluster.kept.values())}
+        keys |= {cluster.head.weights, *(kept.weights for kept in cluster.kept.values())}
         keys |= {key for saved in cluster.pending.values() for key in _halves(saved)}
     return keys - {""}
 
@@ -23,8 +21,6 @@ def do_without(state: State, missing: set[str]) -> None:
         if cluster.head.weights in missing:
             older = max(cluster.kept.values(), key=lambda kept: kept.number, default=Version(0, 0))
             cluster.head = Version(state.number, cluster.head.generation + 1, older.weights, rank=older.rank)
-        elif cluster.head.carry in missing:
-            cluster.head = replace(cluster.head, carry="")
 
 
 def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:

@@ -240,7 +240,7 @@ def _publish(state: State, record: r.Publish) -> Verdict:
     cluster.merged_through = max(cluster.merged_through, record.through)
     if cluster.cycle_ends <= record.through:
         cluster.cycle_ends = 0.0
-    cluster.head = Version(state.number, record.parent + 1, record.weights, record.carry, record.rank)
+    cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank)
     cluster.kept[state.round.number] = cluster.head
     return None
 

@@ -36,8 +36,6 @@ class Version(Struct, frozen=True):
     """Counts changes of the weights. A version that is only renumbered keeps it."""
     weights: str = ""
     """A blob; empty for the initial adapter."""
-    carry: str = ""
-    """A blob with the merge's momentum and residual; empty when there are none."""
     rank: int = 0
 
 

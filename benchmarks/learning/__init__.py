@@ -1,0 +1,1 @@
+"""How much a night learns: the product's halves and merge in one process, beside the baselines."""
