@@ -5,10 +5,10 @@ from collections import Counter
 
 import pytest
 
-from fleettune.coordinator import pacing, rounds
+from fleettune.coordinator import cycles, pacing, rounds
 from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.census import Census
-from fleettune.coordinator.pacing import Candidate, Floor
+from fleettune.coordinator.pacing import Candidate, Demand, Floor
 from fleettune.coordinator.planning import Forecast, Pace, Planner, smallest_plan_bytes
 from fleettune.coordinator.settings import Settings
 from fleettune.model.base import SMALL_MODEL
@@ -23,6 +23,7 @@ from tests.support.states import PLAN, Script
 
 CONFIG = ModelConfig.load(SMALL_MODEL)
 SCANNER_BYTES = int(1.25 * smallest_plan_bytes(CONFIG, Recipe(), 192))
+CALM, CROWDED = cycles.Traffic(20, 500_000, 50), cycles.Traffic(4000, 500_000, 50)
 QUICK = Pace(3e10, 0.001, 1e8)
 
 
@@ -58,7 +59,15 @@ def queue(cluster: str, duties: list[float], avoid: str = "") -> list[Candidate]
 def seated(script: Script, queues: dict, now: float = 0, servers: int = 4, seats: int = 48, remaining=None):
     members = [Member("split", f"s{index}", "", 1, seats=seats) for index in range(servers)]
     floor = Floor.of(script.state, members, (), now)
-    return list(pacing.choose(script.state, floor, queues, remaining or dict.fromkeys(queues, 1), 1.5, now))
+    demands = {
+        name: Demand(
+            queue,
+            (remaining or {}).get(name, 1),
+            cycles.most_legs(script.state.clusters[name], 1e6, Recipe(), CALM, now),
+        )
+        for name, queue in queues.items()
+    }
+    return list(pacing.choose(floor, demands, 1.5))
 
 
 def test_the_fewest_legs_that_keep_each_server_busy_are_seated_in_order():
@@ -87,7 +96,7 @@ def test_a_silent_leg_frees_its_seat_and_a_late_version_does_not_stop_the_cluste
     waiting = {"c1": queue("c1", [0.5])}
     assert not seated(script, waiting, now=5, servers=1)
     assert not seated(script, waiting, now=10.5, servers=2)
-    assert seated(script, waiting, now=12, servers=1)
+    assert seated(script, waiting, now=13, servers=1)
 
 
 def test_a_device_is_kept_from_the_server_that_failed_it():
@@ -96,9 +105,26 @@ def test_a_device_is_kept_from_the_server_that_failed_it():
     }
 
 
-def test_cycles_lengthen_with_the_fleet_to_fit_the_store():
-    assert pacing.cycle_length(2, 20, 500_000, 50, 14_400) == 2
-    assert pacing.cycle_length(2, 4000, 500_000, 50, 14_400) == 40
+def test_cycles_shorten_to_keep_their_number_and_lengthen_to_fit_the_store():
+    recipe = Recipe(batch=8, leg_steps=16)
+    assert cycles.cycle_s(1e6, 20, 0.125, recipe, CALM, 14_400) == 2
+    assert cycles.cycle_s(8 * 8 * 20 * cycles.CYCLES, 20, 0.125, recipe, CALM, 14_400) == 1
+    assert cycles.cycle_s(1e6, 20, 0.125, recipe, CROWDED, 14_400) == 40
+
+
+def test_a_small_cluster_gets_few_legs_however_many_servers_are_idle():
+    cluster = Script().state.clusters["c1"]
+    assert cycles.most_legs(cluster, 500, Recipe(), CALM, 0) == 2
+    floor = Floor.of(Script().state, [Member("split", "s0", "", 1, seats=48)], (), 0)
+    assert len(list(pacing.choose(floor, {"c1": Demand(queue("c1", [0.1] * 9), 500, 2)}, 1.5))) == 2
+
+
+def test_legs_end_with_their_cycle_unless_they_are_slow_or_too_many():
+    quick, slow = Forecast(PLAN, 0.1, 0.05, 400), Forecast(PLAN, 5.0, 0.05, 400)
+    assert cycles.shortest_leg_s(quick, 2, Recipe(), CALM) == 0
+    assert cycles.shortest_leg_s(slow, 2, Recipe(), CALM) > 5 * Recipe().leg_steps
+    lengths = [cycles.shortest_leg_s(quick, 40, Recipe(), CROWDED) for _ in range(200)]
+    assert 20 <= min(lengths) < 30 < 50 < max(lengths) <= 60
 
 
 def test_a_round_closes_when_all_are_done_or_unheard_or_its_window_ends():

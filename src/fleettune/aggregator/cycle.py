@@ -38,16 +38,18 @@ def end_of_cycle(
     if not state.round.open:
         return Cut(cluster.merged_through, "the round has closed")
     grace_s = max(0.5, 2 * cluster.step_s, cluster.cycle_s / 10)
-    awaited = [
-        leg.due
+    live = [
+        leg
         for leg in state.legs.values()
         if leg.seating.cluster == name
-        and cluster.merged_through < leg.due == leg.ends
-        and now < leg.due + (grace_s + cluster.cycle_s if leg.seating.device in arriving else grace_s)
+        and now < leg.ends + grace_s + (cluster.cycle_s if leg.seating.device in arriving else 0)
     ]
-    if on_time := [saved.leg.due for saved in summed if saved.leg.due > cluster.merged_through]:
-        deadline = min(on_time)
-        return None if any(due <= deadline for due in awaited) else Cut(deadline, "no leg of the cycle is awaited")
-    if awaited or now < min(saved.saved_at for saved in summed) + STRAGGLER_WAIT_S:
+    unmerged = [saved.leg.due for saved in summed if saved.leg.due > cluster.merged_through]
+    if not (deadline := min(unmerged, default=cluster.cycle_ends)):
+        gathering_s = max(STRAGGLER_WAIT_S, cluster.cycle_s / 4 if live else 0)
+        if now < min(saved.saved_at for saved in summed) + gathering_s:
+            return None
+        return Cut(cluster.merged_through, "late updates have no cycle to join")
+    if (live and now < deadline) or any(cluster.merged_through < leg.due == leg.ends <= deadline for leg in live):
         return None
-    return Cut(cluster.merged_through, "late updates have no cycle to join")
+    return Cut(deadline, "no leg of the cycle is awaited")

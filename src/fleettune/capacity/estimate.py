@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from fleettune.capacity.fleets import Group
-from fleettune.coordinator.pacing import OVERHEAD_STEPS
+from fleettune.coordinator.cycles import OVERHEAD_STEPS
 from fleettune.coordinator.planning import Forecast, Planner, step_bytes
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec

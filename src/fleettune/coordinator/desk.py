@@ -23,7 +23,8 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
-LEAST_PLACES = 256
+LEAST_PLACES = 96
+SLOWEST = 10
 LONGEST_AWAY_S = 120
 MAX_EXAMPLES = 10**7
 TICK_GATHER_S = 0.05
@@ -92,12 +93,14 @@ class Desk:
     def candidate(self, name: str, request: pb.CheckInRequest) -> Candidate:
         forecast = partial(self._forecast, request, request.layers)
         first = forecast()
-        return Candidate(name, self._cluster_of(name, request), request.avoid, first.steps * first.step_s, forecast)
+        # A device that has never trained may be among the slowest, and the sooner that shows, the more it gets done.
+        work_s = first.steps * first.step_s * (1 if request.pace.flops_per_s else SLOWEST)
+        return Candidate(name, self._cluster_of(name, request), request.avoid, work_s, forecast)
 
     @property
     def places(self) -> int:
-        """For each cluster: enough to fill this coordinator's share of the seats when a cycle begins."""
-        return max(LEAST_PLACES, self.legs_at_once // max(1, len(self._view.coordinators.serving())))
+        """For each cluster: enough to fill the seats that come free before those who were sent away return."""
+        return max(LEAST_PLACES, self.legs_at_once // 8)
 
     def _forecast(self, request: pb.CheckInRequest, layers: int) -> Forecast:
         view, left_s = self._view, self._ledger.state.round.last_call - self._ledger.now()
@@ -131,7 +134,7 @@ class Desk:
         cycle_s = max(
             [1.0, *(cluster.cycle_s for cluster in self._ledger.state.clusters.values() if not cluster.ended)]
         )
-        calls_per_s = max(50.0, 2 * max(self.legs_at_once, 2 * len(self._view.servers)) / cycle_s)
+        calls_per_s = max(10.0, 2 * max(self.legs_at_once, 2 * len(self._view.servers)) / cycle_s)
         left_s = max(0.0, self._ledger.state.round.last_call - self._ledger.now())
         return 1 + random.uniform(0, min(2 * self._view.census.unfinished / calls_per_s, LONGEST_AWAY_S, left_s / 4))
 

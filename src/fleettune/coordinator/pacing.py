@@ -11,15 +11,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from fleettune.coordinator.planning import Forecast
-from fleettune.store.ledger.state import Cluster, State
+from fleettune.store.ledger.state import State
 from fleettune.store.presence import Member
 
 HAND_IN_S = 1.0
 """How long after its end a leg is still taken to hold its seat."""
-OVERHEAD_STEPS = 2
-"""Dialling, fetching the version and handing in take about as long as this many steps."""
-JOIN_SHARE = 0.25
-"""A device joins a running cycle only while this much of it is left."""
 LIGHT_SEATS = 0.75
 """The share of a server's seats that may go to legs too slow to keep it busy, while quicker ones wait."""
 
@@ -55,7 +51,8 @@ class Floor:
 
     tables: dict[str, Table]
     loads: defaultdict[str, float]
-    legs: Counter[str]
+    on_time: Counter[str]
+    """Legs that end with their cycle."""
 
     @classmethod
     def of(cls, state: State, servers: Sequence[Member], waiting: Collection[str], now: float) -> "Floor":
@@ -74,45 +71,44 @@ class Floor:
                 and table.server.boot == seating.server_boot
                 and seating.device not in waiting
             ):
-                floor.add(table, seating.cluster, seating.duty)
+                floor.add(table, seating.cluster, seating.duty, leg.ends == leg.due)
         return floor
 
-    def add(self, table: Table, cluster: str, duty: float) -> None:
+    def add(self, table: Table, cluster: str, duty: float, on_time: bool = True) -> None:
         table.load += duty
         table.taken += 1
         self.loads[cluster] += duty
-        self.legs[cluster] += 1
+        self.on_time[cluster] += on_time
+
+    @property
+    def legs(self) -> int:
+        return sum(table.taken for table in self.tables.values())
 
 
-def is_seating(cluster: Cluster, now: float) -> bool:
-    """Between cycles a cluster waits for its next version, but only briefly: a slow merge must not idle the fleet."""
-    left_s = cluster.cycle_ends - now
-    if left_s > 0:
-        return left_s >= JOIN_SHARE * cluster.cycle_s
-    return not cluster.cycle_ends or -left_s > max(1.0, cluster.cycle_s / 10)
+class Demand(NamedTuple):
+    """What one cluster asks of the servers."""
+
+    queue: Sequence[Candidate]
+    """The one with the least slack first."""
+    examples: float
+    """Left to train."""
+    most_legs: int
+    """That end with the cycle. 0 while it waits for its next version."""
 
 
-def choose(
-    state: State,
-    floor: Floor,
-    queues: Mapping[str, Sequence[Candidate]],
-    remaining: Mapping[str, float],
-    load: float,
-    now: float,
-) -> Iterator[Choice]:
-    """Each cluster gets a share of the servers in proportion to its examples, so that all end the night together.
-
-    `queues` holds each cluster's candidates, the one with the least slack first.
-    """
+def choose(floor: Floor, demands: Mapping[str, Demand], load: float) -> Iterator[Choice]:
+    """Each cluster gets a share of the servers in proportion to its examples, so that all end the night together."""
     free = [table for table in floor.tables.values() if table.load < load and table.taken < table.server.seats]
     heapq.heapify(free)
-    shared = load * len(floor.tables) - sum(used for name, used in floor.loads.items() if name not in queues)
-    total = sum(remaining[name] for name in queues)
-    lines = {name: iter(queue) for name, queue in queues.items() if is_seating(state.clusters[name], now)}
+    shared = load * len(floor.tables) - sum(used for name, used in floor.loads.items() if name not in demands)
+    total = sum(demand.examples for demand in demands.values())
+    lines = {name: iter(demand.queue) for name, demand in demands.items()}
     passed_over: list[tuple[Candidate, Forecast]] = []
 
     def fullness(name: str) -> float:
-        return floor.loads[name] / max(shared * remaining[name] / total, 1e-9)
+        if floor.on_time[name] >= demands[name].most_legs:
+            return 1.0
+        return floor.loads[name] / max(shared * demands[name].examples / total, 1e-9)
 
     def seat(candidate: Candidate, forecast: Forecast) -> Choice:
         table = heapq.heappop(free)
@@ -139,15 +135,3 @@ def choose(
     for candidate, forecast in passed_over:
         if free and not quick_ones_wait:
             yield seat(candidate, forecast)
-
-
-def shortest_leg_s(forecast: Forecast, cycle_s: float, leg_steps: int) -> float:
-    """A device that would spend most of a cycle opening and closing its leg gets a whole leg, and lands late."""
-    if 3 * OVERHEAD_STEPS * forecast.step_s <= cycle_s:
-        return 0.0
-    return (min(leg_steps, forecast.steps) + OVERHEAD_STEPS) * forecast.step_s
-
-
-def cycle_length(leg_s: float, legs_at_once: int, update_bytes: int, store_mb_s: float, window_s: float) -> float:
-    """As long as a normal leg, or longer if its updates would be more than the store can take."""
-    return min(max(leg_s, legs_at_once * update_bytes / (store_mb_s * 1e6), 0.5), window_s / 8)

@@ -9,7 +9,7 @@ from typing import Literal
 class Settings:
     codec: Literal["exact", "half", "int8", "int4"] = "int8"
     """How a step's tensors travel."""
-    load: float = 1.5
+    load: float = 1.25
     """Seat legs until together they would ask this share of a server's time. Above 1, so that work is always queued."""
     store_mb_s: float = 50.0
     """What updates may write to the store. Cycles lengthen with the fleet to stay under it."""

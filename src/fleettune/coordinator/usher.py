@@ -4,12 +4,14 @@ import asyncio
 import time
 from contextlib import suppress
 from itertools import islice
+from statistics import median_low
 from typing import NoReturn
 
-from fleettune.coordinator import pacing
+from fleettune.coordinator import cycles, pacing
+from fleettune.coordinator.cycles import Traffic
 from fleettune.coordinator.desk import Desk
 from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
-from fleettune.coordinator.pacing import Choice, Floor
+from fleettune.coordinator.pacing import Choice, Demand, Floor
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.view import View
 from fleettune.model.adapter import packed_size
@@ -30,6 +32,7 @@ ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 class Usher:
     def __init__(self, context: Context, view: View, settings: Settings, lobby: Lobby, desk: Desk) -> None:
         self._context = context
+        self._recipe = context.recipe
         self._view = view
         self._ledger = view.ledger
         self._settings = settings
@@ -55,7 +58,11 @@ class Usher:
                 await asyncio.gather(*(self._seat(*proposal) for proposal in proposals))
             else:
                 await asyncio.sleep(5 * thinking_s)
-                await self._ledger.changed(sequence, 0.02)
+                await self._wait_for_news(sequence)
+
+    async def _wait_for_news(self, sequence: int) -> None:
+        """A seat comes free with a record, or with the passing of time. A new caller matters only in an empty hall."""
+        await self._ledger.changed(sequence, 0.1 if len(self._lobby.callers) > 8 else 0.02)
 
     def _sort_again(self) -> None:
         for caller in self._lobby.empty():
@@ -70,31 +77,40 @@ class Usher:
 
     def _choose(self) -> list[tuple[Caller, Choice, Seating]]:
         view, state, now = self._view, self._ledger.state, self._ledger.now()
-        queues = {name: queue for name, queue in self._lobby.queues.items() if name != UNCLUSTERED}
         floor = Floor.of(state, view.servers, self._lobby.callers, now)
-        self._desk.legs_at_once = max(floor.legs.total(), int(0.999 * self._desk.legs_at_once))
-        remaining = {name: view.census.remaining(state, name) for name in queues}
-        choices = list(islice(pacing.choose(state, floor, queues, remaining, self._settings.load, now), AT_ONCE))
-        cycles = {
-            name: self._cycle_s(name, choices, floor) for name in {choice.candidate.cluster for choice in choices}
+        self._desk.legs_at_once = floor.legs
+        traffic = Traffic(floor.legs, self._update_bytes, self._settings.store_mb_s)
+        demands = {
+            name: Demand(
+                queue,
+                view.census.remaining(state, name),
+                cycles.most_legs(state.clusters[name], view.census.examples.get(name, 0), self._recipe, traffic, now),
+            )
+            for name, queue in self._lobby.queues.items()
+            if name != UNCLUSTERED
         }
+        choices = list(islice(pacing.choose(floor, demands, self._settings.load), AT_ONCE))
+        traffic = traffic._replace(legs=floor.legs)
+        names = {choice.candidate.cluster for choice in choices}
+        lengths = {name: self._cycle_s(name, choices, floor.on_time[name], traffic) for name in names}
         proposals = []
         for choice in choices:
             caller = self._lobby.callers[choice.candidate.device]
             self._lobby.leave(caller)
-            proposals.append((caller, choice, self._seating(caller.request, choice, cycles[choice.candidate.cluster])))
+            proposals.append(
+                (caller, choice, self._seating(caller.request, choice, lengths[choice.candidate.cluster], traffic))
+            )
         return proposals
 
-    def _cycle_s(self, name: str, choices: list[Choice], floor: Floor) -> float:
+    def _cycle_s(self, name: str, choices: list[Choice], legs: int, traffic: Traffic) -> float:
         state = self._ledger.state
-        quickest_s = min(choice.forecast.step_s for choice in choices if choice.candidate.cluster == name)
+        forecast_s = median_low(choice.forecast.step_s for choice in choices if choice.candidate.cluster == name)
         # The last cycle is the best guide, unless it held only slow devices.
-        step_s = min(state.clusters[name].step_s or self._settings.load * quickest_s, 4 * quickest_s)
-        legs = max(floor.legs.total(), self._desk.legs_at_once, 2 * len(floor.tables))
-        leg_s = self._context.recipe.leg_steps * step_s
-        return pacing.cycle_length(leg_s, legs, self._update_bytes, self._settings.store_mb_s, state.round.window_s)
+        step_s = min(state.clusters[name].step_s or self._settings.load * forecast_s, 4 * forecast_s)
+        examples = self._view.census.examples.get(name, 0)
+        return cycles.cycle_s(examples, legs, step_s, self._recipe, traffic, state.round.window_s)
 
-    def _seating(self, request: pb.CheckInRequest, choice: Choice, cycle_s: float) -> Seating:
+    def _seating(self, request: pb.CheckInRequest, choice: Choice, cycle_s: float, traffic: Traffic) -> Seating:
         state, forecast = self._ledger.state, choice.forecast
         return Seating(
             device=choice.candidate.device,
@@ -108,7 +124,7 @@ class Usher:
             server_boot=choice.server.boot,
             duty=forecast.server_s / forecast.step_s,
             cycle_s=cycle_s,
-            at_least_s=pacing.shortest_leg_s(forecast, cycle_s, self._context.recipe.leg_steps),
+            at_least_s=cycles.shortest_leg_s(forecast, cycle_s, self._recipe, traffic),
             patience_s=min(max(LEAST_PATIENCE_S, 10 * forecast.step_s), 600),
             coordinator=self._context.name,
             seen=state.sequence,
@@ -125,7 +141,7 @@ class Usher:
         caller.answer(self._ticket(verdict, caller.request, choice) if isinstance(verdict, Leg) else ASK_AGAIN)
 
     def _ticket(self, leg: Leg, request: pb.CheckInRequest, choice: Choice) -> pb.CheckInReply:
-        seating, plan, recipe = leg.seating, leg.seating.plan, self._context.recipe
+        seating, plan, recipe = leg.seating, leg.seating.plan, self._recipe
         cluster = self._ledger.state.clusters[seating.cluster]
         ticket = pb.Ticket(
             leg=leg.number,

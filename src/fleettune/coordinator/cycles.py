@@ -1,0 +1,61 @@
+"""How long a cycle is, how many legs it has, and whether they end together.
+
+Legs that start from one version and end together learn the most, but they all write to the store at once, and the
+servers idle until the next version. That is cheap in a small fleet. In a large one the legs are staggered instead: each
+runs its own length and lands in whichever cycle is open. `journal/cycles.md` compares the two.
+"""
+
+import random
+from typing import NamedTuple
+
+from fleettune.coordinator.planning import Forecast
+from fleettune.model.recipe import Recipe
+from fleettune.store.ledger.state import Cluster
+
+CYCLES = 16
+"""A night should have this many versions or more. With half as many, a cluster learns markedly less."""
+FEWEST_STEPS = 5
+OVERHEAD_STEPS = 2
+"""Dialling, fetching the version and handing in take about as long as this many steps."""
+JOIN_SHARE = 0.25
+"""A device joins a running cycle only while this much of it is left."""
+LONGEST_BURST_S = 3.0
+
+
+class Traffic(NamedTuple):
+    legs: int
+    """In the whole fleet."""
+    update_bytes: int
+    store_mb_s: float
+
+    @property
+    def burst_s(self) -> float:
+        """How long the store would need for an update from every leg."""
+        return self.legs * self.update_bytes / (self.store_mb_s * 1e6)
+
+    @property
+    def is_staggered(self) -> bool:
+        return self.burst_s > LONGEST_BURST_S
+
+
+def most_legs(cluster: Cluster, examples: float, recipe: Recipe, traffic: Traffic, now: float) -> int:
+    """No more than leave the night its versions. Between cycles none, but only briefly: a merge may have failed."""
+    left_s = cluster.cycle_ends - now
+    between = cluster.cycle_ends and -max(1.0, cluster.cycle_s / 4) < left_s < JOIN_SHARE * cluster.cycle_s
+    if between and not traffic.is_staggered:
+        return 0
+    return max(2, round(examples / (CYCLES * FEWEST_STEPS * recipe.batch)))
+
+
+def cycle_s(examples: float, legs: int, step_s: float, recipe: Recipe, traffic: Traffic, window_s: float) -> float:
+    """Long legs cost the least, so as long as the versions allow; longer only if the store could not keep up."""
+    steps = min(max(examples / (CYCLES * max(legs, 1) * recipe.batch), FEWEST_STEPS), recipe.leg_steps)
+    return min(max(steps * step_s, traffic.burst_s, 0.25), window_s / 8)
+
+
+def shortest_leg_s(forecast: Forecast, cycle_s: float, recipe: Recipe, traffic: Traffic) -> float:
+    """0 for a leg that ends with its cycle. A device too slow to gain by that gets a whole leg, and lands late."""
+    staggered_s = cycle_s * random.uniform(0.5, 1.5) if traffic.is_staggered else 0.0
+    if (1 + OVERHEAD_STEPS) * forecast.step_s <= cycle_s:
+        return staggered_s
+    return max(staggered_s, (min(recipe.leg_steps, forecast.steps) + OVERHEAD_STEPS) * forecast.step_s)
