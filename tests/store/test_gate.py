@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from fleettune.errors import UserError
+from fleettune.store.client import Store
 from fleettune.store.gate import vouch_for_disk
 from fleettune.store.positions import read_positions
 from tests.support.store import Trio, running_trio
@@ -54,16 +55,28 @@ async def forget_beside_a_running_peer(trio: Trio, gated: bool) -> int:
     return keeper
 
 
-@pytest.mark.parametrize("disk", ["old", "empty"])
-async def test_without_the_gate_acknowledged_writes_are_lost(tmp_path, disk):
-    async with running_trio(tmp_path, gated=False, relayed=disk == "empty") as trio:
-        if disk == "old":
-            await forget_acknowledged_writes(trio, disk, gated=False)
-        else:
+async def assert_that_it_goes_on_without_the_writes(store: Store) -> None:
+    await store.log.append(b"last")
+    assert [entry.data for entry in await read_log(store)] == [b"first", b"last"]
+
+
+async def test_without_the_gate_an_old_disk_loses_acknowledged_writes(tmp_path):
+    async with running_trio(tmp_path, gated=False) as trio:
+        await forget_acknowledged_writes(trio, "old", gated=False)
+        await assert_that_it_goes_on_without_the_writes(await asyncio.wait_for(trio.connect(), 60))
+
+
+async def test_without_the_gate_an_empty_disk_can_lose_acknowledged_writes(tmp_path):
+    """A race inside NATS decides whether the empty node's vote counts. If it does not, there is no leader at all."""
+    for trial in range(6):
+        async with running_trio(tmp_path / str(trial), gated=False, relayed=True) as trio:
             await forget_beside_a_running_peer(trio, gated=False)
-        store = await asyncio.wait_for(trio.connect(), 60)
-        await store.log.append(b"last")
-        assert [entry.data for entry in await read_log(store)] == [b"first", b"last"]
+            try:
+                store = await asyncio.wait_for(trio.connect(), 60)
+            except TimeoutError:
+                continue
+            return await assert_that_it_goes_on_without_the_writes(store)
+    pytest.fail("NATS never went on without the writes")
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
