@@ -10,7 +10,8 @@ from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, p
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Layout
 from fleettune.model.engine import Engine
-from fleettune.model.halves import DeviceHalf, Prediction
+from fleettune.model.halves import DeviceHalf
+from fleettune.model.prediction import Prediction
 from tests.support.models import random_examples, random_model
 
 VERSION_RANK = 32

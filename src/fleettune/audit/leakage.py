@@ -14,7 +14,9 @@ from fleettune.model.arrays import Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode
-from fleettune.model.halves import DeviceHalf, Prediction, ServerHalf
+from fleettune.model.halves import DeviceHalf, ServerHalf
+from fleettune.model.prediction import decode_prediction, encode_prediction
+from fleettune.model.projection import Start
 from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import Encoded, Encoder
 
@@ -59,14 +61,14 @@ def overhear_leg(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: 
     recipe = Recipe()
     version, rate = initial_adapter(base.config, recipe.version_rank), recipe.rate(progress=0, night=1)
     device = DeviceHalf(base, version, cut, DEVICE_RANK, rate)
-    server = ServerHalf(base, version, cut, recipe.server_rank, rate)
+    server = ServerHalf(Start(base, version, recipe.server_rank), cut, rate)
     eavesdropper = Eavesdropper(base, version, cut, DEVICE_RANK, rate)
     rebuilt: list[Indices] = []
     for start in range(0, len(examples), BATCH):
         batch = Batch.of([(np.array(example.ids), example.answer) for example in examples[start : start + BATCH]])
         hidden_TD = sent(device.forward(batch))
-        mean_row_AD, hidden_AD, log_sum_exp_A = server.forward(hidden_TD, batch.layout, keep_graph=True)
-        prediction = Prediction(sent(mean_row_AD), sent(hidden_AD), log_sum_exp_A)
+        exact = server.forward(hidden_TD, batch.layout, keep_graph=True)
+        prediction = decode_prediction(encode_prediction(exact, codec), exact.hidden_AD.shape, codec)
         gradient_AD = sent(device.loss(prediction)[1])
         guesses = eavesdropper.rebuild(batch.layout, hidden_TD, prediction.mean_row_AD, gradient_AD)
         gradient_TD = sent(server.backward(gradient_AD))

@@ -6,8 +6,9 @@ from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
-from fleettune.model.halves import Prediction, ServerHalf
+from fleettune.model.halves import ServerHalf
 from fleettune.model.heap import keep_freed_memory
+from fleettune.model.prediction import Prediction
 from fleettune.model.projection import Start, folds
 
 

@@ -8,7 +8,8 @@ from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.engine import Engine
-from fleettune.model.halves import DeviceHalf, Prediction
+from fleettune.model.halves import DeviceHalf
+from fleettune.model.prediction import Prediction
 
 _BATCH = 8
 

@@ -10,7 +10,8 @@ from typing import Any, NoReturn, TypeVar
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.engine import Engine
-from fleettune.model.halves import Prediction, ServerHalf
+from fleettune.model.halves import ServerHalf
+from fleettune.model.prediction import Prediction
 
 T = TypeVar("T")
 Queue = deque[tuple[Any, asyncio.Future[Any]]]
