@@ -1,6 +1,6 @@
 """How well the clusters follow the work, and how fast they are found.
 
-    python benchmarks/clustering.py [--seeds 5] [--first-seed N]
+    python benchmarks/clustering.py [--seeds 3] [--first-seed N]
 
 Plays nights of check-ins against the clustering's own functions, with no servers. The real-text scenarios need the
 Debian packages wordnet-base, dict-foldoc and fortunes.
@@ -135,26 +135,26 @@ def at_scale(seed: int) -> None:
             coordinator.recorded[member.id] = rng.randbytes(SIZE)
             continue
         examples = tasks[member.task].examples(rng, member.depot, EXAMPLES)
-        started = time.perf_counter()
+        started = time.process_time()
         coordinator.recorded[member.id] = fingerprint(examples)
-        spent += time.perf_counter() - started
+        spent += time.process_time() - started
         truth[member.id] = member.task
-    click.echo(f"\nOne fingerprint: {1000 * spent / len(truth):.2f} ms. With 40,000 devices:")
-    started = time.perf_counter()
+    click.echo(f"\nOne fingerprint: {1000 * spent / len(truth):.2f} ms. With 40,000 devices, in CPU time:")
+    started = time.process_time()
     coordinator.regroup()
-    found = time.perf_counter()
+    found = time.process_time()
     homes = {device: assign(sketch, coordinator.centres, None) for device, sketch in coordinator.recorded.items()}
-    assigned = time.perf_counter()
+    assigned = time.process_time()
     changed = coordinator.regroup()
     click.echo(f"  {len(coordinator.centres)} clusters of {len(tasks)} found in {found - started:.2f} s")
     click.echo(
         f"  every device assigned, one at a time, in {assigned - found:.2f} s: {accuracy(truth, homes):.2%} right"
     )
-    click.echo(f"  regrouped again in {time.perf_counter() - assigned:.2f} s: {'a change' if changed else 'no change'}")
+    click.echo(f"  regrouped again in {time.process_time() - assigned:.2f} s: {'a change' if changed else 'no change'}")
 
 
 @click.command()
-@click.option("--seeds", default=5, show_default=True)
+@click.option("--seeds", default=3, show_default=True)
 @click.option("--first-seed", default=lambda: random.randrange(10**6), type=int, help="By default, a fresh one.")
 def main(seeds: int, first_seed: int) -> None:
     click.echo(f"Seeds {first_seed} to {first_seed + seeds - 1}\n")

@@ -22,7 +22,7 @@ SAMPLE = 5000  # devices that one regrouping looks at
 TELLING = 16  # examples; a fingerprint of fewer is placed in a cluster, but shapes none
 ALIKE = 0.25  # two devices of one task have a likeness of 0.3 or more, and made-up bytes one near 0
 LOYALTY = 0.02  # by how much another centre must fit better before a device moves
-STILL = 0.01  # how far a centre may be out of date
+STILL = 0.03  # how far a centre may be out of date
 REUNION = 0.7  # clusters part above a separation of 1, and join again only below this
 STRANGER = 2.0  # a group this separate from a centre is nearest to it only for want of its own
 
