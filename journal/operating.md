@@ -27,6 +27,10 @@ the server's event loop and not on the client's own thread, so that a server whi
 the HTTP by hand (commit 163acf3), sure that aiohttp would add a fifth to each server's memory. Measured, it adds 1.5 MB,
 because the NATS client imports most of it anyway. The hand-written server went.
 
+On a crowded machine a test then saw a store node report no replicas just after the store had taken a write. Two things could
+do that, and I did not find which had: each reading dialled the node afresh with one second to spare, and a reading that
+had waited in vain counted as fresh from its end. The monitor now keeps its connection, and dates a reading from its start.
+
 **As a new user, on a fresh clone.** The first command crashed. Without transformers to hold it back, pip chose
 tokenizers 1.0, which has another API; no test could see that, since the tests' environment has transformers. It is pinned
 now. `fleettune restart` with nothing running waited two minutes before it complained, and now does so at once.

@@ -71,7 +71,9 @@ class Monitor:
         )
 
     async def _read(self) -> Reading:
+        """A reading is as old as its beginning: one that waited long for the store says little about now."""
+        asked_at = time.monotonic()
         async with self._one_at_a_time:
-            if self.examine and time.monotonic() > self._read_at + _FRESH_S:
-                self._reading, self._read_at = await self.examine(), time.monotonic()
+            if self.examine and asked_at > self._read_at + _FRESH_S:
+                self._read_at, self._reading = time.monotonic(), await self.examine()
         return self._reading

@@ -22,7 +22,9 @@ from fleettune.launch.vitals import examine_server, examine_store_node
 from fleettune.model.base import BaseModel
 from fleettune.store.client import Store
 from fleettune.store.context import Context, Joining
+from fleettune.store.link import Link
 from fleettune.store.node import StoreNode, run_store_node
+from fleettune.store.tls import tls_context
 from fleettune.wire.identity import Credentials, Signer, load_seal_key
 from fleettune.wire.seal import Seal
 
@@ -66,8 +68,12 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monito
     with suppress(asyncio.CancelledError):
         if server.role == "store":
             node = _store_node(cluster, server, wiring, keys)
-            monitor.examine = partial(examine_store_node, node)
-            return await run_store_node(node)
+            link = Link(node.local_address, tls_context(keys))
+            monitor.examine = partial(examine_store_node, node, link)
+            try:
+                return await run_store_node(node)
+            finally:
+                await link.close()
         role = import_module(f"fleettune.{server.role}.server")
         context = Context(
             credentials=Credentials.load(keys),

@@ -16,7 +16,6 @@ from fleettune.store.link import Link
 from fleettune.store.presence import LOST_AFTER_S, Member
 from fleettune.store.server import StoreNode
 from fleettune.store.stream import Stream
-from fleettune.store.tls import tls_context
 from fleettune.wire import meters
 from fleettune.wire.refusals import Reason
 
@@ -49,13 +48,13 @@ async def examine_server(context: Context) -> Reading:
     return reading
 
 
-async def examine_store_node(node: StoreNode) -> Reading:
+async def examine_store_node(node: StoreNode, link: Link) -> Reading:
     """It is well if each stream's leader, asked through this node, counts it as up to date."""
-    reading, link = Reading(), Link(node.local_address, tls_context(node.credentials_folder))
+    reading = Reading()
     used, quota, current = {}, {}, dict.fromkeys(node.streams, 0.0)
     try:
         for name in node.streams:
-            stream = await Stream(name, [link], _PATIENCE_S / 2).call("INFO", {}, _PATIENCE_S / 2)
+            stream = await Stream(name, [link], _PATIENCE_S / 2).call("INFO", {}, _PATIENCE_S)
             followers = stream["cluster"].get("replicas", [])
             level = [each["name"] for each in followers if each["current"] and 0 < each["active"] < _HEARD_WITHIN_NS]
             used[name], quota[name] = stream["state"]["bytes"], stream["config"]["max_bytes"]
@@ -64,8 +63,6 @@ async def examine_store_node(node: StoreNode) -> Reading:
                 reading.trouble = "it is catching up with its peers"
     except StoreUnavailable:
         reading.trouble = "it is waiting for its peers, or for a leader"
-    finally:
-        await link.close()
     reading.gauges("store_bytes", "Held in each stream.", "stream", used)
     reading.gauges("store_quota_bytes", "A stream refuses writes beyond this.", "stream", quota)
     reading.gauges("store_replicas", "Of three, those that are up to date.", "stream", current)
