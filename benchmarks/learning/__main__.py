@@ -27,8 +27,9 @@ METHODS = ("fleettune", "pad-and-average", "one-adapter", "one-merge", "sample")
 @click.option("--model", type=click.Path(exists=True, path_type=Path), default=SMALL_MODEL)
 @click.option("--rate", default=Recipe.peak_rate, help="The peak local learning rate.")
 @click.option("--stride", default=Recipe.most_stride, help="The most stride; for pad-and-average, the stride.")
-@click.option("--cycles", default=12, help="Sets the legs at once, so that a night has about this many full cycles.")
-@click.option("--steps", default=Recipe.leg_steps, help="In a normal leg.")
+@click.option("--batch", default=Recipe.batch)
+@click.option("--cycles", default=16, help="Sets the legs at once, so that a night has about this many full cycles.")
+@click.option("--steps", default=8, help="In a normal leg.")
 @click.option("--overlap", default=0.0, help="The share of normal legs that land one version late.")
 @click.option("--huge", default=0.0, help="The share of legs that send 1,000-fold factors.")
 @click.option("--nights", default=1)
@@ -40,6 +41,7 @@ def main(
     model: Path,
     rate: float,
     stride: float,
+    batch: int,
     cycles: int,
     steps: int,
     overlap: float,
@@ -49,7 +51,7 @@ def main(
 ) -> None:
     """Prints a line of JSON for each night. The workload must have no broken lines and no drift."""
     base, encoder, rng = BaseModel(model), Encoder(model), np.random.default_rng(seed)
-    recipe = Recipe(peak_rate=rate, most_stride=stride)
+    recipe = Recipe(batch=batch, peak_rate=rate, most_stride=stride)
     first = initial_adapter(base.config, recipe.version_rank)
     merger: Merger = PadAndAverage(first, stride) if method == "pad-and-average" else Merge(base.config, recipe, first)
     heldout = {path.stem: read_examples(path, encoder) for path in workload.glob(f"heldout/{task or '*'}.jsonl")}

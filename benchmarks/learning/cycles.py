@@ -34,7 +34,7 @@ class Pace:
     """Normal devices that train at once. Up to a third as many slow ones start beside them."""
     leg_steps: int
     server_rank: int
-    batch: int = 8
+    batch: int
     overlap: float = 0.0
     """The share of normal legs that land one version late, as they do when no barrier ends a cycle."""
     huge: float = 0.0

@@ -11,11 +11,11 @@ SETTLED_AFTER_NIGHTS = 9
 class Recipe:
     version_rank: int = 32
     server_rank: int = 16
-    batch: int = 8
+    batch: int = 16
     """Examples in a step, on a device that has the memory for them."""
     leg_steps: int = 16
-    """The steps that a normal device should get in one cycle."""
-    peak_rate: float = 0.007
+    """The most steps that a normal device should get in one cycle."""
+    peak_rate: float = 0.01
     final_share: float = 0.1
     """The share of the peak rate that is left when the round's examples run out."""
     most_stride: float = 12.0
