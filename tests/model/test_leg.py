@@ -8,7 +8,7 @@ import torch
 from peft import PeftModel
 from transformers import AutoModelForCausalLM
 
-from fleettune.model import weights
+from fleettune.model import optimizer, weights
 from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
@@ -42,6 +42,15 @@ VARIANTS = {
 }
 
 
+@pytest.fixture(autouse=True)
+def smooth_adam(monkeypatch):
+    """Adam's first step is the gradient's sign, so by default a gradient that rounds across zero moves a whole step.
+
+    A larger epsilon removes that, which allows a tight bound, and makes the factors depend on the gradient's scale too.
+    """
+    monkeypatch.setattr(optimizer, "EPSILON", 1e-4)
+
+
 def train(base, version, batches, cut, device_rank, server_rank, keep_graph=True):
     engine = Engine(base)
     device = DeviceHalf(base, of_layers(version, range(cut)), cut, device_rank, RATE)
@@ -62,7 +71,7 @@ def assert_matches_peft(folder, cut=1, device_rank=4, server_rank=8, make_versio
     losses, change = train(base, version, batches, cut, device_rank, server_rank)
     reference = ReferenceLeg(folder, version, cut, device_rank, server_rank, RATE)
     assert losses == pytest.approx([reference.step(examples) for examples in batches], abs=1e-4)
-    assert distance(products(change), reference.change()) < 5e-3
+    assert distance(products(change), reference.change()) < 2e-4
     assert all(
         len(a_RI) == 2 * (device_rank if layer < cut else server_rank) for (layer, _), (a_RI, _) in change.items()
     )

@@ -9,9 +9,9 @@ import torch
 from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForCausalLM
 
+from fleettune.model import optimizer
 from fleettune.model.adapter import Adapter
 from fleettune.model.config import PROJECTIONS, module_name
-from fleettune.model.optimizer import DECAY, EPSILON
 
 Examples = Sequence[tuple[np.ndarray, int]]
 Products = dict[tuple[int, str], np.ndarray]
@@ -60,7 +60,7 @@ class ReferenceLeg:
                 module.lora_B["default"].weight.copy_(b_RO[:rank].T)
         self._start = self._products()
         trained = [parameter for parameter in self.model.parameters() if parameter.requires_grad]
-        self._optimizer = torch.optim.Adam(trained, rate, betas=(0.0, DECAY), eps=EPSILON)
+        self._optimizer = torch.optim.Adam(trained, rate, betas=(0.0, optimizer.DECAY), eps=optimizer.EPSILON)
 
     def step(self, examples: Examples) -> float:
         loss = self.model(**padded(examples)).loss
