@@ -10,7 +10,7 @@ One parent loads everything, runs a fingerprint and a step so that every lazy im
 garbage collector and forks. With 300 devices in mid-night, private memory was 7.2 MB at least, 10.1 at the median, 11.7
 on average and 26.8 at most (a large plan in training). Page tables add 0.3 MB. So 1,000 devices should take 12 GB.
 
-`RLIMIT_DATA` counts private writable mappings, touched or not, which made three things matter:
+`RLIMIT_DATA` counts private writable mappings, touched or not. While devices used grpcio, that made three things matter:
 
 - Thread stacks: 18 threads at the usual 8 MB would be 144 MB of slack around an allowance of about 10. They get 256 KB.
 - malloc's arenas, one for each thread: `MALLOC_ARENA_MAX=1`.
@@ -39,11 +39,13 @@ common `pid_max` is 32,768.
 | --- | --- |
 | Preload a library that tells gRPC that there is one core | 7 threads; a connection 7 ms of CPU instead of 10; a call no cheaper. Needs a compiler at run time, and 3,200 x 7 is still near the limit. Not kept |
 | Devices take turns, by an eventfd semaphore | 1,000 processes runnable at once: a write to an eventfd wakes every reader |
-| Devices take turns, by bytes in a pipe | A pipe wakes one. Kept |
+| Devices take turns, by bytes in a pipe | A pipe wakes one. 3,200 devices finished a night with a clean audit (a20052a) |
+| A gRPC client with no threads | Kept (895cda3). It removed the turns, the small stacks and the measuring child |
 
-Taking turns is unfaithful: it thins a flood, and it delayed the first clustering, which waits for many fingerprints. So it
-starts only where threads would take half of the free ids, and says so in the log. A machine of 8 cores should not need it for
-1,000 devices.
+Taking turns was unfaithful: it thinned the flood, and delayed the first clustering, which waits for many fingerprints.
+That run also showed what waiting costs. With 8 examples each, on crowded cores, 3,200 devices took 2.08 ms of CPU a token
+and 320 took 1.13. Split servers' share rose little (0.58 against 0.47); the rest went into check-ins that got no seat, each
+with a new connection.
 
 ## Slowness
 
@@ -53,5 +55,5 @@ the crowding of the emulating machine, so a busier machine would emulate a slowe
 ## Clock skew: a wrong guess
 
 We first replaced `time.time` for the whole process. The skewed device never made a call: gRPC's Python layer takes its
-deadline from `time.time`, and its C core compares that with the true clock. A real skew moves both. The clock is now
-put right for the length of each call.
+deadline from `time.time`, and its C core compares that with the true clock. A real skew moves both. We put the clock
+right for the length of each call, until the threadless client made that needless.

@@ -13,8 +13,7 @@ so firewalls, cgroups, mounts and the system's clock are out.
 Stopping at a point, and not exiting there, was the useful idea. The machine sees the frozen process and then does any of
 the usual things to it. So "pause the owner just before it publishes, until a standby has taken over" needs no code of its own.
 
-Relays cost CPU: 15 s in a night of 60 s with all 14 servers relayed, against about 3% of the night's CPU for everything
-the emulator does without them. So a role is relayed only if the workload cuts off one of its servers.
+Relays cost CPU: with all 14 servers relayed the emulator itself took 4.6% of a night's CPU, and in a night with none 1.3%. So a role is relayed only if the workload cuts off one of its servers.
 
 ## When is a fault due?
 
@@ -33,6 +32,13 @@ A device that exited when it was done lost its last quarter second this way, so 
 Writing all that devices send would take about a terabyte for the full night. Each device passes its requests over a
 local socket to one process, which searches them and keeps only the counts and the hits. Searching inside the device would
 have saved a copy, but would put the canaries in its memory and the search in its CPU time.
+
+## Random faults
+
+Forty faults from seed 1, over two nights of 80 devices: all fired, every device was merged in full, and the audit found no
+breach in 523 acknowledgements. The store takes them one at a time, and only when all three nodes are level again: two
+emptied disks at once are more than three replicas can survive. Both full disks made the store node's process end,
+with no trace, since its log could not be written either. The supervisor restarted it.
 
 ## A surprise
 

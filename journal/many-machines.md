@@ -22,5 +22,7 @@ wait for its lines to be replicated would close the gap, and change the timing t
 emulator names the devices and the night for which lines may be missing. For those alone, a missing line is reported as
 not checked. A line that is there and wrong is still a breach.
 
-**Measured so far** only on loopback: three machines with folders of their own, one killed in mid-night and started again with
-an empty disk.
+**Tried on loopback**, with nine machines that each had an address and folders of their own. In the first night a store node was
+cut off, a machine of split servers was killed for good, and one with an aggregator was killed and started again. In the second, the
+conductor, all three store machines and half the devices were killed at once and started again. Every device was merged in
+full on both nights, and the audit found no breach. Killing is kinder than a power cut, since the page cache survives it.

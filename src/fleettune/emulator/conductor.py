@@ -21,6 +21,7 @@ from fleettune.store.ledger.replica import Ledger
 from fleettune.store.presence import Roster
 
 _JOINING_MARGIN_S = 5.0
+_ROLL_CALL_S = 10.0
 _STARTING_S = 120.0
 _OVERDUE_S = 300.0
 _LOOK_S = 0.02
@@ -47,8 +48,7 @@ class Conductor:
         for first in range(0, len(names), _ENROLL_AT_ONCE):
             some = names[first : first + _ENROLL_AT_ONCE]
             await self._insist(records.Enroll(some), lambda: state.devices.keys() >= set(some))  # noqa: B023
-        if state.round.number == 0:
-            await self._wait_for_machines()
+        await self._wait_for_machines()
         for night in range(results.nights_recorded + 1, self._workload.nights + 1):
             await self._night(night)
             await results.record(night, self._store, state, self._crew)
@@ -100,10 +100,12 @@ class Conductor:
             await asyncio.sleep(5 * _LOOK_S)
 
     async def _wait_for_machines(self) -> None:
+        """For all of them before the first night. Later, one that does not answer soon may be gone for good."""
+
         def missing() -> list[str]:
             return sorted({*self._share.cluster.hosts} - {machine.host for machine in self._crew.present()})
 
-        while not await until(lambda: not missing(), 10):
+        while not await until(lambda: not missing(), _ROLL_CALL_S) and self._ledger.state.round.number == 0:
             self._display.say(f"Waiting for the same command on {textwrap.shorten(', '.join(missing()), 80)}")
 
     async def _wait_for_servers(self) -> None:

@@ -55,6 +55,8 @@ class Progress(Struct, frozen=True):
     boot: int
     cores: int
     stage: Stage
+    resumed: bool
+    """It took up this night from the disk of an earlier life."""
     examples: int
     trained: int
     finished: int

@@ -59,6 +59,7 @@ class Options:
 
 def emulate(options: Options) -> Mapping[str, Any] | None:
     """The report; None on a machine that does not conduct."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a script's background job inherits it ignored
     logging.basicConfig(format="  warning: %(message)s")
     workload = Workload.read(options.workload)
     drawn = random_faults(options.random_faults, options.seed, workload.nights)

@@ -32,6 +32,8 @@ class Machine:
         self._victims = victims
         self._fleet = fleet
         self._meter = Meter(self._processes)
+        self._has_a_past = (share.run / "devices").exists()
+        self._first_night = 0
         self._boot = secrets.randbits(63)
         self._cue: Cue | None = None
         self._cued = asyncio.Event()
@@ -71,6 +73,7 @@ class Machine:
             boot=self._boot,
             cores=len(os.sched_getaffinity(0)),
             stage=self.stage,
+            resumed=self._has_a_past and self.stage.night == self._first_night,
             examples=int(rows["examples"].sum()),
             trained=int(rows["trained"].sum()),
             finished=int((rows["finished"] >= self.stage.night).sum()),
@@ -83,8 +86,8 @@ class Machine:
         )
 
     async def _follow(self) -> None:
-        joined = await self._reach(Stage(1, Phase.PREPARING))
-        for night in range(joined.night, self.share.workload.nights + 1):
+        self._first_night = (await self._reach(Stage(1, Phase.PREPARING))).night
+        for night in range(self._first_night, self.share.workload.nights + 1):
             await self._night(night)
         await self._reach(GATHERING)
         await self._fleet.stop()

@@ -75,7 +75,9 @@ class Results:
             "ended": {device: why for machine in machines for device, why in machine.ended.items()},
             "histories_cut_short": [
                 device.id
-                for host in sorted({machine.host for machine in machines if machine.stage.phase != Phase.SETTLED})
+                for host in sorted(
+                    {each.host for each in machines if each.resumed or each.stage.phase != Phase.SETTLED}
+                )
                 for device in replace(self._share, host=host).devices
             ],
             "crashes": sum((Counter(machine.crashes) for machine in machines), Counter()),

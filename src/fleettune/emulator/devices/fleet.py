@@ -13,10 +13,7 @@ from fleettune.emulator.share import Share
 from fleettune.errors import UserError
 from fleettune.launch.children import Child
 
-_ENVIRONMENT = {
-    "MALLOC_ARENA_MAX": "1",  # an arena for each thread would count against the cap
-    "TOKENIZERS_PARALLELISM": "false",
-}
+_ENVIRONMENT = {"TOKENIZERS_PARALLELISM": "false"}
 _TAP_STOP_S = 120.0
 
 
