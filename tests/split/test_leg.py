@@ -12,11 +12,13 @@ from fleettune.device.leg import Leg
 from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, encode
+from fleettune.model.footprint import graph_bytes, seat_bytes, start_bytes
 from fleettune.store.context import Context
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
+from fleettune.wire.tensors import max_positions
 from tests.support.models import random_adapter, random_examples
 from tests.support.reference import ReferenceLeg, distance, products
 from tests.support.servers import Servers, running_servers
@@ -154,13 +156,16 @@ async def test_only_a_device_certificate_gets_in(bench: Bench):
 
 
 async def test_seats_are_admitted_by_bytes_and_a_silent_device_loses_its_own(bench: Bench):
-    small = await bench.servers.start("split", "small", budget_mb=48)
+    config, recipe = bench.servers.base.config, bench.servers.recipe
+    fixed = graph_bytes(config, 1, max_positions(recipe.batch, 192)) + start_bytes(config, recipe.version_rank)
+    ten_seats = 10 * seat_bytes(config, 1, recipe.server_rank, 768)
+    small = await bench.servers.start("split", "small", budget_mb=(fixed + ten_seats) >> 20)
     seated = []
     with pytest.raises(TryAgain, match="every seat is taken"):
         for index in range(40):
             seated.append(leg := bench.leg(f"f{index}", split=small, max_positions=768, patience_s=20))
             await asyncio.to_thread(leg.open)
-    assert 2 <= len(seated) < 20
+    assert 2 <= len(seated) <= 10
 
     await asyncio.sleep(21)
     await asyncio.to_thread(bench.leg("g", split=small).open)

@@ -39,7 +39,7 @@ _GPU_GFLOPS = 200_000.0
 @click.option("--servers", type=click.IntRange(min=1), help="Split servers.  [default: as many as the window needs]")
 @click.option("--shared-cores", is_flag=True, help="--servers counts cores that the devices run on too.")
 @click.option("--server-gflops", type=_POSITIVE, default=_CORE_GFLOPS, help="One split server's useful arithmetic.")
-@click.option("--seats", type=click.IntRange(min=1), default=48, help="On one split server.")
+@click.option("--seats", type=click.IntRange(min=1), default=96, help="On one split server.")
 @click.option("--gpu-gb", type=_POSITIVE, default=100.0, help="A GPU's memory for seats, in the 1B projection.")
 @click.option("--gpu-gflops", type=_POSITIVE, default=_GPU_GFLOPS, help="A GPU's useful arithmetic.")
 @click.option("--store-mb-s", type=_POSITIVE, default=50.0, help="What updates may write to the store.")

@@ -38,11 +38,14 @@ class Room:
         self.capacity = min(settings.seats, spare_bytes // self._seat_bytes(1, max_positions))
 
     @property
+    def versions(self) -> set[str]:
+        return {seat.ticket.weights for seat in self.seats.values()}
+
+    @property
     def used_bytes(self) -> int:
         """With room set aside for the pass that is running, whose graph exists whether or not it is kept."""
-        versions = {seat.ticket.weights for seat in self.seats.values()}
         seats = sum(seat.held_bytes + seat.graph_bytes for seat in self.seats.values())
-        return self._working_bytes + len(versions) * self._version_bytes + seats
+        return self._working_bytes + len(self.versions) * self._version_bytes + seats
 
     def admit(self, ticket: pb.Ticket) -> Seat:
         if (seat := self.seats.get(ticket.device)) and seat.ticket.leg == ticket.leg:
@@ -53,8 +56,7 @@ class Room:
         if seat:
             self.release(seat, "replaced by a later leg")
         needed = self._seat_bytes(ticket.cut, ticket.max_positions)
-        shares_version = any(other.ticket.weights == ticket.weights for other in self.seats.values())
-        spare = self.budget_bytes - self.used_bytes - (0 if shares_version else self._version_bytes)
+        spare = self.budget_bytes - self.used_bytes - (0 if ticket.weights in self.versions else self._version_bytes)
         if len(self.seats) >= self.capacity or needed > spare:
             raise TryAgain("every seat is taken")
         seat = self.seats[ticket.device] = Seat(ticket, needed)

@@ -145,6 +145,7 @@ class SplitServer:
         while True:
             await asyncio.sleep(0.5)
             self.room.tidy(time.monotonic(), self._coordinators.ledger_time() or 0.0)
+            self._versions.keep_only(self.room.versions)
 
     async def drain(self) -> None:
         """Tells the coordinators to send nobody more, and serves those who were already on their way."""

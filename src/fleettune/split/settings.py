@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Settings:
-    seats: int = 48
+    seats: int = 96
     """The most legs at once. Coordinators fill only as many as keep the server busy."""
     budget_mb: int = 1024
     """Memory for seats, versions and graphs, beside the model's own weights."""
