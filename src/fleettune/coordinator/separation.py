@@ -104,8 +104,7 @@ def _luck(one: _Cloud, other: _Cloud) -> float:
     """The distance that a search for the best such pair of groups could find by chance."""
     total, width = one.count + other.count, len(one.mean_D)
     return LUCK * sum(
-        cloud.noise * (np.log(np.e * total / cloud.count) / cloud.count / width) ** 0.5
-        for cloud in (one, other)
+        cloud.noise * (np.log(np.e * total / cloud.count) / cloud.count / width) ** 0.5 for cloud in (one, other)
     )
 
 
