@@ -1,7 +1,6 @@
 """Real servers on real sockets over a real store, but in the test's own process, so that it can look inside."""
 
 import asyncio
-import socket
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -18,7 +17,7 @@ from fleettune.store.ledger import records
 from fleettune.store.ledger.replica import Ledger
 from fleettune.wire.link import GrpcLink, Link
 from fleettune.wire.seal import Seal
-from tests.support.store import Trio, running_trio
+from tests.support.store import Trio, reserve_ports, running_trio
 
 
 @dataclass
@@ -37,8 +36,7 @@ class Servers:
         return Seal(self.trio.authority.seal_key)
 
     async def start(self, role: str, name: str, **settings) -> Context:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            address = f"127.0.0.1:{free.getsockname()[1]}"
+        address = f"127.0.0.1:{reserve_ports(self.trio.claims)}"
         credentials = self.trio.authority.issue(role, name)
         context = Context(
             credentials, self.seal, address, address, self.store, self.base, self.recipe, 192, asyncio.Event()

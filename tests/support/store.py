@@ -47,7 +47,7 @@ class Trio:
         self.authority.issue("operator", "test").save(self.credentials_folder)
         ways = [(source, target) for source in (*NODES, CLIENTS) for target in NODES if source != target]
         self.claims = ExitStack()
-        ports = [_reserve_ports(self.claims) for _ in range(len(NODES) + (len(ways) if relayed else 0))]
+        ports = [reserve_ports(self.claims) for _ in range(len(NODES) + (len(ways) if relayed else 0))]
         dialled = dict(zip(ways, ports[len(NODES) :], strict=True)) if relayed else {}
         self.relays = {way: [Relay(port + i, ports[way[1]] + i) for i in range(3)] for way, port in dialled.items()}
 
@@ -203,13 +203,13 @@ async def _all_serve(stream: Stream) -> bool:
     return len({status_of(reply) for reply in replies}) == 1
 
 
-def _reserve_ports(claims: ExitStack) -> int:
-    """The first of three free ports, below the range that the kernel hands to outgoing connections.
+def reserve_ports(claims: ExitStack) -> int:
+    """The first of three free ports, above the emulator's and below those that the kernel gives outgoing connections.
 
     A killed node's ports look free, so each trio also holds a named socket that tells other trios to keep off.
     """
     while True:
-        first = random.SystemRandom().randrange(12000, 32000, 3)
+        first = random.SystemRandom().randrange(20000, 32000, 3)
         with suppress(OSError):
             claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0fleettune-test-port-{first}")
             for port in range(first, first + 3):
