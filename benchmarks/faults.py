@@ -1,0 +1,101 @@
+"""The independent check of the promises: seeded random faults under load, then poisoning.
+
+    python -m benchmarks.faults FOLDER
+
+It takes about half an hour on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
+A run that is already in FOLDER is checked again, and not run again.
+"""
+
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from subprocess import CalledProcessError
+
+import click
+
+from tests.promises import liveness, poisoning
+from tests.promises.checker import breaches
+from tests.promises.record import Record
+from tests.promises.trials import Trial
+
+LEAST_FAULTS = 200
+TRIALS = {seed: Trial(seed, devices=80, examples=400, faults=44, window_s=600) for seed in (1, 2, 3, 5, 6, 7)}
+TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=50, nights=3, window_allows=False) for seed in (4, 8)}
+
+
+@click.command(help=__doc__)
+@click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
+@click.option("--seed", "seeds", type=click.Choice(sorted(TRIALS)), multiple=True, help="Only these runs.")
+@click.option("--at-once", default=4, show_default=True, help="Runs that share the cores.")
+@click.option("--poison/--no-poison", default=True)
+def main(folder: Path, seeds: tuple[int, ...], at_once: int, poison: bool) -> None:
+    trials = [TRIALS[seed] for seed in seeds or TRIALS]
+    with ThreadPoolExecutor(at_once) as pool:
+        outcomes = list(pool.map(lambda trial: run_and_check(trial, folder / f"seed-{trial.seed}"), trials))
+    records = [record for record, _ in outcomes if record]
+    broken = [breach for _, found in outcomes for breach in found]
+    summarise(records)
+    if not seeds and sum(len(record.faults) for record in records) < LEAST_FAULTS:
+        broken.append(f"fewer than {LEAST_FAULTS} faults fired")
+    if poison:
+        broken += check_poisoning(folder / "poisoning")
+    print(*broken, f"{len(broken)} breaches", sep="\n")
+    sys.exit(bool(broken))
+
+
+def run_and_check(trial: Trial, folder: Path) -> tuple[Record | None, list[str]]:
+    try:
+        if not folder.exists():
+            trial.run(folder)
+        record = Record(folder / "workload", folder / "run")
+    except (CalledProcessError, FileNotFoundError):
+        return None, [f"seed {trial.seed} did not finish: see {folder / 'emulate.log'}"]
+    found = breaches(record, trial.window_allows)
+    print(f"seed {trial.seed}: {len(record.faults)} faults, {len(found)} breaches", flush=True)
+    return record, [f"seed {trial.seed}: {breach}" for breach in found]
+
+
+def summarise(records: list[Record]) -> None:
+    faults = [fault for record in records for fault in record.faults]
+    injected = [line for record in records for line in record.events("injected")]
+    updates = [line for record in records for line in record.lines("update")]
+    regroupings = [line for record in records for line in record.lines("regrouped")]
+    print(f"\n{len(faults)} faults fired")
+    for role in sorted({fault["role"] for fault in faults}):
+        ours = [fault for fault in faults if fault["role"] == role]
+        pauses = [pause for record in records if (pause := liveness.longest_pauses(record).get(role))]
+        longest = max(pauses, key=lambda wait: wait.seconds)
+        show(role, Counter(fault["action"] for fault in ours))
+        show("  at points", Counter(fault["point"] for fault in ours if fault.get("point")))
+        print(f"  longest pause: {longest.seconds:.1f} s ({longest.what})")
+    show("on devices", Counter(" ".join(filter(None, (line["what"], line.get("disk")))) for line in injected))
+    show("refused", Counter(line["reason"] for record in records for line in record.lines("refusal")))
+    show("clusters", Counter(change for line in regroupings for change in ("founded", "ended") for _ in line[change]))
+    show("seats left behind", Counter("freed" if ok else "kept" for r in records for _, ok in liveness.left_seats(r)))
+    acknowledged = sum(len({line["update"] for line in record.events("acked")}) for record in records)
+    carried, examples = (sum(line[field] for line in updates) for field in ("carried", "examples"))
+    print(f"{acknowledged} updates acknowledged; {len(updates)} saved, {carried} of them carried; {examples} examples")
+
+
+def check_poisoning(folder: Path) -> list[str]:
+    if not folder.exists():
+        poisoning.run_clean_and_poisoned(folder, seed=1, devices=200, examples=200)
+    broken, losses = [], {}
+    for name in ("clean", *poisoning.POISONS):
+        record = Record(folder / name / "workload", folder / name / "run")
+        losses[name] = poisoning.held_out_losses(record)
+        print(f"held-out loss, {name}:", ", ".join(f"{task} {loss:.4f}" for task, loss in losses[name].items()))
+        broken += [f"{name}: {breach}" for breach in breaches(record)]
+        for task, loss in losses[name].items():
+            if not loss <= losses["clean"][task] + poisoning.ALLOWED_LOSS:
+                broken.append(f"{name}: the loss on {task} rose from {losses['clean'][task]:.4f} to {loss:.4f}")
+    return broken
+
+
+def show(label: str, counts: Counter[str]) -> None:
+    print(f"{label}:", ", ".join(f"{name} {count}" for name, count in sorted(counts.items())) or "none")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,150 @@
+"""Faults may cost time, but only so much. The letters are those of PROMISES.md."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+from tests.promises.record import Line, Record
+from tests.promises.safety import Breaches
+
+PAUSE_S = 60.0
+CALM_CLOSE_S = 5.0  # how late a round may close when no fault is near
+ELECTION_S = 15.0  # how long after its end a fault is still near
+SEAT_S = 120.0  # a leg's length and the server's patience, with room to spare
+SLOW_IN_PART = 0.95
+
+
+class Wait(NamedTuple):
+    start: float
+    seconds: float
+    what: str
+
+
+def merged_by_night(record: Record) -> Counter[tuple[str, str, int]]:
+    """Examples saved, by device, file and the night for which they were trained."""
+    names, merged = record.file_names(), Counter[tuple[str, str, int]]()
+    for line in record.lines("update"):
+        merged[line["device"], names[line["source"]], line["trained_for"]] += line["examples"]
+    return merged
+
+
+def coverage(record: Record) -> Breaches:
+    """6a, for a window that allows it."""
+    merged, slow = merged_by_night(record), []
+    for (device, name), examples in record.data.items():
+        night = int(name.removeprefix("night-").removesuffix(".jsonl"))
+        if record.is_normal(device) and merged[device, name, night] != len(examples):
+            yield f"{device} had no fault, and {merged[device, name, night]} of {len(examples)} of {name} were merged"
+        if record.is_slow(device) and not record.has_own_fault(device) and examples:
+            slow.append(merged[device, name, night] > 0)
+    if sum(slow) < SLOW_IN_PART * len(slow):
+        yield f"only {sum(slow)} of {len(slow)} slow devices were merged in part"
+
+
+def true_report(record: Record) -> Breaches:
+    """6b."""
+    merged = merged_by_night(record)
+    yield from (f"{device} ended for good" for device in record.ended)
+    for night in record.report["nights"]:
+        number = night["night"]
+        updates = [line for line in record.lines("update") if line["trained_for"] == number and not line["carried"]]
+        for figure in ("examples", "tokens"):
+            if night[f"{figure}_merged"] != sum(line[figure] for line in updates):
+                yield f"the report's {figure}_merged for night {number} is not the ledger's"
+        for device in record.devices:
+            said, name = night["devices"].get(device, {}), f"night-{number}.jsonl"
+            usable = len(record.data.get((device, name), []))
+            if not said.get("outcome"):
+                yield f"the report gives no outcome for {device} in night {number}"
+            elif said["outcome"] == "merged" and merged[device, name, number] != usable:
+                yield f"the report calls {device} merged in night {number}, and it was not"
+
+
+def rounds_close_on_time(record: Record) -> Breaches:
+    """6c."""
+    closes = record.by("closed", "night")
+    for opened in record.lines("opened"):
+        night, due = opened["night"], opened["t"] + opened["window_s"]
+        if night not in closes:
+            yield f"round {night} never closed"
+            continue
+        closed = closes[night]
+        troubled = any(fault["t"] < closed["t"] and due < _end(fault) + ELECTION_S for fault in record.faults)
+        if closed["t"] > due + (PAUSE_S if troubled else CALM_CLOSE_S):
+            yield f"round {night} closed {closed['t'] - due:.0f} s after its window"
+        calls = [line["t"] for line in record.events("handed", "sent", "finished") if line["t"] < closed["t"]]
+        if (idle_s := closed["t"] - max([opened["t"], *calls])) > record.grace_s + PAUSE_S:
+            yield f"round {night} stayed open for {idle_s:.0f} s with nobody at work"
+        if any(leg["night"] == night and leg["sequence"] > closed["sequence"] for leg in record.lines("leg")):
+            yield f"a leg was seated after round {night} had closed"
+
+
+def left_seats(record: Record) -> Iterator[tuple[Line, bool]]:
+    """Each leg that a device began and did not close, whose server ran on for long enough; and whether it was freed."""
+    legs = record.by("leg", "leg")
+    closed = {line["update"] for line in record.events("sent")}
+    for history in record.histories.values():
+        for line, after in pairwise(line for line in history if line.get("what") not in ("replay", "lost_reply")):
+            stepped = after.get("what") in ("silent", "restart") or after.get("steps")
+            if line["event"] != "handed" or not stepped or f"u{line['leg']}" in closed or line["leg"] not in legs:
+                continue
+            leg = legs[line["leg"]]
+            log, due = record.logs.get(leg["server"], []), after["t"] + SEAT_S
+            if any(entry.get("leg") == leg["leg"] for entry in log):
+                yield leg, True
+            elif log and log[-1]["t"] > due and not _lost_its_seats_or_its_log(record, leg, due):
+                yield leg, False
+
+
+def no_seat_leaks(record: Record) -> Breaches:
+    """6d."""
+    yield from (f"{leg['server']} never freed leg {leg['leg']}" for leg, freed in left_seats(record) if not freed)
+
+
+def waits(record: Record) -> Iterator[Wait]:
+    """Every stretch for which work that was ready stood still."""
+    normal_acks = [line for line in record.events("acked") if record.is_normal(line["device"])]
+    first_sent = {line["update"]: line["t"] for line in reversed(record.events("sent"))}
+    for ack in normal_acks:
+        start = first_sent[ack["update"]]
+        yield Wait(start, ack["t"] - start, f"{ack['update']} waited for its answer")
+    for handed, after in pairwise(record.events("handed", "trained")):
+        if record.is_normal(handed["device"]) and after["event"] == "trained" and after["leg"] == handed["leg"]:
+            unstepped_s = after["t"] - handed["t"] - sum(after["step_ms"]) / 1000
+            longest_s = max([unstepped_s, *(ms / 1000 for ms in after["step_ms"])])
+            yield Wait(after["t"] - longest_s, longest_s, f"leg {handed['leg']} waited for its split server")
+    homes = record.homes()
+    for line in record.lines("update"):
+        for version in homes[line["update"]] if not line["carried"] else []:
+            yield Wait(line["t"], version["t"] - line["t"], f"{line['update']} waited to be merged")
+    for opened in record.lines("opened"):
+        ours = [ack["t"] for ack in normal_acks if ack["night"] == opened["night"] and not ack["carried"]]
+        saves = [line["t"] for line in record.lines("update") if opened["t"] < line["t"] <= max(ours, default=0)]
+        for before, after in pairwise(sorted([opened["t"], *saves])):
+            yield Wait(before, after - before, f"the fleet saved nothing in night {opened['night']}")
+
+
+def short_pauses(record: Record) -> Breaches:
+    """6e."""
+    yield from (f"{wait.what} for {wait.seconds:.0f} s" for wait in waits(record) if wait.seconds > PAUSE_S)
+
+
+def longest_pauses(record: Record) -> dict[str, Wait]:
+    """By role: the longest wait that overlaps one of its faults, whatever else was wrong at the time."""
+    longest, every = dict[str, Wait](), sorted(waits(record), key=lambda wait: wait.seconds)
+    for wait in every:
+        for fault in record.faults:
+            if wait.start < _end(fault) and fault["t"] < wait.start + wait.seconds:
+                longest[fault["role"]] = wait
+    return longest
+
+
+def _end(fault: Line) -> float:
+    return fault["t"] + (fault.get("for_s") or 0)
+
+
+def _lost_its_seats_or_its_log(record: Record, leg: Line, until: float) -> bool:
+    restarts = [entry["t"] for entry in record.logs[leg["server"]] if entry["message"].startswith("starting")]
+    struck = [fault for fault in record.faults if leg["server"] in fault["nodes"] and fault["action"] == "full_disk"]
+    return any(leg["t"] < t < until for t in restarts) or any(f["t"] < until and leg["t"] < _end(f) for f in struck)

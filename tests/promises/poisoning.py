@@ -1,0 +1,44 @@
+"""What devices that spoil their factors do to each task's held-out loss."""
+
+import csv
+import shutil
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+
+from fleettune.model.base import BaseModel
+from fleettune.model.export import import_peft
+from fleettune.model.inference import Inference
+from tests.promises.record import Record
+from tests.promises.trials import emulate, fleettune, rewrite_devices
+
+ALLOWED_LOSS = 0.04
+ONE_IN = 20
+POISONS = ("nan", "huge")
+
+
+def run_clean_and_poisoned(folder: Path, seed: int, devices: int, examples: int) -> None:
+    """The same fleet and data each time, in `folder`/clean, nan and huge."""
+    calm = ("--no-links", "--slow", 0, "--silent", 0, "--drift", 0)
+    clean = folder / "clean" / "workload"
+    fleettune("workload", clean, "--seed", seed, "--devices", devices, "--examples", examples, *calm)
+    for poison in POISONS:
+        with rewrite_devices(shutil.copytree(clean, folder / poison / "workload")) as rows:
+            for row in rows[::ONE_IN]:
+                row["behaviour"] = poison
+    for name in ("clean", *POISONS):
+        emulate(folder / name)
+
+
+def held_out_losses(record: Record) -> dict[str, float]:
+    """Of each task, under the adapter of the cluster in which most of its devices ended."""
+    with (record.workload / "truth.csv").open() as file:
+        tasks = {row["id"]: row["last_task"] for row in csv.DictReader(file)}
+    base, ended, losses = BaseModel(record.run / "base"), record.report["nights"][0]["devices"], {}
+    for task in sorted(set(tasks.values())):
+        [(cluster, _)] = Counter(ended[device]["cluster"] for device in tasks if tasks[device] == task).most_common(1)
+        adapter = import_peft(record.run / "adapters" / "night-1" / cluster, base.config)
+        examples = record.examples(record.workload / "heldout" / f"{task}.jsonl")
+        losses[task] = Inference(base, adapter).loss([(np.array(each.ids), each.answer) for each in examples])
+    return losses

@@ -1,0 +1,115 @@
+"""What a finished run and its workload left on disk, read with none of Fleettune's code."""
+
+import csv
+import json
+from collections import defaultdict
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from tokenizers import Tokenizer
+
+Line = dict[str, Any]
+TOKEN_LIMIT = 192
+OWN_FAULTS = ("silent_at", "behaviour", "lost_acks", "lost_replies", "deaf_at", "restart_at", "clock_skew_s")
+
+
+@dataclass(frozen=True)
+class Example:
+    prompt: str
+    completion: str
+    ids: list[int]
+    answer: int
+
+
+class Record:
+    def __init__(self, workload: Path, run: Path) -> None:
+        self.workload, self.run = workload, run
+        with (workload / "devices.csv").open() as file:
+            self.devices = {row["id"]: row for row in csv.DictReader(file)}
+        self.ledger = _lines(run / "ledger.jsonl")
+        self.report = json.loads((run / "report.json").read_text())
+        emulation = json.loads((run / "emulation.json").read_text())
+        self.grace_s = emulation["settings"]["coordinator"]["grace_s"]
+        self.faults = [fault for night in emulation["nights"] for fault in night["faults"]]
+        self.ended = [device for night in emulation["nights"] for device in night["ended"]]
+        self.cut_short = {(d, night["night"]) for night in emulation["nights"] for d in night["histories_cut_short"]}
+        self.histories = {device: self._history(device) for device in self.devices}
+        self.logs = {log.parent.name: _lines(log) for log in run.glob("servers/*split*/server.log")}
+        self.captures = [json.loads(path.read_text()) for path in run.glob("capture/*.json")]
+        self.tokenizer = Tokenizer.from_file(str(run / "base" / "tokenizer.json"))
+        self._eos = json.loads((run / "base" / "config.json").read_text())["eos_token_id"]
+
+    def lines(self, kind: str) -> list[Line]:
+        return [line for line in self.ledger if line["kind"] == kind]
+
+    def events(self, *events: str) -> list[Line]:
+        """Device by device, each in the order in which it wrote them."""
+        return [line for history in self.histories.values() for line in history if line["event"] in events]
+
+    def by(self, kind: str, key: str) -> dict[Any, Line]:
+        return {line[key]: line for line in self.lines(kind)}
+
+    def homes(self) -> dict[str, list[Line]]:
+        """The versions that name each update."""
+        homes = defaultdict(list)
+        for version in self.lines("version"):
+            for update in version["updates"]:
+                homes[update].append(version)
+        return homes
+
+    def is_slow(self, device: str) -> bool:
+        return float(self.devices[device]["slowdown"]) > 1
+
+    def has_own_fault(self, device: str) -> bool:
+        return any(self.devices[device].get(column) for column in OWN_FAULTS)
+
+    def is_normal(self, device: str) -> bool:
+        return not self.is_slow(device) and not self.has_own_fault(device)
+
+    @cached_property
+    def data(self) -> dict[tuple[str, str], list[Example]]:
+        """The usable examples of each device's each file."""
+        return {(path.parent.name, path.name): self.examples(path) for path in self.workload.glob("data/*/*.jsonl")}
+
+    def file_names(self) -> dict[int, str]:
+        return {line["source"]: line["name"] for line in self.events("read")}
+
+    def examples(self, path: Path) -> list[Example]:
+        examples = []
+        for prompt, completion in filter(None, map(_texts, path.read_bytes().split(b"\n"))):
+            answer = [*self.ids(completion), self._eos]
+            if len(answer) < TOKEN_LIMIT:
+                ids = (self.ids(prompt + "\n") + answer)[-TOKEN_LIMIT:]
+                examples.append(Example(prompt, completion, ids, len(answer)))
+        return examples
+
+    def ids(self, text: str) -> list[int]:
+        return self.tokenizer.encode(text, add_special_tokens=False).ids
+
+    def _history(self, device: str) -> list[Line]:
+        path = self.run / "devices" / device / "history.jsonl"
+        skew_s = float(self.devices[device].get("clock_skew_s") or 0)
+        return [line | {"t": line["t"] - skew_s, "device": device} for line in _lines(path)] if path.exists() else []
+
+
+def _texts(line: bytes) -> tuple[str, str] | None:
+    try:
+        example = json.loads(line.decode())
+        texts = example["prompt"], example["completion"]
+        "".join(texts).encode()
+    except (ValueError, KeyError, TypeError):
+        return None
+    return texts
+
+
+def _lines(path: Path) -> list[Line]:
+    """A process that was killed, or whose disk was full, may have left part of a line."""
+    lines = []
+    for text in path.read_bytes().splitlines():
+        try:
+            lines.append(json.loads(text))
+        except ValueError:
+            continue
+    return lines

@@ -1,0 +1,180 @@
+"""The five promises. Each check yields a sentence for each breach; the letters are those of PROMISES.md."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+from ahocorasick_rs import BytesAhoCorasick
+
+from tests.promises.record import Line, Record
+
+Breaches = Iterator[str]
+CLOCKS_AGREE_S = 1.0
+TEXT_BYTES, TEXT_TOKENS = 24, 10  # enough of an example not to be there by chance
+
+
+def updates_once(record: Record) -> Breaches:
+    """1a, 1b."""
+    saved, homes = record.by("update", "update"), record.homes()
+    sent = {line["update"]: line for line in record.events("sent")}
+    for update, count in Counter(line["update"] for line in record.lines("update")).items():
+        if count > 1:
+            yield f"{update} was saved {count} times"
+    for ack in record.events("acked"):
+        if (line := saved.get(ack["update"])) is None:
+            yield f"{ack['update']} was acknowledged to {ack['device']}, and is not in the ledger"
+        elif line["t"] > ack["t"] + CLOCKS_AGREE_S:
+            yield f"{ack['update']} was acknowledged before it was saved"
+    for update in homes.keys() - saved.keys():
+        yield f"{update} is in a version, and was never saved"
+    for update, line in saved.items():
+        if len(homes[update]) != 1:
+            yield f"{update} is in {len(homes[update])} versions"
+        elif homes[update][0]["cluster"] != line["cluster"]:
+            yield f"{update} was merged into another cluster than its own"
+        fields = ("device", "cluster", "source", "position", "examples", "tokens", "steps")
+        if update in sent and any(sent[update][field] != line[field] for field in fields):
+            yield f"{update} was not saved as it was sent"
+        if update not in sent and (line["device"], line["trained_for"]) not in record.cut_short:
+            yield f"{update} was saved, and never sent"
+    for version in record.lines("version"):
+        weights = version["weights"]
+        if len(weights) != len(version["updates"]) or not all(weight and weight > 0 for weight in weights):
+            yield f"version {version['version']} names an update and gives it no weight"
+        if sums := version["arithmetic"]:
+            total, excess = (np.array(sums[name], float) for name in ("sum", "excess"))
+            if not (total - excess) @ total > 0:
+                yield f"version {version['version']} does not move the way that its updates point"
+
+
+def examples_once(record: Record) -> Breaches:
+    """1c: a file's updates follow on from one another, and have the tokens that those very lines have."""
+    names, reached = record.file_names(), Counter[tuple[str, str]]()
+    for line in record.lines("update"):
+        file = line["device"], names[line["source"]]
+        if line["position"] != reached[file]:
+            yield f"{line['update']} starts at example {line['position']} of {file}, not at {reached[file]}"
+        reached[file] = line["position"] + line["examples"]
+        examples = record.data[file][line["position"] : reached[file]]
+        if (len(examples), sum(len(example.ids) for example in examples)) != (line["examples"], line["tokens"]):
+            yield f"{line['update']} counts other examples or tokens than {file} has there"
+
+
+def nothing_spoilt_is_saved(record: Record) -> Breaches:
+    """1d."""
+    for line in record.lines("update"):
+        if record.devices[line["device"]].get("behaviour") == "nan":
+            yield f"{line['update']} held NaN, and was saved"
+
+
+def versions_forward(record: Record) -> Breaches:
+    """2a, 2b, 2c."""
+    for device, history in record.histories.items():
+        for before, after in pairwise(line["version"] for line in history if line["event"] == "handed"):
+            if after < before:
+                yield f"{device} was handed version {after} after {before}"
+    heads: dict[str, int] = {}
+    founded: set[str] = set()
+    for line in record.ledger:
+        cluster = line.get("cluster", "")
+        if line["kind"] == "version":
+            if line["version"] <= heads.get(cluster, -1):
+                yield f"{cluster} went back to version {line['version']}"
+            if line["updates"] and line["origin"] != [cluster, heads.get(cluster)]:
+                yield f"version {line['version']} does not build on {cluster}'s head, whose updates are so lost"
+            heads[cluster] = line["version"]
+        elif line["kind"] == "leg" and line["version"] != heads.get(cluster):
+            yield f"leg {line['leg']} does not start from {cluster}'s head"
+        elif line["kind"] == "regrouped":
+            yield from (f"the id {cluster} was used again" for cluster in founded.intersection(line["founded"]))
+            founded.update(line["founded"])
+    legs = record.by("leg", "leg")
+    for line in record.events("handed"):
+        if any(legs.get(line["leg"], {}).get(field) != line[field] for field in ("device", "cluster", "version")):
+            yield f"{line['device']} was handed leg {line['leg']}, which the ledger does not have as handed"
+
+
+def stamps(record: Record) -> Breaches:
+    """3a, 3b, 3c."""
+    legs, trained = record.by("leg", "leg"), {line["leg"]: line for line in record.events("trained")}
+    for leg, line in trained.items():
+        due = [[leg, legs.get(leg, {}).get("version"), 0, line["steps"]]] if line["steps"] else []
+        if line["applied"] != due:
+            yield f"{line['device']} applied gradients stamped {line['applied']} where {due} were due"
+    served = {line["leg"]: line for log in record.logs.values() for line in log if "outcome" in line}
+    for line in record.lines("update"):
+        for witness in (trained.get(line["leg"]), served.get(line["leg"])):
+            if witness and (witness["version"], witness["steps"]) != (legs[line["leg"]]["version"], line["steps"]):
+                yield f"the two halves of {line['update']} differ in version or steps"
+    for line in record.events("injected"):
+        if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_seat"):
+            yield f"{line['device']} sent old tensors again, and the answer was {line['answer']}"
+
+
+def answers(record: Record) -> Breaches:
+    """4a, 4b, 4c."""
+    saved, legs, homes = record.by("update", "update"), record.by("leg", "leg"), record.homes()
+    closes = record.by("closed", "night")
+    heard = defaultdict(set)
+    for line in record.events("acked", "refused"):
+        if "update" in line:
+            heard[line["update"]].add(_answer(line))
+    for update, given in heard.items():
+        if len(given) > 1:
+            yield f"{update} got different answers: {sorted(given)}"
+        if "refused: " in given:
+            yield f"{update} was refused without a reason"
+        if update in saved and given != {_answer(saved[update])}:
+            yield f"{update} was {_answer(saved[update])}, and its device was told {sorted(given)}"
+    for line in record.events("injected"):
+        if line["what"] == "duplicate" and not line["same"]:
+            yield f"{line['device']} sent an update twice and got two answers"
+    for device, history in record.histories.items():
+        for place, line in enumerate(history):
+            excused = (device, line["night"]) in record.cut_short
+            if line["event"] == "sent" and line["update"] not in heard and not (excused or _forgot(history[place:])):
+                yield f"{line['update']} of {device} was never answered"
+    for update, line in saved.items():
+        night = legs[line["leg"]]["night"]
+        late = night in closes and line["sequence"] > closes[night]["sequence"]
+        if line["carried"] != late:
+            yield f"{update} came {'after' if late else 'before'} its round's close, and was called {_answer(line)}"
+        if any((version["night"] > night) != line["carried"] for version in homes[update]):
+            yield f"{update} of night {night} was {_answer(line)}, and merged in night {homes[update][0]['night']}"
+
+
+def no_raw_text(record: Record) -> Breaches:
+    """5a, 5b: not the canaries only, but the start of every prompt and completion."""
+    canaries = (record.workload / "canaries.txt").read_text().split()
+    examples = [example for file in record.data.values() for example in file]
+    texts = {text.encode()[:TEXT_BYTES] for example in examples for text in (example.prompt, example.completion)}
+    runs = {tuple(example.ids[:TEXT_TOKENS]) for example in examples if len(example.ids) >= TEXT_TOKENS}
+    runs = {run for run in runs if len(set(run)) > TEXT_TOKENS // 2} | {tuple(record.ids(each)) for each in canaries}
+    needles = [text for text in texts if len(text) == TEXT_BYTES] + [canary.encode() for canary in canaries]
+    needles += [np.array(run, kind).tobytes() for run in runs for kind in ("<u2", "<u4", "<u8")]
+    needles += [separator.join(map(str, run)).encode() for run in runs for separator in (",", ", ")]
+    search = BytesAhoCorasick(needles)
+    for path in [record.run / "ledger.jsonl", *record.run.glob("servers/**/*")]:
+        if path.is_file() and (found := search.find_matches_as_indexes(path.read_bytes())):
+            yield f"{path.relative_to(record.run)} holds {needles[found[0][0]]!r}"
+    if not sum(capture["requests"] for capture in record.captures):
+        yield "nothing that devices sent was searched"
+    for capture in record.captures:
+        yield from (f"a canary left its device: {hit}" for hit in capture["sent"] + capture["stored"])
+
+
+def _answer(line: Line) -> str:
+    if "reason" in line:
+        return f"refused: {line['reason']}"
+    return "carried" if line["carried"] else "saved"
+
+
+def _forgot(history: list[Line]) -> bool:
+    """Whether the device lost its outbox, and so the means to ask again, before it took another leg."""
+    for line in history:
+        if line["event"] == "handed":
+            break
+        if line.get("what") == "restart" and line["disk"] != "same":
+            return True
+    return False

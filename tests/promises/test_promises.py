@@ -1,0 +1,183 @@
+"""Fixed seeds of the campaign in benchmarks/faults.py, made small; and falsehoods that the checker must find."""
+
+import shutil
+from copy import copy, deepcopy
+
+import numpy as np
+import pytest
+
+from tests.promises.checker import breaches
+from tests.promises.record import Record
+from tests.promises.trials import Trial
+
+ROOMY = Trial(seed=11, devices=20, examples=100, faults=10, window_s=400, nights=1, split_servers=2)
+RACING = Trial(seed=12, devices=20, examples=100, faults=6, window_s=20, split_servers=2, window_allows=False)
+
+
+def recorded(trial, folder):
+    trial.run(folder / "trial")
+    return Record(folder / "trial" / "workload", folder / "trial" / "run")
+
+
+@pytest.fixture(scope="module")
+def sound(tmp_path_factory):
+    return recorded(ROOMY, tmp_path_factory.mktemp("promises"))
+
+
+def test_the_promises_hold_under_faults(sound):
+    assert breaches(sound) == []
+    assert len(sound.faults) >= ROOMY.faults // 2
+
+
+def test_the_promises_hold_when_updates_race_the_close(tmp_path):
+    record = recorded(RACING, tmp_path)
+    assert breaches(record, RACING.window_allows) == []
+    assert any(line["carried"] for line in record.events("acked"))
+
+
+def merges(record):
+    return [line for line in record.lines("version") if line["updates"]]
+
+
+def normal(record, lines):
+    return [line for line in lines if record.is_normal(line["device"])]
+
+
+def lose_an_acknowledged_update(record):
+    record.ledger.remove(record.by("update", "update")[record.events("acked")[0]["update"]])
+
+
+def leave_an_update_out_of_its_version(record):
+    merges(record)[0]["updates"].pop()
+
+
+def merge_an_update_twice(record):
+    merges(record)[-1]["updates"].append(merges(record)[0]["updates"][0])
+
+
+def weigh_an_update_at_nothing(record):
+    merges(record)[0]["weights"][0] = 0.0
+
+
+def step_against_the_updates(record):
+    sums = merges(record)[0]["arithmetic"]
+    sums["excess"] = [2 * value for value in sums["sum"]]
+
+
+def acknowledge_before_saving(record):
+    record.events("acked")[0]["t"] -= 100
+
+
+def train_examples_twice(record):
+    next(line for line in record.lines("update") if line["position"])["position"] -= 1
+
+
+def inflate_the_tokens(record):
+    record.lines("update")[0]["tokens"] += 1
+
+
+def save_nan(record):
+    record.devices[record.lines("update")[0]["device"]]["behaviour"] = "nan"
+
+
+def hand_out_an_older_version(record):
+    last = max(record.events("handed"), key=lambda line: line["version"])
+    record.histories[last["device"]].append(last | {"version": last["version"] - 1})
+
+
+def fork_a_cluster(record):
+    merges(record)[-1]["origin"][1] -= 1
+
+
+def apply_a_stale_gradient(record):
+    next(line for line in record.events("trained") if line["steps"])["applied"][0][1] -= 1
+
+
+def accept_old_tensors(record):
+    next(iter(record.histories.values())).append({"event": "injected", "what": "replay", "answer": "ok"})
+
+
+def change_an_answer(record):
+    ack = record.events("acked")[0]
+    record.histories[ack["device"]].append(ack | {"event": "refused", "reason": "leg_void"})
+
+
+def never_answer(record):
+    ack = normal(record, record.events("acked"))[0]
+    record.histories[ack["device"]].remove(ack)
+
+
+def save_a_late_update_into_a_closed_round(record):
+    record.lines("closed")[0]["sequence"] = record.lines("update")[0]["sequence"] - 1
+
+
+def store_text(record):
+    prompt = max((example.prompt for file in record.data.values() for example in file), key=len)
+    (record.run / "servers" / "planted").write_text(prompt)
+
+
+def store_token_ids(record):
+    example = next(example for file in record.data.values() for example in file)
+    (record.run / "servers" / "planted").write_bytes(np.array(example.ids, "<u2").tobytes())
+
+
+def skip_a_device_with_no_fault(record):
+    record.ledger.remove(normal(record, record.lines("update"))[-1])
+
+
+def flatter_the_report(record):
+    record.report["nights"][0]["examples_merged"] += 1
+
+
+def close_late(record):
+    record.lines("closed")[0]["t"] = record.lines("opened")[0]["t"] + ROOMY.window_s + 61
+
+
+def keep_a_seat(record):
+    trained = normal(record, record.events("trained"))[0] | {"steps": 1}
+    record.histories[trained["device"]] = [trained | {"event": "handed"}, trained]
+    record.logs[record.by("leg", "leg")[trained["leg"]]["server"]] = [{"t": trained["t"] + 500, "message": "running"}]
+    record.faults.clear()
+
+
+def stall(record):
+    normal(record, record.events("acked"))[0]["t"] += 61
+
+
+FALSEHOODS = {
+    lose_an_acknowledged_update: "is not in the ledger",
+    leave_an_update_out_of_its_version: "is in 0 versions",
+    merge_an_update_twice: "is in 2 versions",
+    weigh_an_update_at_nothing: "gives it no weight",
+    step_against_the_updates: "the way that its updates point",
+    acknowledge_before_saving: "before it was saved",
+    train_examples_twice: "starts at example",
+    inflate_the_tokens: "other examples or tokens",
+    save_nan: "held NaN",
+    hand_out_an_older_version: "was handed version",
+    fork_a_cluster: "does not build on",
+    apply_a_stale_gradient: "applied gradients stamped",
+    accept_old_tensors: "sent old tensors again",
+    change_an_answer: "different answers",
+    never_answer: "was never answered",
+    save_a_late_update_into_a_closed_round: "came after its round's close",
+    store_text: "planted holds",
+    store_token_ids: "planted holds",
+    skip_a_device_with_no_fault: "had no fault",
+    flatter_the_report: "is not the ledger's",
+    close_late: "after its window",
+    keep_a_seat: "never freed",
+    stall: "waited for its answer",
+}
+
+
+@pytest.mark.parametrize("plant", FALSEHOODS, ids=lambda plant: plant.__name__)
+def test_a_falsehood_is_found(sound, tmp_path, plant):
+    record = copy(sound)
+    for part in ("ledger", "histories", "report", "devices", "logs", "faults"):
+        setattr(record, part, deepcopy(getattr(sound, part)))
+    record.run = tmp_path
+    (tmp_path / "servers").mkdir()
+    shutil.copy(sound.run / "ledger.jsonl", tmp_path)
+    plant(record)
+    assert any(FALSEHOODS[plant] in breach for breach in breaches(record))

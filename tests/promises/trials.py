@@ -1,0 +1,91 @@
+"""Seeded fleets in trouble, run through the `fleettune` command as a person would."""
+
+import csv
+import random
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+BEHAVIOURS = "duplicate=0.05,late=0.04,replay=0.05,nan=0.03,huge=0.03"
+DRIFTS = (
+    ("--drift", 0.3, "--drift-to", "repair"),  # founds a cluster
+    ("--drift", 1, "--drift-to", "repair"),  # founds one and empties the others
+    ("--drift", 0.5),  # moves devices between those that there are
+)
+TROUBLED_SHARE = 0.4
+SLOW_EXAMPLES = 64  # or the slow devices' tail, which is no load, would be most of each night
+
+
+@dataclass(frozen=True)
+class Trial:
+    seed: int
+    devices: int
+    examples: int
+    faults: int
+    window_s: int
+    nights: int = 2
+    split_servers: int = 3
+    window_allows: bool = True  # otherwise it is too short on purpose, so that updates race the close
+
+    def write(self, workload: Path) -> None:
+        sizes = ("--devices", self.devices, "--examples", self.examples, "--nights", self.nights)
+        trouble = ("--slow", 0.15, "--silent", 0.1, "--behaviours", BEHAVIOURS, *DRIFTS[self.seed % len(DRIFTS)])
+        fleettune("workload", workload, "--seed", self.seed, "--window", self.window_s, *sizes, *trouble)
+        _trouble_devices(workload, random.Random(self.seed))
+
+    def run(self, folder: Path) -> None:
+        folder.mkdir(parents=True)
+        self.write(folder / "workload")
+        faults = ("--random-faults", self.faults, "--seed", self.seed)
+        emulate(folder, "--split-servers", self.split_servers, *faults)
+
+
+def emulate(folder: Path, *options: object) -> None:
+    """Takes `folder`/workload to `folder`/run."""
+    fleettune("emulate", folder / "workload", "--out", folder / "run", *options, log=folder / "emulate.log")
+
+
+def fleettune(*arguments: object, log: Path = Path("/dev/null")) -> None:
+    with log.open("w") as output:
+        subprocess.run([sys.executable, "-m", "fleettune", *map(str, arguments)], stdout=output, check=True)
+
+
+@contextmanager
+def rewrite_devices(workload: Path) -> Iterator[list[dict[str, object]]]:
+    with (workload / "devices.csv").open() as file:
+        rows = list(csv.DictReader(file))
+    yield rows
+    with (workload / "devices.csv").open("w") as file:
+        writer = csv.DictWriter(file, list(dict.fromkeys(name for row in rows for name in row)))
+        writer.writeheader()
+        writer.writerows(rows)
+
+
+def _trouble_devices(workload: Path, dice: random.Random) -> None:
+    with rewrite_devices(workload) as rows:
+        for row in rows:
+            if dice.random() < TROUBLED_SHARE:
+                row |= _a_trouble(dice)
+            if float(row["slowdown"]) > 1:
+                for night in (workload / "data" / row["id"]).glob("*.jsonl"):
+                    night.write_bytes(b"".join(night.read_bytes().splitlines(keepends=True)[:SLOW_EXAMPLES]))
+
+
+def _a_trouble(dice: random.Random) -> dict[str, object]:
+    share = round(dice.uniform(0.2, 0.8), 2)
+    restart = {
+        "restart_at": share,
+        "restart_point": dice.choice(["step", "sending", "acknowledged"]),
+        "restart_disk": dice.choice(["same", "old", "empty"]),
+    }
+    others = [
+        {"lost_acks": 0.5},
+        {"lost_replies": 0.02},
+        {"deaf_at": share, "deaf_for_s": dice.randint(3, 20)},
+        {"clock_skew_s": dice.choice([-86400, -90, 90, 86400])},
+        {"join_s": dice.randint(5, 20)},
+    ]
+    return dice.choice([restart, restart, restart, restart | others[0], *others])
