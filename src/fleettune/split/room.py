@@ -13,6 +13,7 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
+USUAL_BUDGET_BYTES = 1 << 30
 REMEMBER_S = 120
 """How long past its ticket's expiry an ended leg's receipt can be asked for again."""
 
@@ -31,9 +32,10 @@ class Room:
         self._recipe = recipe
         self.seats: dict[str, Seat] = {}
         self.ended: dict[str, Ended] = {}
-        self.budget_bytes = settings.budget_mb << 20
         self._version_bytes = footprint.start_bytes(config, recipe.version_rank)
         self._working_bytes = footprint.graph_bytes(config, 1, max_positions)
+        ample = 2 * self._working_bytes + 4 * (self._version_bytes + self._seat_bytes(1, max_positions))
+        self.budget_bytes = settings.budget_mb << 20 if settings.budget_mb else max(USUAL_BUDGET_BYTES, ample)
         spare_bytes = self.budget_bytes - self._working_bytes - self._version_bytes
         self.capacity = min(settings.seats, spare_bytes // self._seat_bytes(1, max_positions))
 

@@ -7,5 +7,6 @@ from dataclasses import dataclass
 class Settings:
     seats: int = 96
     """The most legs at once. Coordinators fill only as many as keep the server busy."""
-    budget_mb: int = 1024
-    """Memory for seats, versions and graphs, beside the model's own weights."""
+    budget_mb: int | None = None
+    """Memory for seats, versions and graphs, beside the model's own weights. By default 1024, or more for a model
+    that needs it: enough for two graphs and four legs."""
