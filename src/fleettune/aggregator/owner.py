@@ -14,7 +14,6 @@ import numpy as np
 from fleettune.aggregator.cycle import Cut, end_of_cycle
 from fleettune.aggregator.halves import Shelf
 from fleettune.aggregator.merge import Merge, Merged, Work
-from fleettune.model.adapter import VERSION_CODEC, initial_adapter, pack, unpack
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.labels import VERSION, Label
@@ -22,6 +21,7 @@ from fleettune.store.ledger import records
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.rules import Rejected
 from fleettune.store.ledger.state import Saved, Version
+from fleettune.store.versions import read_version
 
 log = logging.getLogger(__name__)
 
@@ -40,6 +40,7 @@ class Owner:
         self._name = name
         self._cluster = ledger.state.clusters[name]
         self._term = term
+        self._judge_again_at = 0.0
         self._unreadable_until: dict[int, float] = {}
 
     async def run(self) -> NoReturn:
@@ -58,7 +59,7 @@ class Owner:
         while self._cluster.head.generation == generation:
             sequence = ledger.state.sequence
             await self._sum_pending(merge, summed, generation)
-            if cut := end_of_cycle(ledger.state, self._name, summed.values(), self._arriving, ledger.now()):
+            if cut := self._judge(summed.values()):
                 if not await self._publish(merge, summed, generation, cut):
                     return
                 generation, summed = generation + 1, {}
@@ -66,13 +67,17 @@ class Owner:
                 await asyncio.sleep(0.005)
                 await ledger.changed(sequence, 0.05 if summed else 1.0)
 
+    def _judge(self, summed: Collection[Saved]) -> Cut | None:
+        """It reads every leg, so it gets a twentieth of the time at most."""
+        if (now := self._ledger.now()) < self._judge_again_at:
+            return None
+        cut = end_of_cycle(self._ledger.state, self._name, summed, self._arriving, now)
+        self._judge_again_at = now + 20 * (self._ledger.now() - now)
+        return cut
+
     async def _load(self, head: Version) -> Merge:
-        config, recipe, blobs = self._context.base.config, self._context.recipe, self._context.store.blobs
-        rank = head.rank or recipe.version_rank
-        packed = await blobs.get(head.weights) if head.weights else pack(initial_adapter(config, rank), VERSION_CODEC)
-        return await asyncio.to_thread(
-            lambda: Merge(config, recipe, unpack(packed, config, range(config.layers), rank, VERSION_CODEC))
-        )
+        config, recipe = self._context.base.config, self._context.recipe
+        return Merge(config, recipe, await read_version(self._context.store, config, recipe, head))
 
     async def _sum_pending(self, merge: Merge, summed: dict[int, Saved], generation: int) -> None:
         """Two passes, so that what was saved during the first is summed before the cycle is judged."""

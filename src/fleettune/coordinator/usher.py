@@ -54,10 +54,9 @@ class Usher:
             started, sequence = time.perf_counter(), state.sequence
             proposals = self._choose()
             thinking_s = time.perf_counter() - started
-            if proposals:
-                await asyncio.gather(*(self._seat(*proposal) for proposal in proposals))
-            else:
-                await asyncio.sleep(5 * thinking_s)
+            # A pass reads every leg, so a large fleet gets fewer and fuller passes.
+            await asyncio.gather(*(self._seat(*proposal) for proposal in proposals), asyncio.sleep(8 * thinking_s))
+            if not proposals:
                 await self._wait_for_news(sequence)
 
     async def _wait_for_news(self, sequence: int) -> None:
@@ -104,11 +103,16 @@ class Usher:
 
     def _cycle_s(self, name: str, choices: list[Choice], legs: int, traffic: Traffic) -> float:
         state = self._ledger.state
-        forecast_s = median_low(choice.forecast.step_s for choice in choices if choice.candidate.cluster == name)
+        forecast_s = median_low(self._believed_s(choice) for choice in choices if choice.candidate.cluster == name)
         # The last cycle is the best guide, unless it held only slow devices.
         step_s = min(state.clusters[name].step_s or self._settings.load * forecast_s, 4 * forecast_s)
         examples = self._view.census.examples.get(name, 0)
         return cycles.cycle_s(examples, legs, step_s, self._recipe, traffic, state.round.window_s)
+
+    def _believed_s(self, choice: Choice) -> float:
+        """A device may open a cycle alone, and must not stretch it for all by being slow or by claiming to be."""
+        request = self._lobby.callers[choice.candidate.device].request
+        return min(choice.forecast.step_s, 2 * self._desk.usual_step_s(request))
 
     def _seating(self, request: pb.CheckInRequest, choice: Choice, cycle_s: float, traffic: Traffic) -> Seating:
         state, forecast = self._ledger.state, choice.forecast
