@@ -1,14 +1,13 @@
 """How much of what pooled training would have taught, beyond the shape of the answers, a run's adapters learned."""
 
 import json
-from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from fleettune.audit.heldout import load_model, quality
 from fleettune.audit.references import TaskExamples, references
-from fleettune.audit.truth import Day, Truth, encoded
+from fleettune.audit.truth import Truth, encoded
 from fleettune.errors import UserError
 from fleettune.model.tokens import Encoder
 
@@ -19,14 +18,6 @@ def gain(ours: float, central: float, blind: float) -> float | None:
     """None where the prompts taught the references nothing, so that there is no gap to take a share of."""
     share = (blind - ours) / (blind - central) if blind > central else None
     return max(1.0, share or 0.0) if ours <= central + AS_GOOD_AS_CENTRAL else share
-
-
-def clusters_of_tasks(days: Sequence[Day], devices: Mapping[str, Any]) -> dict[str, Counter[str | None]]:
-    """For each task, where the devices that ended the night on it ended."""
-    ended: dict[str, Counter[str | None]] = {}
-    for day in sorted(days, key=lambda day: day.last_task):
-        ended.setdefault(day.last_task, Counter())[devices.get(day.device, {}).get("cluster")] += 1
-    return ended
 
 
 def score_run(run: Path, workload: Path | None, night: int | None, sample: int | None) -> dict[str, Any]:
@@ -51,21 +42,21 @@ def _score_night(
     run: Path, truth: Truth, night: int, devices: Mapping[str, Any], sample: int | None
 ) -> dict[str, dict[str, Any]]:
     base = run / "base"
-    ended = clusters_of_tasks([day for day in truth.days if day.night == night], devices)
+    ended = truth.placings(night, devices)
     pooled = truth.pooled(night, sample)
     tasks = {task: TaskExamples(pooled[task], truth.heldout[task]) for task in ended if pooled[task]}
     scores = {}
     for task, (central, blind) in references(base, tasks).items():
         heldout = encoded(Encoder(base), truth.heldout[task])
-        cluster = next((cluster for cluster, _ in ended[task].most_common() if cluster), None)
+        cluster = ended[task].cluster
         adapter = run / "adapters" / f"night-{night}" / cluster if cluster else None
         if adapter and not adapter.is_dir():
             raise UserError(f"{adapter} is missing, though report.json names its cluster: score a whole run.")
         ours = quality(load_model(base, adapter), heldout)
         scores[task] = {
             "cluster": cluster,
-            "devices": ended[task].total(),
-            "devices_in_cluster": ended[task][cluster] if cluster else 0,
+            "devices": ended[task].devices,
+            "devices_in_cluster": ended[task].in_cluster,
             "pooled_examples": len(pooled[task]),
             "base": quality(load_model(base), heldout)._asdict(),
             "blind": blind._asdict(),

@@ -5,11 +5,11 @@ import json
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from itertools import accumulate
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from fleettune.errors import UserError
 from fleettune.model.tokens import Encoded, Encoder
@@ -25,6 +25,14 @@ class Day(NamedTuple):
     night: int
     first_task: str
     last_task: str
+
+
+class Placing(NamedTuple):
+    """The cluster where most of a task's devices ended a night."""
+
+    cluster: str | None
+    in_cluster: int
+    devices: int
 
 
 def read_examples(path: Path) -> list[Example]:
@@ -65,6 +73,18 @@ class Truth:
             if not examples:
                 raise UserError(f"{self._workload} has no usable example in heldout/{task}.jsonl: add some.")
         return heldout
+
+    def placings(self, night: int, devices: Mapping[str, Any]) -> dict[str, Placing]:
+        """By task. `devices` is that night's, from `report.json`."""
+        ended = defaultdict(list)
+        for day in self.days:
+            if day.night == night:
+                ended[day.last_task].append(devices.get(day.device, {}).get("cluster"))
+        placings = {}
+        for task, clusters in sorted(ended.items()):
+            [(cluster, count)] = Counter(filter(None, clusters)).most_common(1) or [(None, 0)]
+            placings[task] = Placing(cluster, count, len(clusters))
+        return placings
 
     def pooled(self, night: int, sample: int | None = None) -> dict[str, list[Example]]:
         """Each task's usable examples of all nights up to this one, in a seeded order; at most `sample` of each."""

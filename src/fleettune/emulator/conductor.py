@@ -15,6 +15,7 @@ from fleettune.emulator.results import Results
 from fleettune.emulator.share import Share
 from fleettune.errors import UserError
 from fleettune.store.client import Store
+from fleettune.store.context import running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger import records
 from fleettune.store.ledger.replica import Ledger
@@ -65,16 +66,10 @@ class Conductor:
         taken = (strike for machine in self._crew.present() for strike in machine.taken)
         before_a_restart = tuple(strike for strike in taken if workload.faults[strike.fault].night == night)
         await self._crew.tell(stage=Stage(night, Phase.OPEN), strikes=before_a_restart)
-        async with asyncio.TaskGroup() as tasks:
-            chores = [
-                tasks.create_task(self._call_faults(night)),
-                tasks.create_task(self._display.follow(night, self._ledger, self._crew)),
-            ]
+        async with running(self._call_faults(night), self._display.follow(night, self._ledger, self._crew)):
             await self._wait_for(lambda: not state.round.open, workload.window_s, "has not closed", "coordinator")
             await self._crew.tell(stage=Stage(night, Phase.CLOSED))
             await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
-            for chore in chores:
-                chore.cancel()
         await self._crew.bring_to(Stage(night, Phase.SETTLED))
 
     async def _merge_what_was_carried(self, number: int) -> None:

@@ -1,10 +1,8 @@
 """A small Kestrel night sized to this machine, and what its adapters have learnt."""
 
-import csv
 import os
 import textwrap
 import time
-from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -12,7 +10,7 @@ from typing import Any
 import numpy as np
 from tokenizers import Tokenizer
 
-from fleettune.audit.truth import encoded, read_examples
+from fleettune.audit.truth import Truth, encoded
 from fleettune.emulator.workloads import kestrel
 from fleettune.emulator.workloads.fleet import Scenario
 from fleettune.emulator.workloads.writer import write_workload
@@ -49,9 +47,12 @@ def lessons(workload: Path, run: Path, devices: Mapping[str, Any]) -> Iterator[s
     base = BaseModel(run / "base")
     encoder, tokenizer = Encoder(base.folder), Tokenizer.from_file(str(base.folder / "tokenizer.json"))
     before = Inference(base, initial_adapter(base.config, 1))
-    for task, cluster in _clusters_by_task(workload, devices).items():
+    truth = Truth(workload, encoder)
+    for task, (cluster, _, _) in truth.placings(1, devices).items():
+        if cluster is None:
+            continue
         after = Inference(base, import_peft(run / "adapters" / "night-1" / cluster, base.config))
-        heldout = read_examples(workload / "heldout" / f"{task}.jsonl")
+        heldout = truth.heldout[task]
         examples = [(np.array(ids), answer) for ids, answer, _ in encoded(encoder, heldout)]
         ids, answer = examples[0]
         yield f"\n{task} (cluster {cluster}): held-out loss {before.loss(examples):.2f} -> {after.loss(examples):.2f}"
@@ -59,15 +60,6 @@ def lessons(workload: Path, run: Path, devices: Mapping[str, Any]) -> Iterator[s
         for label, model in (("before", before), ("after", after)):
             yield _labelled(label, tokenizer.decode(model.answer(ids[:-answer].tolist(), _ANSWER_TOKENS)))
         yield _labelled("wanted", heldout[0].completion)
-
-
-def _clusters_by_task(workload: Path, devices: Mapping[str, Any]) -> dict[str, str]:
-    ended: dict[str, Counter[str]] = defaultdict(Counter)
-    with (workload / "truth.csv").open(newline="") as file:
-        for row in csv.DictReader(file):
-            if cluster := devices[row["id"]]["cluster"]:
-                ended[row["last_task"]][cluster] += 1
-    return {task: clusters.most_common(1)[0][0] for task, clusters in sorted(ended.items())}
 
 
 def _labelled(label: str, text: str) -> str:

@@ -23,16 +23,15 @@ from fleettune.emulator.faults.schedule import random_faults
 from fleettune.emulator.faults.store_health import StoreHealth
 from fleettune.emulator.machine import Machine
 from fleettune.emulator.results import Results
-from fleettune.emulator.share import CLUSTER_FILE, Share
+from fleettune.emulator.share import Share
 from fleettune.emulator.spec import Workload
 from fleettune.errors import UserError, first_user_error
 from fleettune.launch.cluster import Cluster
 from fleettune.launch.keys import issue_keys
 from fleettune.launch.reading import override, read_toml
 from fleettune.launch.writing import as_toml
-from fleettune.model.base import BaseModel
+from fleettune.model.base import check_whole
 from fleettune.model.gguf import as_folder
-from fleettune.model.tokens import Encoder
 from fleettune.store.client import Store
 from fleettune.store.ledger.replica import Ledger
 from fleettune.wire.identity import Authority
@@ -100,7 +99,7 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
         raise UserError(
             f"Cannot write {options.out} ({error.strerror}): name a folder that you may write to."
         ) from None
-    (run / CLUSTER_FILE).write_text(as_toml(cluster))
+    share.cluster_file.write_text(as_toml(cluster))
     authority = authority or Authority.create(cluster.authority)
     authority.issue("operator", "emulator").save(share.scratch / "keys")
     if not cluster.operator_keys.exists():
@@ -112,9 +111,7 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
 
 
 def _check(share: Share) -> None:
-    base = BaseModel(share.cluster.model)
-    base.matrix(base.config.layers - 1, "down")
-    Encoder(base.folder)
+    check_whole(share.cluster.model)
     if not any(group.emulates_devices for group in share.cluster.machines):
         raise UserError("No machine runs devices: set emulates_devices = true under [[machines]].")
     if share.shard and share.devices and not any(share.workload.data_folder(each).is_dir() for each in share.devices):

@@ -15,6 +15,7 @@ from fleettune.emulator.faults.victim import Victim
 from fleettune.emulator.meter import Meter
 from fleettune.emulator.share import Share
 from fleettune.launch.supervisor import check_ports, supervising
+from fleettune.store.context import running
 
 log = logging.getLogger(__name__)
 
@@ -52,11 +53,8 @@ class Machine:
                 await victim.rig()
             await stack.enter_async_context(supervising([each.supervised for each in victims.values()], _DRAIN_S))
             machine = cls(share, victims, stack.enter_context(Fleet.running(share, capture)))
-            async with asyncio.TaskGroup() as tasks:
-                chores = [tasks.create_task(machine._watch()), tasks.create_task(machine._follow())]
+            async with running(machine._watch(), machine._follow()):
                 yield machine
-                for chore in chores:
-                    chore.cancel()
 
     def obey(self, cue: Cue) -> None:
         """The strikes in the first cue that it hears were meant for an earlier life of this machine."""

@@ -10,11 +10,11 @@ from fleettune.emulator.crew import Crew
 from fleettune.emulator.cues import Phase, Progress
 from fleettune.emulator.share import Share
 from fleettune.launch.cluster import SERVER_ROLES
-from fleettune.model.adapter import VERSION_CODEC, initial_adapter, unpack
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import export_peft
 from fleettune.store.client import Store
 from fleettune.store.ledger.state import State
+from fleettune.store.versions import read_version
 
 
 class Results:
@@ -51,14 +51,9 @@ class Results:
     async def _export_adapters(self, night: int, store: Store, state: State) -> None:
         config = ModelConfig.load(self._share.cluster.model)
         for name, cluster in state.clusters.items():
-            if (version := cluster.kept.get(night)) is None:
-                continue
-            if version.weights:
-                data = await store.blobs.get(version.weights)
-                adapter = unpack(data, config, range(config.layers), version.rank, VERSION_CODEC)
-            else:
-                adapter = initial_adapter(config, self._share.cluster.recipe.version_rank)
-            export_peft(adapter, config, self._share.run / "adapters" / f"night-{night}" / name)
+            if version := cluster.kept.get(night):
+                adapter = await read_version(store, config, self._share.cluster.recipe, version)
+                export_peft(adapter, config, self._share.run / "adapters" / f"night-{night}" / name)
 
     def _figures(self, machines: list[Progress]) -> dict[str, Any]:
         def cpu_seconds(role: str) -> float:

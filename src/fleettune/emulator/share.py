@@ -7,8 +7,7 @@ from typing import Self
 
 from fleettune.emulator.spec import DeviceSpec, Workload
 from fleettune.launch.cluster import Cluster
-
-CLUSTER_FILE = "cluster.toml"
+from fleettune.operator.options import CLUSTER_FILE
 
 
 @dataclass(frozen=True)

@@ -6,6 +6,7 @@ from pathlib import Path
 from fleettune.errors import UserError
 from fleettune.model.arrays import Floats
 from fleettune.model.config import ModelConfig, module_name
+from fleettune.model.tokens import Encoder
 from fleettune.model.weights import Weight, read_index
 
 SMALL_MODEL = Path(__file__).parent / "small"
@@ -57,3 +58,10 @@ class BaseModel:
         if weight is None or weight.shape != shape:
             raise UserError(f"{self.folder} has no tensor {name} of shape {shape}: download the whole model again.")
         return weight
+
+
+def check_whole(folder: Path) -> None:
+    """Finds at the start what a server would find only in mid-night."""
+    base = BaseModel(folder)
+    base.matrix(base.config.layers - 1, "down")
+    Encoder(folder)

@@ -10,9 +10,8 @@ from fleettune.launch.cluster import LOOPBACK, Cluster
 from fleettune.launch.keys import issue_keys
 from fleettune.launch.reading import override
 from fleettune.launch.writing import as_toml
-from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.base import SMALL_MODEL, check_whole
 from fleettune.model.gguf import as_folder
-from fleettune.model.tokens import Encoder
 from fleettune.operator.options import CLUSTER_FILE
 from fleettune.store.layout import REPLICAS
 from fleettune.wire.identity import Authority
@@ -27,9 +26,7 @@ def found(folder: Path, hosts: Sequence[str], port: int, model: Path | None, ass
         settings["model"] = str(as_folder(model, folder / "model").resolve())
     override(settings, assignments)
     cluster = Cluster.of(settings, folder, "The options")
-    base = BaseModel(cluster.model)
-    base.matrix(base.config.layers - 1, "down")
-    Encoder(base.folder)
+    check_whole(cluster.model)
     try:
         authority = Authority.create(cluster.authority)
         authority.issue("operator", "operator").save(cluster.operator_keys)

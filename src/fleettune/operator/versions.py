@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from fleettune.errors import UserError
 from fleettune.launch.cluster import Cluster
-from fleettune.model.adapter import VERSION_CODEC, Adapter, initial_adapter, unpack
+from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.export import export_peft
 from fleettune.model.parts import identity_of
@@ -15,6 +15,7 @@ from fleettune.store.context import check_terms
 from fleettune.store.errors import BlobMissing
 from fleettune.store.ledger.records import Terms
 from fleettune.store.ledger.state import State, Version
+from fleettune.store.versions import read_version
 
 
 class Kept(NamedTuple):
@@ -54,13 +55,10 @@ def base_of(cluster: Cluster, state: State) -> BaseModel:
 
 
 async def read(cluster: Cluster, store: Store, base: BaseModel, version: Version) -> Adapter:
-    if not version.weights:
-        return initial_adapter(base.config, cluster.recipe.version_rank)
     try:
-        data = await store.blobs.get(version.weights)
+        return await read_version(store, base.config, cluster.recipe, version)
     except BlobMissing:
         raise UserError(f"Version {version.number} has just been replaced, or is damaged: try again.") from None
-    return unpack(data, base.config, range(base.config.layers), version.rank, VERSION_CODEC)
 
 
 async def export(cluster: Cluster, store: Store, state: State, kept: Kept, folder: Path) -> None:
