@@ -38,7 +38,6 @@ def device(
     token: str | None, data: Path, state: Path | None, memory_mb: int | None, kind: str, nights: int | None
 ) -> None:
     """Be a device: train each night on what is new in a folder."""
-    os.environ.setdefault("GRPC_VERBOSITY", "NONE")
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fleettune.device.trainer import Trainer
 

@@ -1,7 +1,6 @@
 """What a device keeps across restarts. The ledger holds the truth, so any of it may be lost or go back in time."""
 
 import json
-import os
 import time
 from collections.abc import Collection
 from dataclasses import asdict, dataclass, field
@@ -11,6 +10,7 @@ from typing import Any
 from google.protobuf.message import DecodeError
 
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.files import replace_file
 
 HISTORY_BYTES = 4 << 20
 
@@ -85,17 +85,3 @@ class Disk:
         """Adds a line to the history, from which an audit can check what the servers promised."""
         with self._history.open("a") as history:
             history.write(json.dumps({"t": time.time(), "night": night, "event": event, **fields}) + "\n")
-
-
-def replace_file(path: Path, data: bytes) -> None:
-    draft = path.with_suffix(".draft")
-    with draft.open("wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)

@@ -12,13 +12,13 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple, Self
 
-from fleettune.device.disk import replace_file
 from fleettune.device.examples import Source, folder_sources, pair_of
 from fleettune.device.joining import join
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
 from fleettune.errors import UserError
 from fleettune.wire.enrolment import read_token, servers_ca_pem
+from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain

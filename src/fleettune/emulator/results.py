@@ -15,6 +15,7 @@ from fleettune.model.export import export_peft
 from fleettune.store.client import Store
 from fleettune.store.ledger.state import State
 from fleettune.store.versions import read_version
+from fleettune.wire.files import replace_file
 
 
 class Results:
@@ -44,9 +45,7 @@ class Results:
                 for device in workload.devices
             },
         }
-        draft = self._path.with_suffix(".draft")
-        draft.write_text(json.dumps(emulation, indent=1) + "\n")
-        draft.replace(self._path)
+        replace_file(self._path, json.dumps(emulation, indent=1).encode() + b"\n")
 
     async def _export_adapters(self, night: int, store: Store, state: State) -> None:
         config = ModelConfig.load(self._share.cluster.model)

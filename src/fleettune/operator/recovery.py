@@ -7,7 +7,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from fleettune.device.disk import replace_file
 from fleettune.errors import UserError
 from fleettune.launch.cluster import Cluster
 from fleettune.operator.fleet import ever_revoked
@@ -18,6 +17,7 @@ from fleettune.store.ledger import records, rules
 from fleettune.store.ledger.recovery import needed_blobs
 from fleettune.store.ledger.state import State
 from fleettune.store.presence import LOST_AFTER_S, Roster
+from fleettune.wire.files import replace_file
 
 _FIRST_HOUR = datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC)
 

@@ -5,7 +5,6 @@ never where. The store trusts only the servers' authority, which keeps every dev
 """
 
 import ipaddress
-import os
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -18,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fleettune.errors import UserError
+from fleettune.wire.files import replace_file
 
 ROLES = ("device", "split", "aggregator", "coordinator", "store", "operator")
 KEY_FILE, CERTIFICATE_FILE = "key.pem", "certificate.pem"
@@ -229,11 +229,6 @@ def _read(path: Path) -> bytes:
 
 
 def _write(path: Path, data: bytes) -> None:
-    """Whole or not at all, and readable by the owner alone."""
+    """Readable by the owner alone."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    draft = path.with_suffix(".draft")
-    with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
+    replace_file(path, data, 0o600)
