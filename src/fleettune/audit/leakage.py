@@ -59,7 +59,8 @@ def overhear_leg(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: 
         return decode(encode(tensor, codec), tensor.shape, codec)
 
     recipe = Recipe()
-    version, rate = initial_adapter(base.config, recipe.version_rank), recipe.rate(progress=0, night=1)
+    version = initial_adapter(base.config, recipe.version_rank)
+    rate = recipe.rate(progress=0, night=1, width=base.config.width)
     device = DeviceHalf(base, version, cut, DEVICE_RANK, rate)
     server = ServerHalf(Start(base, version, recipe.server_rank), cut, rate)
     eavesdropper = Eavesdropper(base, version, cut, DEVICE_RANK, rate)

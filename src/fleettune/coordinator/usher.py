@@ -162,7 +162,7 @@ class Usher:
             batch=plan.batch,
             max_positions=plan.max_positions,
             codec=plan.codec,
-            rate=recipe.rate(seating.progress, cluster.earlier_nights + 1),
+            rate=recipe.rate(seating.progress, cluster.earlier_nights + 1, self._context.base.config.width),
             max_examples=request.backlog.total - seating.position,
             seconds=max(0.0, leg.ends - self._ledger.now()),
             patience_s=seating.patience_s,

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+TUNED_WIDTH = 128
+"""Adam moves every value of a row alike, so the same rate moves a wider model's outputs further."""
 LEGS_FOR_HALF_STRIDE = 10
 SETTLED_AFTER_NIGHTS = 9
 """The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
@@ -16,6 +18,7 @@ class Recipe:
     leg_steps: int = 16
     """The most steps that a normal device should get in one cycle."""
     peak_rate: float = 0.01
+    """At a width of 128. A model n times as wide gets an nth of it."""
     final_share: float = 0.1
     """The share of the peak rate that is left when the round's examples run out."""
     most_stride: float = 12.0
@@ -23,11 +26,12 @@ class Recipe:
     clip: float = 3.0
     """How many times larger than its server half, layer for layer, a device's half may be."""
 
-    def rate(self, progress: float, night: int) -> float:
+    def rate(self, progress: float, night: int, width: int = TUNED_WIDTH) -> float:
         """The local learning rate, `progress` of the way through a cluster's examples on its `night`th night."""
         left = 1 - min(max(progress, 0.0), 1.0)
         settled = min(max(night, 1), SETTLED_AFTER_NIGHTS)
-        return self.peak_rate * (self.final_share + (1 - self.final_share) * left) / settled**0.5
+        peak = self.peak_rate * min(1.0, TUNED_WIDTH / width)
+        return peak * (self.final_share + (1 - self.final_share) * left) / settled**0.5
 
     def stride(self, legs: float) -> float:
         """The mean of more legs holds less noise, so it can be followed further."""
