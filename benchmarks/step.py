@@ -71,9 +71,9 @@ def train(engine: Engine, version: Adapter, legs: list[list[Batch]], cut: int, r
     clock = Clock()
     with clock.on("server set-up"):
         start = engine.load(version, SERVER_RANK)
-        servers = [engine.open(start, cut, RATE) for _ in legs]
+        servers = [engine.open(start, cut, RATE, exact=False) for _ in legs]
     with clock.on("device set-up"):
-        devices = [DeviceHalf(engine.base, version, cut, rank, RATE) for _ in legs]
+        devices = [DeviceHalf(engine.base, version, cut, rank, RATE, exact=False) for _ in legs]
     for batches in zip(*legs, strict=True):
         gradients = []
         clock.rates.append(matrix_rate())
@@ -112,11 +112,14 @@ def train(engine: Engine, version: Adapter, legs: list[list[Batch]], cut: int, r
 @click.option("--steps", default=16)
 @click.option("--repeats", default=3)
 @click.option("--keep-graph/--recompute", default=True)
-@click.option("--build", type=click.Choice(list(kernels.BUILDS)), default=next(iter(kernels.BUILDS)))
+@click.option(
+    "--build", type=click.Choice([*kernels.BUILDS, *kernels.NARROW_BUILDS]), default=next(iter(kernels.BUILDS))
+)
 def main(
     model: str, cut: int, rank: int, batch: int, seats: int, steps: int, repeats: int, keep_graph: bool, build: str
 ) -> None:
-    kernels.fastest = kernels.BUILDS[build]
+    kernels.fastest = kernels.BUILDS.get(build, kernels.fastest)
+    kernels.narrow, _ = kernels.NARROW_BUILDS.get(build, (None, False))
     engine, random = Engine(BaseModel(model)), np.random.default_rng(0)
     config = engine.base.config
     version = random_version(config, random)

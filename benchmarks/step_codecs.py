@@ -1,4 +1,4 @@
-"""Each codec's bytes and time for a step, and how far it turns the gradient, on a trained adapter.
+"""Each codec's bytes and time for a step, and how far it turns the gradient, with and without narrow products.
 
     python benchmarks/step_codecs.py EXAMPLES.jsonl
 
@@ -7,6 +7,7 @@ Give it a few hundred lines or more, such as a workload's held-out file.
 
 import json
 import time
+from itertools import product
 from pathlib import Path
 from unittest.mock import patch
 
@@ -51,9 +52,12 @@ class Link:
         return prediction
 
 
-def leg(version: Adapter, batches: list[Batch], cut: int, codecs: tuple[Codec, Codec], link: Link) -> Adapter:
+def leg(
+    version: Adapter, batches: list[Batch], cut: int, codecs: tuple[Codec, Codec], link: Link, exact: bool = True
+) -> Adapter:
     (forward, backward), engine = codecs, Engine(BASE)
-    device, server = DeviceHalf(BASE, version, cut, RANK, 0.003), engine.open(engine.load(version, RANK), cut, 0.003)
+    device = DeviceHalf(BASE, version, cut, RANK, 0.003, exact)
+    server = engine.open(engine.load(version, RANK), cut, 0.003, exact)
     for batch in batches:
         prediction = server.forward(link.send(device.forward(batch), forward), batch.layout, True)
         _, gradient_AD = device.loss(link.send_prediction(prediction, forward))
@@ -71,20 +75,22 @@ def gradients(*arguments: object) -> list[np.ndarray]:
 
 @click.command(help=__doc__)
 @click.argument("examples", type=Path)
-def main(examples: Path) -> None:
+@click.option("--steps", default=120, help="Of training, before the gradients are compared.")
+def main(examples: Path, steps: int) -> None:
     encoder = Encoder(SMALL_MODEL)
     encoded = [x for line in examples.read_text().splitlines() if (x := encoder.encode(**json.loads(line)))]
     pairs = [(np.array(x.ids), x.answer) for x in encoded]
     batches = [Batch.of(pairs[first : first + BATCH]) for first in range(0, len(pairs) - BATCH + 1, BATCH)]
-    trained, held_out = leg(initial_adapter(BASE.config, RANK), batches[8:], 1, EXACT, Link()), batches[:8]
+    trained, held_out = leg(initial_adapter(BASE.config, RANK), batches[8:][:steps], 1, EXACT, Link()), batches[:8]
     version = {key: Factors(a_RI[:RANK], b_RO[:RANK]) for key, (a_RI, b_RO) in trained.items()}
     for cut in 1, 3:
         exact = gradients(version, held_out, cut, EXACT, Link())
-        for name, codecs in {"exact": EXACT, **CODECS}.items():
-            ours = gradients(version, held_out, cut, codecs, link := Link())
+        for (name, codecs), narrow in product({"exact": EXACT, **CODECS}.items(), (False, True)):
+            ours = gradients(version, held_out, cut, codecs, link := Link(), not narrow)
             server, device = np.reshape([x @ y for x, y in zip(ours, exact, strict=True)], (-1, 2)).mean(axis=0)
             click.echo(
-                f"cut {cut}, {name}: {link.bytes / sum(x.layout.tokens for x in held_out):.0f} bytes a token, "
+                f"cut {cut}, {name}{', bfloat16' * narrow}: "
+                f"{link.bytes / sum(x.layout.tokens for x in held_out):.0f} bytes a token, "
                 f"{1e3 * link.seconds / len(held_out):.2f} ms a step, cosine {device:.4f} below, {server:.4f} above"
             )
 

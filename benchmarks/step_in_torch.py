@@ -18,6 +18,7 @@ from fleettune.model import footprint
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Layout
 from fleettune.model.config import PROJECTIONS
+from fleettune.model.kernels import portable
 from fleettune.model.projection import Start
 from fleettune.model.rope import rope_angles
 
@@ -63,7 +64,7 @@ def main(batch: int, together: int, steps: int, compiled: bool) -> None:
     start, layers = Start(BASE, random_version(CONFIG, random), SERVER_RANK), range(CUT, CONFIG.layers)
     shared = dict(zip(("cosine", "sine"), map(torch.tensor, rope_angles(CONFIG, 128)), strict=True))
     frozen = {
-        i: {name: torch.tensor(start.frozen(i, name).matrix_IO) for name in PROJECTIONS}
+        i: {name: torch.tensor(start.frozen(i, name, portable.fold).matrix_IO) for name in PROJECTIONS}
         | {"attention_norm": torch.tensor(BASE.attention_norm(i)), "mlp_norm": torch.tensor(BASE.mlp_norm(i))}
         for i in layers
     }

@@ -31,18 +31,21 @@ LAYOUTS = [
 ]
 
 native = pytest.mark.parametrize("build", NATIVE, indirect=True)
+narrow = pytest.mark.parametrize(
+    "run", [pytest.param(run, id=name) for name, (run, _) in kernels.NARROW_BUILDS.items()]
+)
 
 
 def noise(*shape):
     return np.random.default_rng(shape).standard_normal(shape, np.float32)
 
 
-def through_a_layer(kind, layout, rank, scale=1.0):
+def through_a_layer(kind, layout, rank, scale=1.0, run=None):
     """The output, the input's gradient, and each factor's."""
     start = Start(BASE, VERSION, rank)
     trained = {key: start.top(*key) for key in VERSION if key[0] == 1}
     into = {key: factors._make(np.full_like(x, np.nan) for x in factors) for key, factors in trained.items()}
-    layer = kind(start, 1, trained)
+    layer = kind(start, 1, trained, run or kernels.fastest)
     output, graph = layer.forward(noise(layout.positions, BASE.config.width) * scale, layout)
     return [output, layer.backward(graph, noise(*output.shape), into), *(x for pair in into.values() for x in pair)]
 
@@ -74,6 +77,35 @@ def test_a_layer(build, monkeypatch, kind, layout, rank):
 def test_the_head_with_flat_and_sharp_logits(build, scale):
     hidden_AD = noise(50, BASE.config.width) * np.float32(scale)
     assert_close(kernels.fastest.predict(BASE.head, hidden_AD), portable.predict(BASE.head, hidden_AD))
+
+
+@narrow
+@pytest.mark.parametrize("kind", [Layer, LastLayer])
+@pytest.mark.parametrize("layout", LAYOUTS, ids=lambda layout: str(layout.positions))
+@pytest.mark.parametrize("rank", [4, 7, 16, 17, 40])  # with one rank and one position, a sum may cancel to noise
+def test_a_narrow_layer(run, kind, layout, rank):
+    exact = through_a_layer(kind, layout, rank, run=portable)
+    for our, their in zip(through_a_layer(kind, layout, rank, run=run), exact, strict=True):
+        assert np.linalg.norm(our - their) <= 0.05 * np.linalg.norm(their) + 1e-4
+
+
+@narrow
+@pytest.mark.parametrize("scale", [0.01, 8, 12])
+def test_a_narrow_head_keeps_the_gradient_of_a_sure_prediction(run, scale):
+    rows_AD = BASE.head.values[100:150]
+    hidden_AD = scale * rows_AD / np.vecdot(rows_AD, rows_AD)[:, None]
+    (ours_AD, our_A), (theirs_AD, their_A) = (each.predict(BASE.head, hidden_AD) for each in (run, portable))
+    sure_AD = BASE.head.values[(hidden_AD @ BASE.head.values.T).argmax(axis=1)]
+    assert np.all(
+        np.linalg.norm(ours_AD - theirs_AD, axis=1) < 0.05 * np.linalg.norm(theirs_AD - sure_AD, axis=1) + 1e-5
+    )
+    assert np.all(abs(our_A - their_A) < 0.05 * (their_A - np.vecdot(hidden_AD, sure_AD)) + 1e-5)
+
+
+@narrow
+def test_narrow_kernels_launder_no_nan(run):
+    assert all(np.isnan(x).all() for x in through_a_layer(Layer, LAYOUTS[3], 4, np.float32("nan"), run))
+    assert np.isnan(run.predict(BASE.head, np.full((2, BASE.config.width), np.nan, np.float32))[0]).all()
 
 
 @native

@@ -56,7 +56,7 @@ class Leg:
         check_stamp(reply.stamp, self._stamp)
         with refusing_bad_tensors():
             version = unpack(reply.adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
-        return DeviceHalf(self._base, version, ticket.cut, ticket.rank, ticket.rate)
+        return DeviceHalf(self._base, version, ticket.cut, ticket.rank, ticket.rate, self._codec == Codec.EXACT)
 
     def step(self, half: DeviceHalf, batch: Batch) -> None:
         started, cpu_s, stamp, layout = time.monotonic(), time.thread_time(), self._stamp, batch.layout

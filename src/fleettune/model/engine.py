@@ -23,8 +23,8 @@ class Engine:
     def load(self, version: Adapter, rank: int) -> Start:
         return Start(self.base, version, rank)
 
-    def open(self, start: Start, cut: int, rate: float) -> ServerHalf:
-        return ServerHalf(start, cut, rate)
+    def open(self, start: Start, cut: int, rate: float, exact: bool = True) -> ServerHalf:
+        return ServerHalf(start, cut, rate, exact)
 
     def forward(self, steps: Sequence[tuple[ServerHalf, Floats, Layout, bool]]) -> list[Prediction]:
         return [half.forward(hidden_TD, layout, keep_graph) for half, hidden_TD, layout, keep_graph in steps]

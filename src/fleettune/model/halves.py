@@ -1,4 +1,7 @@
-"""The two halves of a leg. Together they are LoRA training of the whole model, and only the device sees a label."""
+"""The two halves of a leg. Together they are LoRA training of the whole model, and only the device sees a label.
+
+A half that need not be `exact` multiplies in bfloat16, if its processor gains by that. Each half decides for itself.
+"""
 
 from typing import NamedTuple
 
@@ -23,10 +26,10 @@ class DeviceHalf:
     _batch: Batch
     _graphs: list[Graph]
 
-    def __init__(self, base: BaseModel, version: Adapter, cut: int, rank: int, rate: float) -> None:
+    def __init__(self, base: BaseModel, version: Adapter, cut: int, rank: int, rate: float, exact: bool = True) -> None:
         _check_cut(base, cut)
         self._base = base
-        self._stack = Stack(Start(base, version, rank), range(cut), rate)
+        self._stack = Stack(Start(base, version, rank), range(cut), rate, kernels.for_model(base.config, exact))
 
     def forward(self, batch: Batch) -> Floats:
         self._batch = batch
@@ -59,10 +62,11 @@ class _Pending(NamedTuple):
 class ServerHalf:
     """The layers above the cut, and the head."""
 
-    def __init__(self, start: Start, cut: int, rate: float) -> None:
+    def __init__(self, start: Start, cut: int, rate: float, exact: bool = True) -> None:
         self._base = base = start.base
         _check_cut(base, cut)
-        self._stack = Stack(start, range(cut, base.config.layers), rate)
+        self._run = kernels.for_model(base.config, exact)
+        self._stack = Stack(start, range(cut, base.config.layers), rate, self._run)
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._pending: _Pending | None = None
 
@@ -70,7 +74,7 @@ class ServerHalf:
         output_AD, graphs = self._stack.forward(hidden_TD, layout, keep_graph)
         self._pending = _Pending(hidden_TD, layout, output_AD, graphs)
         normed_AD = rms_norm(output_AD, self._norm)
-        mean_row_AD, log_sum_exp_A = kernels.for_model(self._base.config).predict(self._base.head, normed_AD)
+        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
         return Prediction(mean_row_AD, normed_AD, log_sum_exp_A)
 
     def backward(self, gradient_AD: Floats) -> Floats:

@@ -3,10 +3,9 @@
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from fleettune.model import kernels
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.batch import Layout
-from fleettune.model.kernels.interface import Group, Heads, Norm
+from fleettune.model.kernels.interface import Group, Heads, Kernels, Norm
 from fleettune.model.projection import Projection, Start
 from fleettune.model.rope import rope_angles
 
@@ -25,17 +24,17 @@ class Graph(NamedTuple):
 class Layer:
     """Only the frozen embedding feeds the model's first layer, so that one gives no gradient for its input."""
 
-    def __init__(self, start: Start, index: int, trained: Adapter) -> None:
+    def __init__(self, start: Start, index: int, trained: Adapter, run: Kernels) -> None:
         base, config = start.base, start.base.config
 
         def group(gain_D: Floats | None, *names: str) -> Group:
             keys = [(index, name) for name in names]
-            projections = [Projection(key, start.frozen(*key), base.bias(*key), trained[key]) for key in keys]
+            projections = [Projection(key, start.frozen(*key, run.fold), base.bias(*key), trained[key]) for key in keys]
             return Group(None if gain_D is None else Norm(gain_D, config.norm_epsilon), projections)
 
         self._qkv, self._out = group(base.attention_norm(index), "q", "k", "v"), group(None, "o")
         self._mlp = group(base.mlp_norm(index), "gate", "up", "down")
-        self._run, self._config, self._is_first = kernels.for_model(config), config, index == 0
+        self._run, self._config, self._is_first = run, config, index == 0
 
     def forward(self, input_TD: Floats, layout: Layout) -> tuple[Floats, Graph]:
         qkv, residual_TD, saved_qkv = self._into_attention(input_TD, layout)

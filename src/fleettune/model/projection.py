@@ -1,6 +1,7 @@
 """An adapted matrix: the part that a leg leaves alone, and the directions that it trains."""
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +18,10 @@ def folds(config: ModelConfig) -> bool:
 
 
 class Folded(NamedTuple):
-    """A small matrix with the version's frozen directions added in, so that they cost a step nothing."""
+    """A small matrix with the version's frozen directions added in, so that they cost a step nothing.
+
+    Narrow kernels keep two bfloat16 values in each float's place, and only they can read that.
+    """
 
     matrix_OI: Floats
     matrix_IO: Floats  # again, so that each direction reads its own in order
@@ -27,6 +31,9 @@ class Folded(NamedTuple):
 
     def backward(self, gradient_TO: Floats) -> Floats:
         return gradient_TO @ self.matrix_OI
+
+
+Fold = Callable[[Floats], Folded]
 
 
 class Shared(NamedTuple):
@@ -62,19 +69,18 @@ class Start:
         if not all(1 <= rank <= len(a_RI) for a_RI, _ in version.values()):
             raise ValueError(f"cannot train {rank} directions of this version")
         self.base, self.version, self.rank = base, version, rank
-        self._frozen: dict[tuple[int, str], Folded | Shared] = {}
+        self._frozen: dict[tuple[int, str, Fold], Folded | Shared] = {}
 
     def top(self, layer: int, projection: str) -> Factors:
         a_RI, b_RO = self.version[layer, projection]
         return Factors(a_RI[: self.rank], b_RO[: self.rank])
 
-    def frozen(self, layer: int, projection: str) -> Folded | Shared:
-        if (layer, projection) not in self._frozen:
+    def frozen(self, layer: int, projection: str, fold: Fold) -> Folded | Shared:
+        if (key := (layer, projection, fold)) not in self._frozen:
             a_RI, b_RO = (factor[self.rank :] for factor in self.version[layer, projection])
             weight = self.base.matrix(layer, projection)
             if folds(self.base.config):
-                matrix_OI = np.add(weight.values, b_RO.T @ a_RI, dtype=np.float32)
-                self._frozen[layer, projection] = Folded(matrix_OI, matrix_OI.T.copy())
+                self._frozen[key] = fold(np.add(weight.values, b_RO.T @ a_RI, dtype=np.float32))
             else:
-                self._frozen[layer, projection] = Shared(weight, Factors(a_RI, b_RO))
-        return self._frozen[layer, projection]
+                self._frozen[key] = Shared(weight, Factors(a_RI, b_RO))
+        return self._frozen[key]

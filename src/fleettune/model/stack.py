@@ -6,19 +6,20 @@ from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
+from fleettune.model.kernels.interface import Kernels
 from fleettune.model.layer import Graph, LastLayer, Layer
 from fleettune.model.optimizer import Optimizer
 from fleettune.model.projection import Start
 
 
 class Stack:
-    def __init__(self, start: Start, layers: range, rate: float) -> None:
+    def __init__(self, start: Start, layers: range, rate: float, run: Kernels) -> None:
         self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
         self._parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
         self._trained = self._as_factors(self._parameters)
         self._optimizer = Optimizer(self._parameters, rate)
         last = start.base.config.layers - 1
-        self._layers = [(LastLayer if i == last else Layer)(start, i, self._trained) for i in layers]
+        self._layers = [(LastLayer if i == last else Layer)(start, i, self._trained, run) for i in layers]
 
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
         """The model's last layer gives only the answer positions."""

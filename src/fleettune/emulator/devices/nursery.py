@@ -90,7 +90,7 @@ def _warm(base: BaseModel, token_limit: int) -> None:
     examples = Examples(Source("", lambda: [("Warm up.", "Done.")] * 64), encoder(base.folder, token_limit))
     examples.fingerprint(0)
     identity_of(base)
-    half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0)
+    half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0, exact=False)
     half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))
 
 

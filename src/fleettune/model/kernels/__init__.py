@@ -2,7 +2,7 @@
 
 `interface.py` says what the kernels compute, and `portable.py` computes it in numpy for any model. A small model
 spends more time between its matrix products than in them, so `fused.py` does the same in C (`native/`), where that
-was compiled at install.
+was compiled at install. Its narrow builds multiply in bfloat16, for legs whose tensors are rounded on the wire anyway.
 """
 
 from fleettune.model.config import ModelConfig
@@ -11,7 +11,11 @@ from fleettune.model.kernels.interface import Kernels
 
 BUILDS: dict[str, Kernels] = {**fused.runnable(), "numpy": portable}  # fastest first
 fastest = next(iter(BUILDS.values()))
+NARROW_BUILDS = fused.runnable_narrow()
+narrow: Kernels | None = next((build for build, gains in NARROW_BUILDS.values() if gains), None)
 
 
-def for_model(config: ModelConfig) -> Kernels:
-    return fastest if fused.suits(config) else portable
+def for_model(config: ModelConfig, exact: bool = True) -> Kernels:
+    if not fused.suits(config):
+        return portable
+    return fastest if exact or narrow is None else narrow

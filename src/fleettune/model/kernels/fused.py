@@ -1,6 +1,7 @@
 """The kernels in C: this side picks the build for the processor and makes room for the results."""
 
 from collections.abc import Sequence
+from functools import cache
 from importlib import import_module
 from importlib.util import find_spec
 from types import ModuleType
@@ -14,6 +15,7 @@ from fleettune.model.projection import Folded, folds
 from fleettune.model.weights import Weight, is_kept
 
 _WIDEST_VECTOR = 16
+_WORDS = 128  # as in head.h
 
 
 def suits(config: ModelConfig) -> bool:
@@ -24,14 +26,27 @@ def suits(config: ModelConfig) -> bool:
 
 def runnable() -> dict[str, "Fused"]:
     """The builds that were compiled and that this processor can run, fastest first."""
-    names = import_module("._baseline", __package__).runnable() if find_spec("._baseline", __package__) else ()
-    return {x: Fused(import_module(f"._{x}", __package__)) for x in names if find_spec(f"._{x}", __package__)}
+    names = baseline.runnable() if (baseline := _load("baseline")) else ()
+    return {name: Fused(native) for name in names if (native := _load(name))}
+
+
+def runnable_narrow() -> dict[str, tuple["Fused", bool]]:
+    """The same for the narrow builds, each with whether this processor gains by it."""
+    gains = baseline.runnable_narrow() if (baseline := _load("baseline")) else {}
+    return {name: (Fused(native, narrow=True), bool(gains[name])) for name in gains if (native := _load(name))}
+
+
+def _load(name: str) -> ModuleType | None:
+    return import_module(f"._{name}", __package__) if find_spec(f"._{name}", __package__) else None
 
 
 class Fused:
-    def __init__(self, native: ModuleType) -> None:
-        self._native = native
+    def __init__(self, native: ModuleType, narrow: bool = False) -> None:
+        self._native, self._narrow, self._head = native, narrow, cache(self._ready_head)
         self.adam_step, self.encode_blocks = native.adam_step, native.encode_blocks
+
+    def fold(self, matrix_OI: Floats) -> Folded:
+        return Folded(self._operand(matrix_OI, turned=False), self._operand(matrix_OI, turned=True))
 
     def project(self, group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], bytes]:
         outputs = tuple(self._empty(len(x), each.trained.b_RO.shape[1]) for each in group.projections)
@@ -69,7 +84,7 @@ class Fused:
 
     def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
         mean_row_AD, log_sum_exp_A = self._empty(*hidden_AD.shape), np.empty(len(hidden_AD), np.float32)
-        self._native.predict(head.values, hidden_AD, mean_row_AD, log_sum_exp_A)
+        self._native.predict(self._head(head), hidden_AD, mean_row_AD, log_sum_exp_A)
         return mean_row_AD, log_sum_exp_A
 
     def decode_blocks(self, data: bytes, rotation: Floats) -> Floats:
@@ -77,6 +92,18 @@ class Fused:
             data, rotation, blocks := self._empty(len(data) // (2 + len(rotation)), len(rotation))
         )
         return blocks
+
+    def _ready_head(self, head: Weight) -> tuple[Floats, Floats, Floats | None]:
+        rows_VD = head.values
+        if not self._narrow:
+            return rows_VD, rows_VD, None
+        runs = np.pad(rows_VD, ((0, -len(rows_VD) % _WORDS), (0, 0))).reshape(-1, _WORDS, rows_VD.shape[1])
+        return rows_VD, self._operand(rows_VD, turned=False), self._operand(runs.mT.reshape(-1, _WORDS), turned=False)
+
+    def _operand(self, matrix: Floats, turned: bool) -> Floats:
+        out = self._empty(*self._native.operand_shape(*(matrix.T if turned else matrix).shape))
+        self._native.operand(np.ascontiguousarray(matrix), turned, out)
+        return out
 
     def _empty(self, rows: int, columns: int) -> Floats:
         """Starts on a cache line, which numpy's own arrays do not: a vector that straddles two costs two loads."""

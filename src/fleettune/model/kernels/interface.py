@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple, Protocol
 
 from fleettune.model.arrays import Adapter, Floats
-from fleettune.model.projection import Projection
+from fleettune.model.projection import Folded, Projection
 from fleettune.model.weights import Weight
 
 
@@ -34,6 +34,9 @@ class Heads(NamedTuple):
 
 
 class Kernels(Protocol):
+    def fold(self, matrix_OI: Floats) -> Folded:
+        """A frozen matrix in the form that these kernels read."""
+
     def project(self, group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], Any]:
         """Each projection of the normed input. A group of one may be added to `start`."""
 

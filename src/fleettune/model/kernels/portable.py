@@ -6,10 +6,14 @@ import numpy as np
 
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.kernels.interface import Group, Heads, Norm
-from fleettune.model.projection import Projection
+from fleettune.model.projection import Folded, Projection
 from fleettune.model.weights import Weight
 
 _WORDS_AT_ONCE = 512
+
+
+def fold(matrix_OI: Floats) -> Folded:
+    return Folded(matrix_OI, matrix_OI.T.copy())
 
 
 def project(group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], None]:

@@ -22,6 +22,10 @@ INLINE bool has_shape(Matrix m, Index rows, Index columns) {
 
 INLINE bool alike(Matrix a, Matrix b) { return has_shape(a, b.rows, b.columns); }
 
+INLINE bool is_operand(Matrix m, Index rows, Index summed) {
+    return has_shape(m, operand_rows(rows), whole_vectors(operand_depth(summed)));
+}
+
 /* None is NONE, and a vector is one row. The view is released at once: the call's arguments keep the array alive. */
 static int view(PyObject *array, Matrix *matrix, int flags) {
     Py_buffer buffer;
@@ -55,8 +59,9 @@ static int projection(PyObject *tuple, Projection *p) {
     *p = (Projection){NONE};
     PARSE(tuple, "O&O&O&O&|O&O&", readable, &p->weight, readable, &p->bias, readable, &p->a, readable, &p->b, writable,
           &p->a_gradient, writable, &p->b_gradient);
-    if (p->a_gradient.values) p->weight = transposed(p->weight);
-    const Index outputs = p->weight.rows, inputs = p->weight.columns, rank = p->a.rows;
+    const Index outputs = outputs_of(p), inputs = inputs_of(p), rank = p->a.rows;
+    REQUIRE(p->a_gradient.values ? is_operand(p->weight, inputs, outputs) : is_operand(p->weight, outputs, inputs));
+    p->weight.columns = operand_depth(p->a_gradient.values ? outputs : inputs);
     REQUIRE(outputs % LANES == 0 && inputs % LANES == 0 && (!p->bias.values || has_shape(p->bias, 1, outputs)));
     REQUIRE(rank > 0 && has_shape(p->a, rank, inputs) && has_shape(p->b, rank, outputs));
     REQUIRE(!p->a_gradient.values || (alike(p->a_gradient, p->a) && alike(p->b_gradient, p->b)));
@@ -75,7 +80,7 @@ static int group_of(PyObject *tuple, void *address) {
         if (!projection(parts[i], &group->projections[i])) return 0;
     group->errands = (Errands){0};
     for (Index i = 0; i < group->count; i++) group->projections[i].errands = &group->errands;
-    REQUIRE(!gain.values || has_shape(gain, 1, group->projections[0].weight.columns));
+    REQUIRE(!gain.values || has_shape(gain, 1, inputs_of(group->projections)));
     return 1;
 }
 
@@ -103,16 +108,16 @@ static bool wants_gradients(const Group *group) {
 /* Whether each of the group's projections takes x to its own one of these. */
 static bool maps(const Group *group, Matrix x, const Matrix *outputs) {
     for (Index i = 0; i < group->count; i++) {
-        const Matrix weight = group->projections[i].weight;
-        if (weight.columns != x.columns || !has_shape(outputs[i], x.rows, weight.rows)) return false;
+        const Projection *p = &group->projections[i];
+        if (inputs_of(p) != x.columns || !has_shape(outputs[i], x.rows, outputs_of(p))) return false;
     }
     return true;
 }
 
 static bool is_mlp(const Group *group, Matrix x) {
     const Projection *p = group->projections;
-    return x.rows > 0 && group->count == 3 && p[0].weight.columns == x.columns && alike(p[1].weight, p[0].weight) &&
-           alike(p[2].weight, transposed(p[0].weight));
+    return x.rows > 0 && group->count == 3 && inputs_of(p) == x.columns && inputs_of(p + 1) == x.columns &&
+           outputs_of(p + 2) == x.columns && outputs_of(p + 1) == outputs_of(p) && inputs_of(p + 2) == outputs_of(p);
 }
 
 /* A kernel's own memory is a bytes object, so that Python counts it and frees it. It starts on a cache line. */

@@ -4,16 +4,14 @@
 
 #include <math.h>
 
-#include "multiply.h"
+#include "operands.h"
 
 #define BLOCK (WIDEST * LANES)
 #define EACH_POSITION(t) _Pragma("omp simd") for (int t = 0; t < BLOCK; t++)
 
 /* Takes a block from the front of some memory. */
 INLINE Matrix take_block(float **memory, Index features, Index positions) {
-    Matrix block = {*memory, features, positions, BLOCK, 1};
-    *memory += features * BLOCK;
-    return block;
+    return (Matrix){take(memory, features * BLOCK), features, positions, BLOCK, 1};
 }
 
 INLINE Matrix load_block(float **memory, Matrix tensor, Index first) {

@@ -18,6 +18,18 @@
 #define ZIP(n) n, 4 + n, 1 + n, 5 + n
 #endif
 
+#ifdef __AVX512BF16__ /* see operands.h */
+#include <immintrin.h>
+#define NARROW 1
+#else
+#define NARROW 0
+#endif
+#ifdef __AMX_BF16__
+#define TILED 1
+#else
+#define TILED 0
+#endif
+
 #define INLINE static inline __attribute__((always_inline))
 #define ALIGNED __attribute__((aligned(64)))
 #define UNROLLED(i, count) _Pragma("GCC unroll 16") for (int i = 0; i < (count); i++)

@@ -7,6 +7,7 @@
 #include "head.h"
 
 #ifdef __x86_64__ /* a subnormal number costs a hundred cycles here, so a kernel treats them as zero */
+#include <sys/syscall.h>
 #include <xmmintrin.h>
 #define FLUSHING(call)                  \
     const unsigned mode = _mm_getcsr(); \
@@ -17,6 +18,12 @@
 #define FLUSHING(call) call
 #endif
 
+#if TILED /* while the tiles are claimed, the system saves them at every switch of threads */
+#define WITH_TILES(call) claim_tiles(), call, _tile_release()
+#else
+#define WITH_TILES(call) call
+#endif
+
 #define KERNEL(name) static PyObject *py_##name(PyObject *module, PyObject *arguments)
 
 /* Runs the call with `scratch` pointing at so many floats, then returns `result`, a new reference or NULL. */
@@ -25,7 +32,7 @@
     if (!memory) return Py_DecRef(answer), NULL;                             \
     float *scratch __attribute__((unused)) = floats_in(memory);              \
     Py_BEGIN_ALLOW_THREADS                                                   \
-    FLUSHING(call);                                                          \
+    FLUSHING(WITH_TILES(call));                                              \
     Py_END_ALLOW_THREADS                                                     \
     return Py_DecRef(memory), answer
 #define NOTHING Py_NewRef(Py_None)
@@ -98,11 +105,45 @@ KERNEL(attend) {
 }
 
 KERNEL(predict) {
-    Matrix head, hidden, mean_rows, log_sum_exp;
-    PARSE(arguments, "O&O&O&O&", readable, &head, readable, &hidden, writable, &mean_rows, writable, &log_sum_exp);
-    REQUIRE(head.columns == hidden.columns && head.columns % LANES == 0);
+    Head head;
+    Matrix hidden, mean_rows, log_sum_exp;
+    PARSE(arguments, "(O&O&O&)O&O&O&", readable, &head.rows, readable, &head.to_logits, readable, &head.from_logits,
+          readable, &hidden, writable, &mean_rows, writable, &log_sum_exp);
+    const Index words = head.rows.rows, width = hidden.columns;
+    REQUIRE(head.rows.columns == width && width % LANES == 0 && is_operand(head.to_logits, words, width));
+    REQUIRE(!NARROW || is_operand(head.from_logits, (words + WORDS - 1) / WORDS * width, WORDS));
     REQUIRE(alike(mean_rows, hidden) && has_shape(log_sum_exp, 1, hidden.rows));
+    head.to_logits.columns = operand_depth(width);
     RUN(NOTHING, head_scratch(head), predict(head, hidden, mean_rows, log_sum_exp.values, scratch));
+}
+
+/* The shape of a matrix as a left operand. */
+KERNEL(operand_shape) {
+    Index rows, columns;
+    PARSE(arguments, "nn", &rows, &columns);
+    return Py_BuildValue("nn", operand_rows(rows), whole_vectors(operand_depth(columns)));
+}
+
+static void write_operand(Matrix m, Matrix out, float *scratch) {
+    if (NARROW && m.across != 1)
+        transpose(as_right(&scratch, transposed(m)), out.values, out.down);
+    else if (NARROW)
+        as_left(&out.values, m);
+    else if (m.across != 1)
+        transpose(transposed(m), out.values, out.down);
+    else
+        for (Index i = 0; i < m.rows; i++) memcpy(row(out, i), row(m, i), m.columns * sizeof(float));
+}
+
+/* Writes a matrix, or its transpose, as a left operand. */
+KERNEL(operand) {
+    Matrix m, out;
+    int turned;
+    PARSE(arguments, "O&pO&", readable, &m, &turned, writable, &out);
+    REQUIRE(m.columns % LANES == 0 && out.down == out.columns);
+    if (turned) m = transposed(m);
+    REQUIRE(is_operand(out, m.rows, m.columns));
+    RUN(NOTHING, out.rows * out.columns, write_operand(m, out, scratch));
 }
 
 KERNEL(adam_step) {
@@ -151,11 +192,24 @@ KERNEL(runnable) {
     return Py_BuildValue("(s)", "baseline");
 }
 
+/* The narrow builds that it can run, each with whether it gains by it. Without AMX, Intel's multiply a pair no faster
+   than two floats. Linux lends the tiles only to a process that asks, and may refuse. */
+KERNEL(runnable_narrow) {
+#if defined(__x86_64__) && defined(__linux__) && __GNUC__ >= 11
+    enum { REQUEST_PERMISSION = 0x1023, TILE_DATA = 18 };
+    if (!__builtin_cpu_supports("avx512bf16")) return PyDict_New();
+    if (__builtin_cpu_supports("amx-bf16") && syscall(SYS_arch_prctl, REQUEST_PERMISSION, TILE_DATA) == 0)
+        return Py_BuildValue("{sisi}", "amx", true, "bf16", false);
+    return Py_BuildValue("{si}", "bf16", !!__builtin_cpu_is("amd"));
+#endif
+    return PyDict_New();
+}
+
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
-    METHOD(project),       METHOD(project_gradient), METHOD(mlp),       METHOD(mlp_gradient),
-    METHOD(attend),        METHOD(predict),          METHOD(adam_step), METHOD(encode_blocks),
-    METHOD(decode_blocks), METHOD(misalignment),     METHOD(runnable),  {NULL},
+    METHOD(project),  METHOD(project_gradient), METHOD(mlp),           METHOD(mlp_gradient),  METHOD(attend),
+    METHOD(predict),  METHOD(adam_step),        METHOD(encode_blocks), METHOD(decode_blocks), METHOD(misalignment),
+    METHOD(runnable), METHOD(runnable_narrow),  METHOD(operand),       METHOD(operand_shape), {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "kernels", .m_methods = methods};
 

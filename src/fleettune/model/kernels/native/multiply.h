@@ -18,20 +18,27 @@ typedef struct {
     Errands *errands; /* or NULL */
 } Product;
 
-INLINE void accumulate(Vector sums[][WIDEST], const Product *p, Index i, Index j, int height, int vectors) {
+INLINE Vector add_product(Vector sum, float a, Vector b, bool pairs) {
+#if NARROW
+    if (pairs) return _mm512_dpbf16_ps(sum, (__m512bh)b, (__m512bh)_mm512_set1_ps(a));
+#endif
+    return sum + a * b;
+}
+
+INLINE void accumulate(Vector sums[][WIDEST], const Product *p, Index i, Index j, int height, int vectors, bool pairs) {
     const Index down = p->a.down, across = p->a.across, b_down = p->b.down;
     const float *a = row(p->a, i), *b = p->b.values + j;
     const float *errand = vectors == WIDEST ? take_errand(p->errands, p->a.columns) : NULL;
     for (Index turn = 0; turn < p->a.columns; turn++, a += across, b += b_down) {
         if (errand) __builtin_prefetch(errand + turn * LINE, 0, 2);
         UNROLLED(r, height)
-            UNROLLED(v, vectors) sums[r][v] += a[r * down] * ((const Vector *)b)[v];
+            UNROLLED(v, vectors) sums[r][v] = add_product(sums[r][v], a[r * down], ((const Vector *)b)[v], pairs);
     }
 }
 
 /* Fills out's rows from i in whole tiles, and returns where it stopped. */
 INLINE Index multiply_tiles(const Product *products, int count, const Matrix *start, const Matrix *out, Index i,
-                            Index j, int height, int vectors) {
+                            Index j, int height, int vectors, bool pairs) {
     for (; i + height <= out->rows; i += height) {
         Vector sums[8][WIDEST];
         const Index down = out->down;
@@ -44,7 +51,7 @@ INLINE Index multiply_tiles(const Product *products, int count, const Matrix *st
                 else if (vectors == WIDEST)
                     __builtin_prefetch(to + r * down + v * LANES);
             }
-        for (const Product *p = products; p < products + count; p++) accumulate(sums, p, i, j, height, vectors);
+        for (const Product *p = products; p < products + count; p++) accumulate(sums, p, i, j, height, vectors, pairs);
         UNROLLED(r, height)
             UNROLLED(v, vectors) {
                 ((Vector *)(to + r * down))[v] = sums[r][v];
@@ -54,10 +61,11 @@ INLINE Index multiply_tiles(const Product *products, int count, const Matrix *st
 }
 
 /* Each shape of tile is a function of its own, or the compiler runs out of registers. */
-#define TILES(height, vectors)                                                                          \
-    static __attribute__((noinline)) Index tiles_##height##x##vectors(                                  \
-        const Product *products, int count, const Matrix *start, const Matrix *out, Index i, Index j) { \
-        return multiply_tiles(products, count, start, out, i, j, height, vectors);                      \
+#define TILES(height, vectors)                                                                                      \
+    static __attribute__((noinline)) Index tiles_##height##x##vectors(                                              \
+        const Product *products, int count, const Matrix *start, const Matrix *out, Index i, Index j, bool pairs) { \
+        if (NARROW && pairs) return multiply_tiles(products, count, start, out, i, j, height, vectors, true);       \
+        return multiply_tiles(products, count, start, out, i, j, height, vectors, false);                           \
     }
 #define WIDTHS(height) TILES(height, 1) TILES(height, 2) TILES(height, 3)
 WIDTHS(8)
@@ -65,7 +73,7 @@ WIDTHS(4)
 WIDTHS(2)
 WIDTHS(1)
 
-static void multiply_all(const Product *products, int count, const Matrix *start, const Matrix *out) {
+static void multiply_all(const Product *products, int count, const Matrix *start, const Matrix *out, bool pairs) {
     static __typeof__(tiles_1x1) *const TALL_TO_SHORT[WIDEST][4] = {
         {tiles_8x1, tiles_4x1, tiles_2x1, tiles_1x1},
         {tiles_8x2, tiles_4x2, tiles_2x2, tiles_1x2},
@@ -75,10 +83,10 @@ static void multiply_all(const Product *products, int count, const Matrix *start
         const Index left = whole_vectors(out->columns - j) / LANES;
         vectors = left == WIDEST + 1 ? 2 : LESSER(left, WIDEST);
         for (Index i = 0, shape = vectors > 1 && TALLEST < 8; i < out->rows; shape++)
-            i = TALL_TO_SHORT[vectors - 1][shape](products, count, start, out, i, j);
+            i = TALL_TO_SHORT[vectors - 1][shape](products, count, start, out, i, j, pairs);
     }
 }
 
 INLINE void multiply(Matrix a, Matrix b, Matrix start, Matrix out) {
-    multiply_all(&(Product){a, b, NULL}, 1, &start, &out);
+    multiply_all(&(Product){a, b, NULL}, 1, &start, &out, false);
 }
