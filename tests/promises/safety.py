@@ -96,7 +96,7 @@ def versions_forward(record: Record) -> Breaches:
 
 
 def stamps(record: Record) -> Breaches:
-    """3a, 3b, 3c."""
+    """3a, 3b, 3c. Old tensors that were taken, with the reply lost, would show in the server's count of steps."""
     legs, trained = record.by("leg", "leg"), {line["leg"]: line for line in record.events("trained")}
     for leg, line in trained.items():
         due = [[leg, legs.get(leg, {}).get("version"), 0, line["steps"]]] if line["steps"] else []
@@ -108,7 +108,7 @@ def stamps(record: Record) -> Breaches:
             if witness and (witness["version"], witness["steps"]) != (legs[line["leg"]]["version"], line["steps"]):
                 yield f"the two halves of {line['update']} differ in version or steps"
     for line in record.events("injected"):
-        if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_seat"):
+        if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_seat", "unanswered"):
             yield f"{line['device']} sent old tensors again, and the answer was {line['answer']}"
 
 

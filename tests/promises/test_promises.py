@@ -94,7 +94,8 @@ def apply_a_stale_gradient(record):
 
 
 def accept_old_tensors(record):
-    next(iter(record.histories.values())).append({"event": "injected", "what": "replay", "answer": "ok"})
+    line = record.events("trained")[0]
+    record.histories[line["device"]].append(line | {"event": "injected", "what": "replay", "answer": "accepted"})
 
 
 def change_an_answer(record):
@@ -134,14 +135,19 @@ def close_late(record):
 
 
 def keep_a_seat(record):
-    trained = normal(record, record.events("trained"))[0] | {"steps": 1}
-    record.histories[trained["device"]] = [trained | {"event": "handed"}, trained]
+    trained = next(line for line in normal(record, record.events("trained")) if line["steps"])
+    history = record.histories[trained["device"]]
+    record.histories[trained["device"]] = [line for line in history if line["event"] != "sent"]
     record.logs[record.by("leg", "leg")[trained["leg"]]["server"]] = [{"t": trained["t"] + 500, "message": "running"}]
     record.faults.clear()
 
 
 def stall(record):
     normal(record, record.events("acked"))[0]["t"] += 61
+
+
+def leave_a_cluster_without_an_owner(record):
+    merges(record)[0]["t"] += 61 + max(line["seconds"] for line in record.events("trained"))
 
 
 FALSEHOODS = {
@@ -168,6 +174,7 @@ FALSEHOODS = {
     close_late: "after its window",
     keep_a_seat: "never freed",
     stall: "waited for its answer",
+    leave_a_cluster_without_an_owner: "was overdue",
 }
 
 
