@@ -161,7 +161,8 @@ class SplitServer:
             start, device_layers = await self._versions.for_leg(ticket)
         except StoreUnavailable as error:
             raise TryAgain(f"the version cannot be read: {error}") from None
-        seat.begin(await self.batcher.compute(self.batcher.engine.open, start, ticket.cut, ticket.rate))
+        exact = ticket.codec == Codec.EXACT
+        seat.begin(await self.batcher.compute(self.batcher.engine.open, start, ticket.cut, ticket.rate, exact))
         return pb.OpenReply(stamp=seat.stamp, adapter=device_layers)
 
     async def _forward(self, seat: Seat, layout: Layout, hidden_TD: Floats) -> pb.ForwardReply:
