@@ -142,7 +142,7 @@ def test_a_depot_s_token_admits_exactly_its_number_however_many_race(site, tmp_p
 
     with ThreadPoolExecutor(10) as threads:
         outcomes = list(threads.map(join, range(10)))
-    names = {name for name in outcomes if re.fullmatch("north-[0-9a-f]{12}", name)}
+    names = {name for name in outcomes if re.fullmatch("north-[0-9a-f]{16}", name)}
     assert len(names) == 3 and sum("used up" in outcome for outcome in outcomes) == 7
 
     index = outcomes.index(min(names))

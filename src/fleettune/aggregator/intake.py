@@ -24,6 +24,8 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
 MAX_WAITING = 256
+READERS_A_SLOT = 4
+"""Uploads are read apart from the slots, so that slow or silent ones do not hold up those that have arrived."""
 LARGEST_FACTOR = 1e6
 """Far above any that training makes, and low enough that no product or square of products overflows."""
 
@@ -34,6 +36,7 @@ class Intake:
         self._ledger = ledger
         self._shelf = shelf
         self._slots = asyncio.Semaphore(slots)
+        self._readers = asyncio.Semaphore(READERS_A_SLOT * slots)
         self.arriving: set[str] = set()
         """The devices whose update is being read or is waiting to be."""
 
@@ -43,7 +46,7 @@ class Intake:
             raise TryAgain("the aggregator is busy")
         self.arriving.add(device)
         try:
-            async with self._slots:
+            async with self._readers:
                 yield
         finally:
             self.arriving.remove(device)
@@ -66,7 +69,8 @@ class Intake:
         try:
             if (leg := ledger.state.legs.get(receipt.leg)) is None:
                 raise Refused(Reason.LEG_VOID, "the leg has expired, or a later one has replaced it")
-            record = await self._store(leg, receipt, request)
+            async with self._slots:
+                record = await self._store(leg, receipt, request)
         except Refused as refusal:
             record = records.Refusal(receipt.leg, refusal.reason, refusal.why)
         answer = await ledger.propose(record)

@@ -66,7 +66,7 @@ class Merge:
     def add(self, device_half: Adapter, server_half: Adapter, work: Work) -> None:
         """A trusted server made the server half, so it is the yardstick even when an update is alone in its cycle."""
         device_size, server_size = _size(device_half), _size(server_half)
-        allowed = self._recipe.clip * server_size * math.sqrt(len(device_half) / len(server_half))
+        allowed = self._recipe.clip * max(server_size, 1e-9) * math.sqrt(len(device_half) / len(server_half))
         clipping = allowed / device_size if device_size > allowed else 1.0
         weight = clipping * work.answer_tokens / (1 + work.missed)
         for key, factors in (device_half | server_half).items():

@@ -7,7 +7,7 @@ from typing import NoReturn
 
 from fleettune.aggregator.cycle import heirs
 from fleettune.aggregator.halves import Shelf
-from fleettune.aggregator.intake import Intake
+from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
 from fleettune.aggregator.sweep import sweep
@@ -19,26 +19,29 @@ from fleettune.store.ledger.records import Takeover
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.presence import BEAT_S, Roster, announce, beat
 from fleettune.wire import calls
-from fleettune.wire.serving import serving
+from fleettune.wire.serving import Limits, serving
 
 log = logging.getLogger(__name__)
 
 SWEEP_EVERY_S = 5
 MAX_SLOTS = 16
 """More updates at once than this gain nothing: intake is then bound by the processor, not by the store's delay."""
+SLOWEST_BYTES_PER_S = 20_000
 
 
 async def run(context: Context, settings: Settings) -> None:
     config = context.base.config
     update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, Codec.EXACT)
-    # Each slot holds an update as it travels and as matrices, and leaves one more on the shelf.
-    slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (3 * update_bytes)))
+    # A slot holds an update as it travels and as matrices, one more on the shelf, and four device halves being read.
+    slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (5 * update_bytes)))
+    # A device's half is at most half of an update, and is a quarter of that size except under the exact codec.
+    limits = Limits(update_bytes // 2 + 1024, 5 + update_bytes / 8 / SLOWEST_BYTES_PER_S, 2 * MAX_WAITING, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     async with context.following_ledger() as ledger:
         shelf = Shelf(context, slots)
         intake = Intake(context, ledger, shelf, slots)
         async with (
-            serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, update_bytes, intake.admit),
+            serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, intake.admit),
             running(
                 announce(context.store, context.member),
                 _own_clusters(context, ledger, peers, shelf, intake),

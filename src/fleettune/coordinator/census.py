@@ -2,8 +2,13 @@
 
 from collections import Counter
 from dataclasses import dataclass, field
+from statistics import median_low
 
 from fleettune.store.ledger.state import State
+
+MOST_OVER_USUAL = 30
+"""A device's examples count for at most this many usual devices', so that a false claim cannot take the servers."""
+FEWEST_USUAL = 100
 
 
 @dataclass(frozen=True)
@@ -20,11 +25,14 @@ class Census:
         devices = [device for device in state.devices.values() if not device.revoked]
         sighted = [device for device in devices if device.sighting]
         remaining: Counter[str | None] = Counter()
-        unfinished = len(devices) - len(sighted)
-        for device in sighted:
-            if left := device.remaining:
-                remaining[device.cluster] += left
-                unfinished += 1
+        claims = [(device.cluster, left) for device in sighted if (left := device.remaining)]
+        unfinished = len(devices) - len(sighted) + len(claims)
+        if claims:
+            trained = sum(cluster.trained for cluster in state.clusters.values())
+            usual = median_low([left for _, left in claims] + [0] * (len(sighted) - len(claims)))
+            most = MOST_OVER_USUAL * max(usual + trained // len(sighted), FEWEST_USUAL)
+            for cluster, left in claims:
+                remaining[cluster] += min(left, most)
         centres = state.centres
         # Devices that are not in a cluster yet are taken to divide as the others do.
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))

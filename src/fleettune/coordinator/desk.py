@@ -12,7 +12,7 @@ from fleettune.coordinator import clustering, rounds
 from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
 from fleettune.coordinator.pacing import Candidate
-from fleettune.coordinator.planning import Forecast, Planner
+from fleettune.coordinator.planning import Forecast, Pace, Planner
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.view import View
 from fleettune.store.errors import StoreUnavailable
@@ -28,6 +28,7 @@ SLOWEST = 10
 LONGEST_AWAY_S = 120
 MAX_EXAMPLES = 10**7
 TICK_GATHER_S = 0.05
+WASTE_EVERY_S = 2.0
 
 
 class Desk:
@@ -38,7 +39,7 @@ class Desk:
         self._settings = settings
         self._lobby = lobby
         self._next_tick: asyncio.Task[bool] | None = None
-        self._allowance = Allowance(burst=8, every_s=2.0)
+        self._allowance = Allowance(burst=8, every_s=WASTE_EVERY_S)
         self.expecting_until = 0.0
         self.legs_at_once = 0
         """As the usher last counted them."""
@@ -76,7 +77,7 @@ class Desk:
             if not device.done or cluster != device.cluster:
                 await self._record(name, request, cluster)
             return pb.CheckInReply(finished="nothing is left to train")
-        self._view.note_pace(request)
+        self._view.note_pace(name, request)
         try:
             candidate = self.candidate(name, request)
         except Refused as refusal:
@@ -88,6 +89,10 @@ class Desk:
         if (cut := self._cut_to_fetch_for(request)) > request.layers:
             self._send_away(LONGEST_AWAY_S)  # the round waits for it as for any device that was asked to come back
             return pb.CheckInReply(fetch_layers=cut)
+        # Each of these costs the ledger a record, and no update comes of it.
+        is_wasteful = device.leg is not None or request.highest_version > device.highest_version
+        if is_wasteful and not self._allowance.take(name, self._ledger.now()):
+            return self._send_away(2 * WASTE_EVERY_S)
         return await self._hold(Caller(candidate, request, asyncio.get_running_loop().create_future()))
 
     def candidate(self, name: str, request: pb.CheckInRequest) -> Candidate:
@@ -97,16 +102,19 @@ class Desk:
         work_s = first.steps * first.step_s * (1 if request.pace.flops_per_s else SLOWEST)
         return Candidate(name, self._cluster_of(name, request), request.avoid, work_s, forecast)
 
+    def usual_step_s(self, request: pb.CheckInRequest) -> float:
+        """What this device's step would take at its kind's pace."""
+        return self._forecast(request, request.layers, self._view.usual_pace(request.kind)).step_s
+
     @property
     def places(self) -> int:
         """For each cluster: enough to fill the seats that come free before those who were sent away return."""
         return max(LEAST_PLACES, self.legs_at_once // 8)
 
-    def _forecast(self, request: pb.CheckInRequest, layers: int) -> Forecast:
+    def _forecast(self, request: pb.CheckInRequest, layers: int, pace: Pace | None = None) -> Forecast:
         view, left_s = self._view, self._ledger.state.round.last_call - self._ledger.now()
-        return self._planner.plan(
-            request.memory_bytes, view.pace_of(request), request.backlog, left_s, view.server_flops_per_s, layers
-        )
+        pace = pace or view.pace_of(request)
+        return self._planner.plan(request.memory_bytes, pace, request.backlog, left_s, view.server_flops_per_s, layers)
 
     def _cut_to_fetch_for(self, request: pb.CheckInRequest) -> int:
         """A device downloads more layers before it takes a seat, and only once a leg has shown that it is fit to."""
@@ -196,6 +204,7 @@ def _is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
     seen, backlog = device.sighting, request.backlog
     return (
         seen is None
+        or not seen.fingerprint
         or (seen.source, seen.total, seen.later) != (backlog.source, backlog.total, backlog.later)
         or (device.cluster is not None and cluster != device.cluster)
         or clustering.differs(device.fingerprint, request.fingerprint)

@@ -22,7 +22,8 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
-NAME_DIGITS = 12
+NAME_DIGITS = 16
+"""So many that nobody with a depot's token can search out a key that is given another device's name."""
 
 
 class Door:

@@ -15,9 +15,9 @@ from fleettune.model.codec import Codec
 from fleettune.store.context import Context, running
 from fleettune.store.presence import Member, Roster, announce, beat
 from fleettune.wire import calls
-from fleettune.wire.serving import Handlers, serving, serving_strangers
+from fleettune.wire.serving import Handlers, Limits, serving, serving_strangers
 
-MAX_REQUEST_BYTES = 4096
+LIMITS = Limits(request_bytes=4096, read_s=10, connections=16_384, idle_s=30)
 
 
 async def run(context: Context, settings: Settings) -> None:
@@ -50,7 +50,7 @@ async def run(context: Context, settings: Settings) -> None:
             serving_strangers(joining.listen, context.credentials, {calls.JOIN: Door(ledger, joining.signer).join})
             if joining
             else nullcontext(),
-            serving(context.listen, context.credentials, handlers, MAX_REQUEST_BYTES),
+            serving(context.listen, context.credentials, handlers, LIMITS),
             running(announce(store, describe), view.refresh(), usher.run(), lead.keep_time(), lead.keep_clusters()),
         ):
             await context.stopping.wait()

@@ -1,8 +1,9 @@
 """All that a coordinator knows of the fleet: the ledger, the heartbeats, and what its own callers have measured."""
 
 import asyncio
-import math
 import time
+from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from statistics import median
 from typing import NoReturn
@@ -14,7 +15,21 @@ from fleettune.store.presence import Member, Roster
 from fleettune.wire import fleet_pb2 as pb
 
 FIRST_PACE = Pace(flops_per_s=3e10, round_trip_s=1e-3, bytes_per_s=1e8)
-MAX_KINDS = 64
+ANY_KIND = ""
+FEWEST_VOTES, MOST_VOTES = 3, 512
+
+
+def usual_paces(votes: Iterable[tuple[str, Pace]]) -> dict[str, Pace]:
+    """Medians, for each kind that has so many votes that no one device can set them."""
+    by_kind = defaultdict(list)
+    for kind, pace in votes:
+        by_kind[kind].append(pace)
+        by_kind[ANY_KIND].append(pace)
+    return {
+        kind: Pace(*map(median, zip(*paces, strict=True)))
+        for kind, paces in by_kind.items()
+        if len(paces) >= FEWEST_VOTES
+    }
 
 
 @dataclass
@@ -27,6 +42,7 @@ class View:
     servers: list[Member] = field(default_factory=list)
     """The split servers that take new legs."""
     server_flops_per_s: float = FIRST_PACE.flops_per_s
+    _paces: dict[str, tuple[str, Pace]] = field(default_factory=dict)
     _usual_paces: dict[str, Pace] = field(default_factory=dict)
 
     async def refresh(self) -> NoReturn:
@@ -36,25 +52,28 @@ class View:
             started, state = time.perf_counter(), self.ledger.state
             if state.sequence != sequence:
                 self.census, sequence = Census.of(state), state.sequence
+            self._usual_paces = usual_paces(self._paces.values())
             self.servers = self.split_servers.serving()
             if speeds := [server.flops_per_s for server in self.servers if server.flops_per_s]:
                 self.server_flops_per_s = median(speeds)
             await asyncio.sleep(max(0.1, 20 * (time.perf_counter() - started)))
 
-    def note_pace(self, request: pb.CheckInRequest) -> None:
-        """Keeps a running geometric mean for each kind, which a few very slow devices hardly move."""
-        if request.pace.flops_per_s and (request.kind in self._usual_paces or len(self._usual_paces) < MAX_KINDS):
-            pace = self.pace_of(request)
-            usual = self._usual_paces.get(request.kind, pace)
-            self._usual_paces[request.kind] = Pace(
-                *(old * math.pow(new / old, 0.1) for old, new in zip(usual, pace, strict=True))
-            )
+    def note_pace(self, device: str, request: pb.CheckInRequest) -> None:
+        """Each of the latest callers has one vote, however often it calls."""
+        if request.pace.flops_per_s:
+            self._paces.pop(device, None)
+            self._paces[device] = request.kind, self.pace_of(request)
+            if len(self._paces) > MOST_VOTES:
+                del self._paces[next(iter(self._paces))]
 
     def pace_of(self, request: pb.CheckInRequest) -> Pace:
         """What the device measured or, before its first leg, what is usual for its kind."""
         if (pace := request.pace).flops_per_s:
             return Pace(max(pace.flops_per_s, 1e6), min(max(pace.round_trip_s, 1e-5), 60), max(pace.bytes_per_s, 1e3))
-        return self._usual_paces.get(request.kind) or next(iter(self._usual_paces.values()), FIRST_PACE)
+        return self.usual_pace(request.kind)
+
+    def usual_pace(self, kind: str) -> Pace:
+        return self._usual_paces.get(kind) or self._usual_paces.get(ANY_KIND, FIRST_PACE)
 
     def aggregator_addresses(self, owner: str | None = None) -> list[str]:
         return [

@@ -31,7 +31,7 @@ class Child:
         parent = os.getpid()
         self._process = subprocess.Popen(
             [sys.executable, "-m", *map(str, module_and_arguments)],
-            env={"GRPC_VERBOSITY": "ERROR", **os.environ, **ONE_THREAD, **environment},
+            env={"GRPC_VERBOSITY": "NONE", **os.environ, **ONE_THREAD, **environment},
             stdin=subprocess.DEVNULL,
             process_group=0,  # not a session: the scheduler would give a thousand devices the share of one server
             preexec_fn=lambda: die_with(parent),

@@ -5,7 +5,10 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, NoReturn, TypeVar
+
+import numpy as np
 
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
@@ -22,7 +25,8 @@ class Batcher:
         self.engine = engine
         self.busy_s = 0.0
         """Processor time, so that a crowded machine does not look like a slow server."""
-        self._thread = ThreadPoolExecutor(1, "engine")
+        self._thread = ThreadPoolExecutor(1, "engine", partial(np.seterr, all="ignore"))
+        """A device can make its own leg overflow. That is refused when it is handed in, and is not for the log."""
         self._forwards: Queue = deque()
         self._backwards: Queue = deque()
         self._queued = asyncio.Event()

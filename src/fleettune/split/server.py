@@ -29,10 +29,12 @@ from fleettune.store.presence import Member, Roster, announce, beat
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
-from fleettune.wire.serving import Handlers, serving
+from fleettune.wire.serving import Handlers, Limits, serving
 from fleettune.wire.tensors import max_positions, refusing_bad_tensors, update_codec
 
 DRAIN_S = 300
+SPARE_CONNECTIONS = 256
+"""For devices whose leg has ended, and which have not hung up yet."""
 
 
 async def run(context: Context, settings: Settings) -> None:
@@ -46,6 +48,7 @@ async def run(context: Context, settings: Settings) -> None:
         await asyncio.sleep(0.05)
     check_terms(terms, agreed[0])
     largest = encoded_size((server.max_positions, context.base.config.width), Codec.EXACT) + 1024
+    limits = Limits(largest, read_s=600, connections=4 * server.room.capacity + SPARE_CONNECTIONS, idle_s=10)
     handlers: Handlers = {
         calls.OPEN: server.open,
         calls.FORWARD: server.forward,
@@ -53,7 +56,7 @@ async def run(context: Context, settings: Settings) -> None:
         calls.CLOSE: server.close,
     }
     async with (
-        serving(context.listen, context.credentials, handlers, largest, server.admit),
+        serving(context.listen, context.credentials, handlers, limits, server.admit),
         running(server.batcher.run(), server.tidy(), announce(context.store, server.describe)),
     ):
         await context.stopping.wait()

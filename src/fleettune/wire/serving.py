@@ -1,10 +1,12 @@
 """The answering end: a gRPC server that knows who is calling before it reads what they send."""
 
+import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
-from typing import Any
+from typing import Any, NamedTuple
 
 import grpc
 from google.protobuf.message import DecodeError
@@ -24,11 +26,22 @@ Handlers = Mapping[Call, Handler]
 Admission = Callable[[str, Call], AbstractAsyncContextManager[object]]
 """Entered before a request is read and left after it is answered. It may wait, refuse or say "try again"."""
 
-IDLE_CONNECTION_S = 30
+CALLS_AT_ONCE = 4
+"""For each device. It makes one at a time, but the server may not know yet that it has given up the last."""
 UNREAD_BYTES = 128 << 10
 """How much a caller may send ahead of its admission."""
 MAX_STRANGERS = 256
 STRANGER_S = 10
+
+
+class Limits(NamedTuple):
+    request_bytes: int
+    read_s: float
+    """For a request to arrive, once it is admitted."""
+    connections: int
+    """Any more are closed before their handshake, so that a flood costs no memory."""
+    idle_s: float
+    """Before a connection with no call is closed."""
 
 
 @asynccontextmanager
@@ -36,16 +49,17 @@ async def serving(
     listen: str,
     credentials: Credentials,
     handlers: Handlers,
-    max_request_bytes: int,
+    limits: Limits,
     admit: Admission = lambda device, call: nullcontext(),
 ) -> AsyncIterator[None]:
     server = grpc.aio.server(
         options=[
             ("grpc.so_reuseport", 0),
-            ("grpc.max_receive_message_length", max_request_bytes),
+            ("grpc.max_receive_message_length", limits.request_bytes),
             ("grpc.compression_enabled_algorithms_bitset", 1),
-            ("grpc.max_concurrent_streams", 4),
-            ("grpc.max_connection_idle_ms", IDLE_CONNECTION_S * 1000),
+            ("grpc.max_concurrent_streams", CALLS_AT_ONCE),
+            ("grpc.max_allowed_incoming_connections", limits.connections),
+            ("grpc.max_connection_idle_ms", round(limits.idle_s * 1000)),
             ("grpc.server_handshake_timeout_ms", 30_000),
             ("grpc.server.max_pending_requests", 50_000),
             ("grpc.server.max_pending_requests_hard_limit", 60_000),
@@ -56,7 +70,22 @@ async def serving(
     tls = grpc.ssl_server_credentials(
         [(credentials.key_pem, credentials.certificate_pem)], credentials.devices_ca_pem, require_client_auth=True
     )
-    async with _started(server, listen, tls, handlers, admit):
+    calling: Counter[str] = Counter()
+
+    @asynccontextmanager
+    async def admit_few(device: str, call: Call) -> AsyncIterator[None]:
+        if calling[device] >= CALLS_AT_ONCE:
+            raise TryAgain("this device has too many calls at once")
+        calling[device] += 1
+        try:
+            async with admit(device, call):
+                yield
+        finally:
+            calling[device] -= 1
+            if not calling[device]:
+                del calling[device]
+
+    async with _started(server, listen, tls, handlers, admit_few, limits.read_s):
         yield
 
 
@@ -78,17 +107,22 @@ async def serving_strangers(listen: str, credentials: Credentials, handlers: Han
         ]
     )
     tls = grpc.ssl_server_credentials([(credentials.key_pem, credentials.certificate_pem)])
-    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext()):
+    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext(), STRANGER_S):
         yield
 
 
 @asynccontextmanager
 async def _started(
-    server: grpc.aio.Server, listen: str, tls: grpc.ServerCredentials, handlers: Handlers, admit: Admission
+    server: grpc.aio.Server,
+    listen: str,
+    tls: grpc.ServerCredentials,
+    handlers: Handlers,
+    admit: Admission,
+    read_s: float,
 ) -> AsyncIterator[None]:
     for call, handler in handlers.items():
         # On the wire a stream of one request is a unary call. Served as a stream, it is read only when asked for.
-        method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit))
+        method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit, read_s))
         server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(call.service, {call.name: method})])
     try:
         server.add_secure_port(listen, tls)
@@ -101,7 +135,7 @@ async def _started(
         await server.stop(grace=2)
 
 
-def _answerer(call: Call, handler: Handler, admit: Admission) -> Callable[..., Awaitable[bytes]]:
+def _answerer(call: Call, handler: Handler, admit: Admission, read_s: float) -> Callable[..., Awaitable[bytes]]:
     meter = meters.CallMeter(call)
 
     async def answer(_requests: object, context: Any) -> bytes:
@@ -109,7 +143,7 @@ def _answerer(call: Call, handler: Handler, admit: Admission) -> Callable[..., A
         device = context.auth_context().get("x509_common_name", [b""])[0].decode().removeprefix("device:")
         try:
             async with admit(device, call):
-                reply = await handler(device, _parse(call, await context.read(), meter))
+                reply = await handler(device, _parse(call, await _read(context, read_s), meter))
             data = reply.SerializeToString()
             meter.bytes_out.inc(len(data))
             meter.seconds.observe(time.perf_counter() - started)
@@ -126,6 +160,14 @@ def _answerer(call: Call, handler: Handler, admit: Admission) -> Callable[..., A
         return b""
 
     return answer
+
+
+async def _read(context: Any, read_s: float) -> object:
+    try:
+        async with asyncio.timeout(read_s):
+            return await context.read()
+    except TimeoutError:
+        raise TryAgain("the request was too long in arriving") from None
 
 
 def _parse(call: Call, data: object, meter: meters.CallMeter) -> Any:

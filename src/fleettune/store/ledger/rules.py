@@ -126,7 +126,8 @@ def _sight(state: State, record: r.Sighting) -> Verdict:
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
     device.sighting = record
-    device.excuse = device.excuse or record.excuse
+    if device.excuse in (None, Reason.TOO_SMALL):  # it may have been given more memory
+        device.excuse = record.excuse
     if record.fingerprint:
         device.fingerprint = record.fingerprint
         state.fingerprints_seen += 1

@@ -1,0 +1,184 @@
+"""Malformed messages for every call, from devices that hold what the call needs: a token, a seat or a receipt.
+
+What is sound is stated here afresh, from the protocol's page and not from the servers' code.
+"""
+
+import asyncio
+import itertools
+import math
+import random
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import replace
+
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+
+from fleettune.model.adapter import unpack
+from fleettune.model.codec import BadTensor, Codec, decode
+from fleettune.store.ledger import records
+from fleettune.wire import calls, fingerprint
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import Call
+from fleettune.wire.enrolment import digest
+from fleettune.wire.identity import new_key
+from tests.security.spoiling import spoiled
+from tests.support.light import CONFIG, REFUSED, TOO_LARGE, Light, check_in
+from tests.support.rig import Rig
+
+FOR_EACH_SEAT = 1000
+FOR_EACH_RECEIPT = 20
+"""Only the first is looked into, since the first answer to a leg is final."""
+
+
+class Fuzzer:
+    def __init__(self, rig: Rig, seed: int) -> None:
+        self.outcomes: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        """For each call: the reasons for its refusals, and any status that was not one. Too large is malformed."""
+        self._rig = rig
+        self._dice = random.Random(seed)
+        self._numbers = itertools.count()
+
+    async def run(self, each: int) -> None:
+        """That many messages, a multiple of `FOR_EACH_SEAT`, for each call."""
+        await asyncio.gather(self._coordinator(each), self._door(each), self._split(each), self._aggregator(each))
+
+    async def _enrolled(self) -> Light:
+        await self._rig.ledger.propose(records.Enroll([name := f"fuzzer-{next(self._numbers)}"]))
+        return self._rig.light(name)
+
+    async def _send(self, device: Light, address: str, call: Call, good, is_sound: Callable, count: int) -> None:
+        for message in itertools.islice(spoiled(good, is_sound, self._dice), count):
+            status, details, _ = await device.send(address, call, message)
+            outcome = details.partition(":")[0] if status == REFUSED else f"status {status}: {details}"
+            self.outcomes[call.name]["malformed" if status == TOO_LARGE else outcome] += 1
+
+    async def _coordinator(self, each: int) -> None:
+        device = await self._enrolled()
+        sizes = (await device.insist([device.coordinator], calls.CATALOGUE, pb.CatalogueRequest())).sizes
+        pace = pb.Pace(flops_per_s=1e10, round_trip_s=0.01, bytes_per_s=1e6)
+        for call, good, is_sound in (
+            (calls.HELLO, pb.HelloRequest(), lambda _: True),
+            (calls.CATALOGUE, pb.CatalogueRequest(), lambda _: True),
+            (
+                calls.FETCH,
+                pb.FetchRequest(part=1, offset=1),
+                lambda r: r.part < len(sizes) and r.offset < sizes[r.part],
+            ),
+            (calls.CHECK_IN, check_in(pace=pace), _is_check_in),
+        ):
+            await self._send(device, device.coordinator, call, good, is_sound, each)
+
+    async def _door(self, each: int) -> None:
+        secret, server = self._dice.randbytes(16), self._rig.cluster.servers["coordinator-1"]
+        await self._rig.ledger.propose(records.Invite(digest(secret), "depot", True, 1, 86_400))
+        stranger = Light(replace(self._rig.authority.issue("device", "stranger"), key_pem=b""), server.address)
+        key = new_key().public_key()
+        der = key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
+        door, good = f"{server.host}:{server.door_port}", pb.JoinRequest(secret=secret, public_key=der)
+        await self._send(stranger, door, calls.JOIN, good, lambda r: r.secret == secret and _is_key(r.public_key), each)
+        assert (await stranger.insist([door], calls.JOIN, good)).name.startswith("depot-")
+
+    async def _split(self, each: int) -> None:
+        for _ in range(each // FOR_EACH_SEAT):
+            await self._seat(await self._enrolled())
+
+    async def _seat(self, device: Light) -> None:
+        """Each call is attacked just when it is due, and the leg must come through unharmed."""
+        leg = await device.get_ticket(check_in())
+        ticket, leg.examples = leg.ticket, 2
+
+        def is_due(request) -> bool:
+            return all(getattr(request.stamp, part) == getattr(leg.stamp, part) for part in ("leg", "version", "step"))
+
+        def is_opening(request: pb.OpenRequest) -> bool:
+            return _is_same_seal(request.ticket, leg.opening.ticket)
+
+        def is_forward(request: pb.ForwardRequest) -> bool:
+            lengths, answers = request.lengths, request.answers
+            return (
+                is_due(request)
+                and 0 < len(lengths) == len(answers) <= ticket.batch
+                and all(0 < answer <= length < 192 for answer, length in zip(answers, lengths, strict=True))
+                and _decodes(decode, request.hidden, (sum(lengths), CONFIG.width), Codec(ticket.codec))
+            )
+
+        def is_backward(request: pb.BackwardRequest) -> bool:
+            shape = (sum(leg.forward().answers), CONFIG.width)
+            return is_due(request) and _decodes(decode, request.gradient, shape, Codec(ticket.codec))
+
+        for call, due, is_sound in (
+            (calls.OPEN, lambda: leg.opening, is_opening),
+            (calls.FORWARD, leg.forward, is_forward),
+            (calls.BACKWARD, leg.backward, is_backward),
+            (calls.CLOSE, lambda: pb.CloseRequest(stamp=leg.stamp), is_due),
+        ):
+            await self._send(device, ticket.server_address, call, due(), is_sound, FOR_EACH_SEAT)
+            reply = await leg.ask(call, due())
+            leg.stamp.step += call == calls.BACKWARD
+        assert pb.Receipt.FromString(reply.receipt.body).examples == leg.examples
+        await leg.hand_in(leg.update(reply.receipt))
+        device.hang_up()
+
+    async def _aggregator(self, each: int) -> None:
+        half = await self._rig.store_server_half()
+        for _ in range(each // FOR_EACH_RECEIPT):
+            device = await self._enrolled()
+            await self._receipt(device, await self._rig.trained_leg(device.name, half))
+            device.hang_up()
+
+    async def _receipt(self, device: Light, good: pb.HandInRequest) -> None:
+        def is_sound(request: pb.HandInRequest) -> bool:
+            return (
+                _is_same_seal(request.receipt, good.receipt)
+                and request.steps == good.steps
+                and _decodes(unpack, request.factors, CONFIG, range(1), 8, Codec.INT8)
+            )
+
+        await self._send(device, self._rig.address("aggregator-1"), calls.HAND_IN, good, is_sound, FOR_EACH_RECEIPT)
+
+
+def _is_check_in(request: pb.CheckInRequest) -> bool:
+    backlog, pace = request.backlog, request.pace
+    if not (request.round and 0 < len(request.kind) <= 32 and len(request.avoid) <= 64):
+        return False
+    if not all(0 <= value < math.inf for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)):
+        return False
+    if not backlog.total:
+        return not backlog.position and not backlog.later and len(request.fingerprint) in (0, fingerprint.SIZE)
+    return (
+        len(request.fingerprint) == fingerprint.SIZE
+        and backlog.position < backlog.total <= 10**7 >= backlog.later
+        and 1 <= backlog.mean_answer <= backlog.mean_positions < 192
+    )
+
+
+def _is_same_seal(one: pb.Sealed, other: pb.Sealed) -> bool:
+    return (one.body, one.signature) == (other.body, other.signature)
+
+
+def _is_key(der: bytes) -> bool:
+    try:
+        return serialization.load_der_public_key(der).curve.name == "secp256r1"
+    except (ValueError, UnsupportedAlgorithm, AttributeError):
+        return False
+
+
+def _decodes(decoder: Callable, *arguments) -> bool:
+    try:
+        decoder(*arguments)
+    except BadTensor:
+        return False
+    return True
+
+
+async def fuzz(rig: Rig, each: int, seed: int = 0) -> dict:
+    """Memory is read after each tenth of the messages."""
+    await rig.open_round(["absent"])
+    await rig.found_cluster()
+    fuzzer, readings = Fuzzer(rig, seed), []
+    for _ in range(10):
+        await fuzzer.run(each // 10)
+        readings.append(rig.memory_mb())
+    memory = {name: [reading[name] for reading in readings] for name in rig.servers if "store" not in name}
+    return {"outcomes": fuzzer.outcomes, "memory_mb": memory, "trouble": rig.trouble()}

@@ -1,0 +1,252 @@
+"""Devices whose messages are well formed, and whose purposes are not."""
+
+import asyncio
+import math
+import random
+import ssl
+from contextlib import suppress
+
+import pytest
+
+from fleettune.coordinator import clustering
+from fleettune.coordinator.census import Census
+from fleettune.model.adapter import VERSION_CODEC, unpack
+from fleettune.store.ledger import records
+from fleettune.wire import calls, fingerprint
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Refused
+from fleettune.wire.serving import CALLS_AT_ONCE
+from tests.security.spoiling import spoil_field
+from tests.support.light import CONFIG, OK, REFUSED, TOO_LARGE, UNAVAILABLE, check_in, fingerprint_of, framed
+from tests.support.rig import running_rig
+
+NAMES = ["eve", "ann", *(f"d{number}" for number in range(200))]
+USUAL = pb.Pace(flops_per_s=2e10, round_trip_s=0.002, bytes_per_s=1e7)
+GLACIAL = pb.Pace(flops_per_s=1e-30, round_trip_s=3e38, bytes_per_s=1e-30)
+
+
+def with_rig(test):
+    """Whatever the test does, no server may crash or log an error."""
+
+    async def run(tmp_path):
+        async with running_rig(tmp_path) as rig:
+            await rig.open_round(NAMES)
+            await rig.found_cluster()
+            await test(rig)
+            assert not rig.trouble()
+
+    return run
+
+
+async def reason_for(call) -> str:
+    with pytest.raises(Refused) as refusal:
+        await call
+    return refusal.value.reason
+
+
+@with_rig
+async def test_a_device_cannot_use_what_is_anothers(rig):
+    ann, eve = rig.light("ann"), rig.light("eve")
+    leg, own = await ann.get_ticket(check_in()), await eve.get_ticket(check_in())
+    split, aggregator = leg.ticket.server_address, rig.address("aggregator-1")
+    await leg.ask(calls.OPEN, leg.opening)
+    assert await reason_for(eve.call(split, calls.OPEN, leg.opening)) == "not_yours"
+    assert await reason_for(eve.call(split, calls.FORWARD, leg.forward())) == "no_seat"
+    await own.ask(calls.OPEN, own.opening)
+    assert await reason_for(eve.call(split, calls.FORWARD, leg.forward())) == "stale_stamp"
+    await leg.step()
+    closing = pb.CloseRequest(stamp=leg.stamp)
+    assert await reason_for(eve.call(split, calls.CLOSE, closing)) == "stale_stamp"
+    update = leg.update((await leg.ask(calls.CLOSE, closing)).receipt)
+    assert await reason_for(eve.call(aggregator, calls.HAND_IN, update)) == "not_yours"
+    assert await reason_for(eve.call(aggregator, calls.HAND_IN, own.update(own.opening.ticket))) == "forged"
+    await leg.hand_in(update)
+    assert await reason_for(leg.ask(calls.OPEN, leg.opening)) == "expired"
+
+
+@with_rig
+async def test_a_device_cannot_choose_its_cluster_or_claim_work(rig):
+    leg = await rig.light("eve").get_ticket(check_in(total=20))
+    ticket = pb.Ticket.FromString(leg.opening.ticket.body)
+    ticket.cluster = "c2"
+    forged = pb.Sealed(body=ticket.SerializeToString(), signature=leg.opening.ticket.signature)
+    assert await reason_for(leg.ask(calls.OPEN, pb.OpenRequest(ticket=forged))) == "forged"
+    leg.examples = 7
+    await leg.ask(calls.OPEN, leg.opening)
+    await leg.step()
+    await leg.step()
+    assert await reason_for(leg.step()) == "over_ticket"
+    sealed = (await leg.ask(calls.CLOSE, pb.CloseRequest(stamp=leg.stamp))).receipt
+    receipt = pb.Receipt.FromString(sealed.body)
+    receipt.answer_tokens *= 1000
+    forged = pb.Sealed(body=receipt.SerializeToString(), signature=sealed.signature)
+    assert await reason_for(leg.hand_in(leg.update(forged))) == "forged"
+    for _ in range(3):
+        await leg.hand_in(leg.update(sealed))
+    await rig.ledger.propose(records.Tick())
+    assert rig.ledger.state.clusters["c1"].trained == 14
+
+
+@with_rig
+async def test_a_certificate_opens_only_its_own_doors(rig):
+    coordinator, eve = rig.address("coordinator-1"), rig.light("eve")
+    assert (await eve.send(coordinator, calls.HELLO, b"")).status == OK
+    assert (await rig.light("eve", "split").send(coordinator, calls.HELLO, b"")).status == UNAVAILABLE
+    assert await reason_for(rig.light("nobody").call(coordinator, calls.HELLO, pb.HelloRequest())) == "not_enrolled"
+
+    async def store_answers(credentials) -> bool:
+        credentials.save(folder := rig.file.parent / credentials.role)
+        tls = ssl.create_default_context(cafile=folder / "servers-ca.pem")
+        tls.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
+        reader, writer = await asyncio.open_connection("127.0.0.1", rig.cluster.servers["store-1"].port, ssl=tls)
+        writer.write(b'CONNECT {"verbose":false}\r\nPING\r\n')
+        with suppress(OSError, asyncio.IncompleteReadError):
+            return bool(await reader.readuntil(b"PONG"))
+        return False
+
+    assert await store_answers(rig.authority.issue("split", "friend"))
+    assert not await store_answers(rig.authority.issue("device", "eve"))
+
+    rig.authority.issue("device", "coordinator.fleettune").save(folder := rig.file.parent / "impostor")
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
+    async with await asyncio.start_server(lambda *_: None, "127.0.0.1", ssl=tls) as impostor:
+        with pytest.raises(ssl.SSLCertVerificationError):
+            await eve.dial(f"127.0.0.1:{impostor.sockets[0].getsockname()[1]}", "coordinator")
+    with pytest.raises(ssl.SSLCertVerificationError):
+        await eve.dial(rig.address("split-1"), "coordinator")
+
+
+@with_rig
+async def test_a_size_is_judged_before_the_message_is_read(rig):
+    eve = rig.light("eve")
+    for server, call in (("coordinator-1", calls.CHECK_IN), ("split-1", calls.OPEN), ("aggregator-1", calls.HAND_IN)):
+        line = await eve.dial(rig.address(server), call.role)
+        assert (await line.send(call.path, framed(b"x", 2**31), whole=False)).status == TOO_LARGE
+        for body in (b"\0", framed(b"x", 100), b"\1" + framed(b"not compressed")[1:], b"\7" + framed(b"")[1:]):
+            line = await eve.dial(rig.address(server), call.role)
+            assert (await line.send(call.path, body)).status != OK
+
+
+@with_rig
+async def test_silent_uploads_hold_up_nobody_and_are_ended(rig):
+    address, silent = rig.address("aggregator-1"), []
+    for name in NAMES[2:34]:
+        line = await rig.light(name).dial(address, "aggregator")
+        silent.append(line.send(calls.HAND_IN.path, framed(b"x", 20_000), whole=False))
+    leg = await rig.light("ann").get_ticket(check_in())
+    await leg.hand_in(leg.update(await leg.train()))
+    assert not any(reply.done() for reply in silent)
+    replies = await asyncio.wait_for(asyncio.gather(*silent), 120)
+    assert {reply.details for reply in replies} == {"the request was too long in arriving"}
+
+
+@with_rig
+async def test_a_device_holds_only_a_few_calls_however_many_connections_it_opens(rig):
+    eve, address = rig.light("eve"), rig.address("split-1")
+    lines = [await eve.dial(address, "split") for _ in range(20)]
+    held = [line.send(calls.OPEN.path, framed(b"x", 100_000), whole=False) for line in lines]
+    await rig.until(lambda: sum(not reply.done() for reply in held) <= CALLS_AT_ONCE, 60)
+    for line in lines:
+        line.close()
+    await (await eve.get_ticket(check_in())).train()
+
+
+@with_rig
+async def test_absurd_claims_stretch_no_cycle_and_take_no_share(rig):
+    state, eve = rig.ledger.state, rig.light("eve")
+    await eve.get_ticket(check_in(total=10**7, later=10**7, pace=GLACIAL, memory_bytes=2**64 - 1))
+    for _ in range(50):
+        await eve.call(eve.coordinator, calls.CHECK_IN, check_in(total=10**7, later=10**7, pace=GLACIAL))
+    leg = await rig.light("ann").get_ticket(check_in())
+    assert leg.ticket.seconds < 30
+    assert leg.ticket.patience_s < 60
+    await rig.ledger.propose(records.Tick())
+    assert state.clusters["c1"].cycle_s < 30
+    assert Census.of(state).examples["c1"] < 50 * 800
+
+
+@with_rig
+async def test_a_device_that_never_trains_cannot_fill_the_ledger(rig):
+    state, eve, started = rig.ledger.state, rig.light("eve"), rig.ledger.now()
+    first = state.sequence
+    for number in range(300):
+        request = check_in(highest_version=state.number if number % 2 else 0)
+        await eve.call(eve.coordinator, calls.CHECK_IN, request)
+    assert state.sequence - first < 40 + 2 * (rig.ledger.now() - started)
+
+
+@with_rig
+async def test_extreme_tensors_leave_the_cluster_a_sound_version(rig):
+    sizes = (0.0, 1e-40, 1.0, 1e5, 1e18, 1e37)
+    dice, outcomes = random.Random(0), set()
+    for name in NAMES[2:62]:
+        leg = await rig.light(name).get_ticket(check_in())
+        try:
+            receipt = await leg.train(2, dice.choice(sizes), dice.choice(sizes))
+            update = leg.update(receipt, dice.choice(sizes[:5]))
+            update.loss = dice.choice((math.nan, math.inf, -3e38))
+            await leg.hand_in(update)
+            outcomes.add("saved")
+        except Refused as refusal:
+            outcomes.add(refusal.reason)
+    assert outcomes == {"saved", "not_finite"}
+    await rig.ledger.propose(records.CloseRound(1, "by hand"))
+    await rig.until(lambda: rig.ledger.state.settled)
+    head = rig.ledger.state.clusters["c1"].head
+    version = unpack(await rig.store.blobs.get(head.weights), CONFIG, range(CONFIG.layers), head.rank, VERSION_CODEC)
+    assert max(abs(b_RO.T @ a_RI).max() for a_RI, b_RO in version.values()) < 10
+
+
+@with_rig
+async def test_any_check_in_that_is_well_formed_gets_an_answer(rig):
+    dice = random.Random(0)
+
+    async def pester(name: str) -> None:
+        device = rig.light(name)
+        for _ in range(6):
+            request = check_in(pace=USUAL, fingerprint=odd_fingerprint(dice))
+            for _ in range(dice.randint(1, 3)):
+                spoil_field(request, dice)
+            response = await device.send(device.coordinator, calls.CHECK_IN, request.SerializeToString())
+            assert response.status in (OK, REFUSED), response
+
+    await asyncio.gather(*map(pester, NAMES[2:]))
+    leg = await rig.light("ann").get_ticket(check_in())
+    await leg.hand_in(leg.update(await leg.train()))
+
+
+@with_rig
+async def test_a_device_that_was_too_small_trains_once_it_is_given_more(rig):
+    ann = rig.light("ann")
+    assert await reason_for(ann.get_ticket(check_in(memory_bytes=1))) == "too_small"
+    await asyncio.wait_for(ann.get_ticket(check_in()), 60)
+
+
+def odd_fingerprint(dice: random.Random) -> bytes:
+    honest, at = fingerprint_of(dice.randrange(8)), dice.randrange(fingerprint.SIZE)
+    filler = bytes([dice.choice((0, 1, 127, 128, 255))]) * fingerprint.SIZE
+    return dice.choice(
+        (
+            filler,
+            dice.randbytes(fingerprint.SIZE),
+            honest[:at] + filler[at:],
+            filler[:at] + honest[at:],
+            honest[:-7] + filler[:7],
+        )
+    )
+
+
+@pytest.mark.filterwarnings("error")
+async def test_no_fingerprints_break_the_clustering():
+    """They are in the ledger for good, so a failure here would end every coordinator again and again."""
+    dice = random.Random(0)
+    for _ in range(150):
+        kinds, centres = [odd_fingerprint(dice) for _ in range(dice.choice((1, 2, 3, 30)))], {}
+        for night in range(3):
+            fleet = dice.choices(kinds, k=dice.choice((1, 2, 3, 7, 60)))
+            if change := clustering.regroup(fleet, centres):
+                centres = change.kept | {f"c{night}.{index}": new.centre for index, new in enumerate(change.founded)}
+            assert centres and all(map(fingerprint.is_valid, centres.values()))
+            assert clustering.assign(odd_fingerprint(dice), centres, None) in centres
+            clustering.differs(fleet[0], odd_fingerprint(dice))

@@ -1,0 +1,135 @@
+"""Real server processes with an operator's hand on their ledger, and a gauge on each process."""
+
+import asyncio
+import json
+import resource
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from fleettune.emulator.sizing import free_ports
+from fleettune.launch.cluster import LOOPBACK, Cluster
+from fleettune.launch.keys import issue_keys
+from fleettune.launch.logs import LOG_FILE
+from fleettune.launch.supervisor import Supervised, supervising
+from fleettune.launch.writing import as_toml
+from fleettune.model.codec import Codec
+from fleettune.store.client import Store
+from fleettune.store.labels import HALF, Label
+from fleettune.store.ledger import records
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.presence import Roster
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.identity import Authority
+from fleettune.wire.seal import Seal
+from tests.support.light import CONFIG, Light, fingerprint_of, made_up_half
+
+
+@dataclass
+class Rig:
+    file: Path
+    cluster: Cluster
+    authority: Authority
+    store: Store
+    ledger: Ledger
+    servers: dict[str, Supervised]
+
+    def address(self, name: str) -> str:
+        return self.cluster.servers[name].address
+
+    def light(self, name: str, role: str = "device") -> Light:
+        return Light(self.authority.issue(role, name), self.address("coordinator-1"))
+
+    async def open_round(self, devices: Sequence[str], window_s: float = 4 * 3600) -> int:
+        await self.ledger.propose(records.Enroll(list(devices)))
+        assert await self.ledger.propose(records.OpenRound(self.ledger.state.round.number + 1, window_s)) is None
+        return self.ledger.state.round.number
+
+    async def found_cluster(self) -> None:
+        """Its name is c1."""
+        await self.ledger.propose(records.Regroup(0, {}, [records.Founding(fingerprint_of(0), None)], [], "by hand"))
+
+    async def store_server_half(self) -> str:
+        """One for any number of legs. It is labelled as a leg to come, so that no sweep takes it."""
+        half = made_up_half(range(1, CONFIG.layers), 2 * self.cluster.recipe.server_rank, Codec.INT8, 0.01)
+        return await self.store.blobs.put(str(Label(HALF, 10**15)), half)
+
+    async def trained_leg(self, device: str, server_half: str, cycle_s: float = 1.0) -> pb.HandInRequest:
+        """Stands in for a coordinator and a split server, and so makes updates faster than they can be trained."""
+        state, plan = self.ledger.state, records.Plan(1, 4, 8, 768, Codec.INT8.value, "by hand")
+        position = state.devices[device].positions.get(1, 0)
+        seating = records.Seating(
+            device, state.round.number, "c1", 1, position, 0, plan, "nobody", 0, 0.0, cycle_s, 0.0, 15.0, "rig",
+            state.sequence,
+        )  # fmt: skip
+        leg = await self.ledger.propose(seating)
+        work = {"steps": 1, "examples": 8, "tokens": 200, "answer_tokens": 32, "seconds": 0.1}
+        receipt = Seal(self.authority.seal_key).sign(
+            pb.Receipt(leg=leg.number, device=device, server_half=server_half, **work)
+        )
+        return pb.HandInRequest(receipt=receipt, steps=1, factors=made_up_half(range(1), 8, Codec.INT8, 0.01))
+
+    async def until(self, condition: Callable[[], object], timeout_s: float = 300) -> None:
+        async with asyncio.timeout(timeout_s):
+            while not condition():
+                await asyncio.sleep(0.1)
+
+    def cpu_s(self) -> dict[str, float]:
+        return {name: sum(sum(each.cpu_times()[:2]) for each in self._processes(name)) for name in self.servers}
+
+    def cpu_s_since(self, before: dict[str, float]) -> dict[str, float]:
+        return {name: round(seconds - before[name], 2) for name, seconds in self.cpu_s().items()}
+
+    def memory_mb(self, gauge: str = "VmRSS") -> dict[str, float]:
+        """`VmHWM` is the peak."""
+
+        def read_kb(process: psutil.Process) -> int:
+            return int(Path(f"/proc/{process.pid}/status").read_text().partition(f"{gauge}:")[2].split()[0])
+
+        return {name: round(sum(map(read_kb, self._processes(name))) / 1024, 1) for name in self.servers}
+
+    def trouble(self) -> list[str]:
+        """Crashes, and each line of a log that is an error or is not a record at all, as a traceback is not."""
+        found = [f"{name} crashed" for name, server in self.servers.items() if server.crashes]
+        for name, server in self.servers.items():
+            if server.server.role != "store":
+                lines = (server.folder / LOG_FILE).read_text().splitlines()
+                found += [f"{name}: {line}" for line in lines if not _is_routine(line)]
+        return found
+
+    def _processes(self, name: str) -> list[psutil.Process]:
+        process = psutil.Process(self.servers[name].child.pid)
+        return [process, *process.children()] if name.startswith("store") else [process]
+
+
+def _is_routine(line: str) -> bool:
+    return line.startswith("{") and json.loads(line)["level"].lower() in ("info", "warning")
+
+
+@asynccontextmanager
+async def running_rig(folder: Path, counts: dict[str, int] | None = None, **settings: dict) -> AsyncIterator[Rig]:
+    """One server of each role, unless `counts` says otherwise. A round stays open until it is done or is closed."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    counts = {"store": 3, "coordinator": 1, "aggregator": 1, "split": 1} | (counts or {})
+    settings["coordinator"] = {"grace_s": 3600} | settings.get("coordinator", {})
+    with free_ports() as port:
+        cluster = Cluster.of({"machines": [{"hosts": [LOOPBACK], "port": port, **counts}], **settings}, folder, "rig")
+        authority = Authority.create(cluster.authority)
+        authority.issue("operator", "operator").save(cluster.operator_keys)
+        issue_keys(cluster, authority, cluster.servers.values())
+        (file := folder / "cluster.toml").write_text(as_toml(cluster))
+        servers = {name: Supervised(cluster, file, server) for name, server in cluster.servers.items()}
+        async with supervising(list(servers.values()), drain_s=0):
+            store = await Store.connect(cluster.store_addresses, cluster.operator_keys)
+            try:
+                async with Ledger.following(store) as ledger:
+                    rig = Rig(file, cluster, authority, store, ledger, servers)
+                    for role in ("coordinator", "aggregator", "split"):
+                        roster = await Roster.of(store, role)
+                        await rig.until(lambda roster=roster, role=role: len(roster.alive()) == counts[role])
+                    yield rig
+            finally:
+                await store.close()
