@@ -1,0 +1,38 @@
+# The journal
+
+Each entry is one decision: the problem, the options that were tried with their numbers, and the wrong guesses.
+
+## Keeping the promises
+
+- [One log](one-log.md): why the ledger is a single log that every reader judges, and not a key for each fact.
+- [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node is held back.
+- [The store's client](store-client.md): reading by number, and when to send again.
+- [The audit](audit.md): where its evidence comes from, and how it was made to fail.
+- [Injecting faults](injecting-faults.md): from outside the product, without root.
+
+## Learning
+
+- [The recipe](learning.md): how the fleet learns nearly as much as pooled training.
+- [The merge](merging.md): summing thousands of updates exactly, in flat memory.
+- [The fingerprint](fingerprint.md): 1 KB that tells tasks apart, and depots not.
+- [Clustering](clustering.md): how many clusters there are.
+- [Scoring](scoring.md): making the references hard to beat.
+- [The small model](small-model.md): its text and its training.
+- [A real model](real-model.md): what broke with SmolLM2, and what the codec costs there.
+
+## Speed and scale
+
+- [The first night](first-night.md): the figures that later versions are measured against.
+- [Flower](flower-baseline.md): the peer at its best.
+- [The step](the-step.md): from numpy to fused kernels.
+- [Codecs](codecs.md): how few bits a tensor can travel in.
+- [Transport](transport.md): why a device speaks gRPC without grpcio.
+- [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.
+- [Many machines](many-machines.md): one emulation across them, with no remote shell.
+
+## Security and operation
+
+- [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
+- [Leakage](leakage.md): what a curious split server can rebuild.
+- [Operating](operating.md): restarts, restores and monitors.
+- [The console](console.md): one way to draw, for the report and the dashboard.
