@@ -14,6 +14,7 @@ from fleettune.model.projection import Start, folds
 
 class Engine:
     width = 1  # how many legs it likes in one call
+    graph_share = 1.0  # of `footprint.graph_bytes`, that a kept graph takes
 
     def __init__(self, base: BaseModel) -> None:
         self.base = base

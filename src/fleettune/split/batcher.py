@@ -16,6 +16,8 @@ from fleettune.model.engine import Engine
 from fleettune.model.halves import ServerHalf
 from fleettune.model.prediction import Prediction
 
+CODERS = 6
+
 T = TypeVar("T")
 Queue = deque[tuple[Any, asyncio.Future[Any]]]
 
@@ -27,6 +29,7 @@ class Batcher:
         """Processor time, so that a crowded machine does not look like a slow server."""
         self._thread = ThreadPoolExecutor(1, "engine", partial(np.seterr, all="ignore"))
         """A device can make its own leg overflow. That is refused when it is handed in, and is not for the log."""
+        self._coders = ThreadPoolExecutor(CODERS, "codec", partial(np.seterr, all="ignore"))
         self._forwards: Queue = deque()
         self._backwards: Queue = deque()
         self._queued = asyncio.Event()
@@ -40,6 +43,12 @@ class Batcher:
     async def compute(self, work: Callable[..., T], *arguments: Any) -> T:
         """Any other work for the engine's thread."""
         return await asyncio.get_running_loop().run_in_executor(self._thread, self._timed, work, arguments)
+
+    async def code(self, work: Callable[..., T], *arguments: Any) -> T:
+        """A codec's work. Beside a CPU's engine it is slight; a GPU's needs several cores to keep up with it."""
+        if self.engine.width == 1:
+            return work(*arguments)
+        return await asyncio.get_running_loop().run_in_executor(self._coders, work, *arguments)
 
     async def run(self) -> NoReturn:
         while True:

@@ -64,9 +64,9 @@ class Room:
         seat = self.seats[ticket.device] = Seat(ticket, needed)
         return seat
 
-    def keep_graph(self, seat: Seat, positions: int) -> bool:
+    def keep_graph(self, seat: Seat, positions: int, share: float = 1.0) -> bool:
         """Graphs may use what seats do not, short of the room for two more seats."""
-        needed = footprint.graph_bytes(self._config, seat.ticket.cut, positions)
+        needed = int(share * footprint.graph_bytes(self._config, seat.ticket.cut, positions))
         fits = self.used_bytes + needed + 2 * seat.held_bytes + self._version_bytes <= self.budget_bytes
         seat.graph_bytes = needed if fits else 0
         return fits

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Coroutine
+from functools import partial
 from typing import Any, TypeVar
 
 from google.protobuf.message import Message
@@ -44,8 +45,9 @@ class Seat:
         if self._reply is None or type(request) is not type(self._request) or request != self._request:
             if self.working:
                 raise TryAgain("the last request is still being worked on")
+            answered = partial(self._answered, self._request, self._reply)
             self._reply, self._request = asyncio.create_task(accept()), request
-            self._reply.add_done_callback(self._answered)
+            self._reply.add_done_callback(answered)
         return await asyncio.shield(self._reply)
 
     @property
@@ -100,7 +102,8 @@ class Seat:
         self.receipt.answer_tokens += layout.answer_positions
         self.receipt.seconds = time.monotonic() - self._stepping_since
 
-    def _answered(self, reply: asyncio.Task[Any]) -> None:
+    def _answered(self, asked: Message | None, before: asyncio.Task[Any] | None, reply: asyncio.Task[Any]) -> None:
+        """A request that fails leaves the seat as it was, with the reply before it."""
         self._heard_at = time.monotonic()
-        if reply.cancelled() or reply.exception():
-            self._request = None
+        if reply is self._reply and (reply.cancelled() or reply.exception()):
+            self._request, self._reply = asked, before

@@ -18,6 +18,7 @@ from fleettune.model.engine import Engine
 from fleettune.model.footprint import server_flops
 from fleettune.model.prediction import encode_prediction
 from fleettune.split.batcher import Batcher
+from fleettune.split.hardware import choose_engine
 from fleettune.split.room import Room
 from fleettune.split.seat import Seat
 from fleettune.split.settings import Settings
@@ -39,7 +40,8 @@ SPARE_CONNECTIONS = 256
 
 async def run(context: Context, settings: Settings) -> None:
     coordinators = await Roster.of(context.store, "coordinator")
-    server = SplitServer(context, settings, Engine(context.base), coordinators)
+    engine, settings = await asyncio.to_thread(choose_engine, context, settings)
+    server = SplitServer(context, settings, engine, coordinators)
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
     while not (agreed := [member.terms for member in coordinators.alive() if member.terms]):
@@ -105,7 +107,7 @@ class SplitServer:
 
         def accept() -> Coroutine[Any, Any, pb.ForwardReply]:
             layout = seat.check_forward(request, self._context.token_limit)
-            return self._forward(seat, layout, self._decode(seat, request.hidden, layout.positions))
+            return self._forward(seat, layout, request.hidden)
 
         return await seat.once(request, accept)
 
@@ -114,7 +116,7 @@ class SplitServer:
 
         def accept() -> Coroutine[Any, Any, pb.BackwardReply]:
             layout = seat.check_backward(request)
-            return self._backward(seat, layout, self._decode(seat, request.gradient, layout.answer_positions))
+            return self._backward(seat, layout, request.gradient)
 
         return await seat.once(request, accept)
 
@@ -168,29 +170,30 @@ class SplitServer:
         seat.begin(await self.batcher.compute(self.batcher.engine.open, start, ticket.cut, ticket.rate, exact))
         return pb.OpenReply(stamp=seat.stamp, adapter=device_layers)
 
-    async def _forward(self, seat: Seat, layout: Layout, hidden_TD: Floats) -> pb.ForwardReply:
+    async def _forward(self, seat: Seat, layout: Layout, hidden: bytes) -> pb.ForwardReply:
         started, codec = time.monotonic(), Codec(seat.ticket.codec)
-        prediction = await self.batcher.forward(
-            seat.half, hidden_TD, layout, self.room.keep_graph(seat, layout.positions)
-        )
+        hidden_TD = await self._decode(seat, hidden, layout.positions)
+        keep_graph = self.room.keep_graph(seat, layout.positions, self.batcher.engine.graph_share)
+        prediction = await self.batcher.forward(seat.half, hidden_TD, layout, keep_graph)
         seat.in_flight = layout
-        tensors = encode_prediction(prediction, codec)._asdict()
+        tensors = (await self.batcher.code(encode_prediction, prediction, codec))._asdict()
         return pb.ForwardReply(stamp=seat.stamp, **tensors, server_s=time.monotonic() - started)
 
-    async def _backward(self, seat: Seat, layout: Layout, gradient_AD: Floats) -> pb.BackwardReply:
+    async def _backward(self, seat: Seat, layout: Layout, gradient: bytes) -> pb.BackwardReply:
         started, stamp, ticket = time.monotonic(), seat.stamp, seat.ticket
+        gradient_AD = await self._decode(seat, gradient, layout.answer_positions)
         gradient_TD = await self.batcher.backward(seat.half, gradient_AD)
         seat.count_step(layout)
         answer_share = layout.answer_positions / layout.positions
         self._flops += layout.positions * server_flops(
             self._config, ticket.cut, self._context.recipe.server_rank, answer_share
         )
-        gradient = encode(gradient_TD, Codec(ticket.codec))
+        gradient = await self.batcher.code(encode, gradient_TD, Codec(ticket.codec))
         return pb.BackwardReply(stamp=stamp, gradient=gradient, server_s=time.monotonic() - started)
 
     async def _close(self, seat: Seat) -> pb.CloseReply:
         started, ticket = time.monotonic(), seat.ticket
-        half = await self.batcher.compute(lambda: pack(seat.half.change(), update_codec(ticket.codec)))
+        half = await self.batcher.code(pack, await self.batcher.compute(seat.half.change), update_codec(ticket.codec))
         try:
             seat.receipt.server_half = await self._context.store.blobs.put(str(Label(HALF, ticket.leg)), half)
         except StoreUnavailable as error:
@@ -199,9 +202,9 @@ class SplitServer:
         self.room.release(seat, "closed", receipt)
         return pb.CloseReply(receipt=receipt, server_s=time.monotonic() - started)
 
-    def _decode(self, seat: Seat, data: bytes, rows: int) -> Floats:
+    async def _decode(self, seat: Seat, data: bytes, rows: int) -> Floats:
         with refusing_bad_tensors():
-            return decode(data, (rows, self._config.width), Codec(seat.ticket.codec))
+            return await self.batcher.code(decode, data, (rows, self._config.width), Codec(seat.ticket.codec))
 
     def _seat_of(self, device: str) -> Seat:
         if (seat := self.room.seats.get(device)) is None:
