@@ -13,8 +13,8 @@ from pathlib import Path
 from prometheus_client.parser import text_string_to_metric_families
 
 from fleettune.emulator.sizing import free_ports
-from fleettune.launch.children import die_with
 from fleettune.launch.cluster import Cluster
+from fleettune.orphans import die_with
 from tests.support.servers import sums
 
 FLEETTUNE = [sys.executable, "-m", "fleettune"]

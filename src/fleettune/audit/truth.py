@@ -35,6 +35,15 @@ class Placing(NamedTuple):
     devices: int
 
 
+def read_days(workload: Path) -> list[Day]:
+    try:
+        with (workload / "truth.csv").open(newline="") as file:
+            rows = list(csv.DictReader(file))
+        return [Day(row["id"], int(row["night"]), row["first_task"], row["last_task"]) for row in rows]
+    except (OSError, KeyError, ValueError, TypeError) as error:
+        raise UserError(f"Cannot read truth.csv in {workload} ({error}): name a whole workload.") from error
+
+
 def read_examples(path: Path) -> list[Example]:
     """The lines that parse. A missing file has none."""
     return list(_parsed(path.read_bytes().splitlines())) if path.is_file() else []
@@ -58,12 +67,7 @@ def encoded(encoder: Encoder, examples: Sequence[Example]) -> list[Encoded]:
 class Truth:
     def __init__(self, workload: Path, encoder: Encoder) -> None:
         self._workload, self._encoder = workload, encoder
-        try:
-            with (workload / "truth.csv").open(newline="") as file:
-                rows = list(csv.DictReader(file))
-            self.days = [Day(row["id"], int(row["night"]), row["first_task"], row["last_task"]) for row in rows]
-        except (OSError, KeyError, ValueError, TypeError) as error:
-            raise UserError(f"Cannot read truth.csv in {workload} ({error}): name a whole workload.") from error
+        self.days = read_days(workload)
 
     @cached_property
     def heldout(self) -> dict[str, list[Example]]:

@@ -1,17 +1,19 @@
 """The figures of `report.json`, from the ledger, the devices' histories and the emulator's measurements."""
 
-import csv
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from fleettune.audit import lines
 from fleettune.audit.emulation import Emulation, Fault, Night
 from fleettune.audit.history import histories
+from fleettune.audit.truth import read_days
 from fleettune.console.devices import DeviceNight, DeviceNights
 from fleettune.console.timings import AFTERMATH_S, Timings, longest_gap
 from fleettune.console.trends import Trends
+from fleettune.errors import UserError
 
 Figures = dict[str, Any]
 
@@ -27,7 +29,7 @@ class Run:
         self.ledger = lines.Transcript.read(folder / "ledger.jsonl")
         self.updates = {line.update: line for line in self.ledger.of(lines.Update)}
         self.takeovers = self.ledger.of(lines.Takeover)
-        self.tasks = _true_tasks(Path(self.emulation.workload) / "truth.csv")
+        self.tasks = _true_tasks(Path(self.emulation.workload))
         self.devices = DeviceNights(self.ledger)
         self.trends = Trends()
         for line in self.ledger.lines:
@@ -200,13 +202,12 @@ def _until_taken_over(fault: Fault, takeovers: Sequence[lines.Takeover], until: 
     return max((t - fault.t for cluster, t in first_after.items() if owners.get(cluster) in fault.nodes), default=0.0)
 
 
-def _true_tasks(path: Path) -> dict[int, dict[str, str]]:
+def _true_tasks(workload: Path) -> dict[int, dict[str, str]]:
     """For each night, the task on which each device ended it."""
     tasks: dict[int, dict[str, str]] = {}
-    if path.exists():
-        with path.open(newline="") as file:
-            for row in csv.DictReader(file):
-                tasks.setdefault(int(row["night"]), {})[row["id"]] = row["last_task"]
+    with suppress(UserError):  # a workload need not say
+        for day in read_days(workload):
+            tasks.setdefault(day.night, {})[day.device] = day.last_task
     return tasks
 
 

@@ -1,7 +1,6 @@
 """Child processes that cannot outlive their parent, however it ends."""
 
 import asyncio
-import ctypes
 import os
 import signal
 import subprocess
@@ -10,18 +9,10 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
-_PR_SET_PDEATHSIG = 1
+from fleettune.orphans import die_with
+
 _WATCH_S = 0.05
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
-
-_prctl = ctypes.CDLL(None).prctl
-
-
-def die_with(parent: int) -> None:
-    """Call in the child. It is killed when the thread that started it ends."""
-    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    if os.getppid() != parent:
-        os._exit(1)
 
 
 class Child:

@@ -1,27 +1,26 @@
 """One node's settings, and the NATS server that runs with them as a child that cannot outlive its parent."""
 
 import asyncio
-import ctypes
 import json
 import os
 import shutil
-import signal
 import subprocess
 import sysconfig
 import threading
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
 from fleettune.errors import UserError
+from fleettune.orphans import die_with
 from fleettune.store.layout import BUS_PREFIX, LARGEST_MESSAGE, LOG_ECHO, READ_PREFIX, Address, streams_of
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
 DATA_FOLDER = "data"
 
-_PR_SET_PDEATHSIG = 1
 _STOP_S = 5.0
 _WATCH_S = 0.1
 _GIVING_UP = (b"Critical write error", b"JetStream out of resources")
@@ -107,14 +106,7 @@ async def running_server(node: StoreNode, lock: IO[bytes]) -> AsyncIterator[subp
     """The server inherits `lock`, so the folder stays locked until the server is really gone."""
     path = node.folder / "nats.json"
     path.write_text(json.dumps(configuration(node), indent=2, ensure_ascii=False))
-    parent, prctl = os.getpid(), ctypes.CDLL(None).prctl
-
-    def die_with_parent() -> None:
-        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent:
-            os._exit(1)
-
-    command = [_binary(), "-c", str(path)]
+    command, die_with_parent = [_binary(), "-c", str(path)], partial(die_with, os.getpid())
     server = subprocess.Popen(command, stderr=subprocess.PIPE, preexec_fn=die_with_parent, pass_fds=[lock.fileno()])
     threading.Thread(target=_watch_output, args=(server, node.server_log), daemon=True).start()
     try:
