@@ -5,11 +5,12 @@ from collections import Counter
 
 import pytest
 
+from fleettune.capacity.estimate import LLAMA_1B
 from fleettune.coordinator import cycles, pacing, rounds
 from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.pacing import Candidate, Demand, Floor
-from fleettune.coordinator.planning import Forecast, Pace, Planner, smallest_plan_bytes
+from fleettune.coordinator.planning import LONGEST_STEP_S, Forecast, Pace, Planner, smallest_plan_bytes
 from fleettune.coordinator.settings import Settings
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec
@@ -110,6 +111,7 @@ def test_cycles_shorten_to_keep_their_number_and_lengthen_to_fit_the_store():
     assert cycles.cycle_s(1e6, 20, 0.125, recipe, CALM, 14_400) == 2
     assert cycles.cycle_s(8 * 8 * 20 * cycles.CYCLES, 20, 0.125, recipe, CALM, 14_400) == 1
     assert cycles.cycle_s(1e6, 20, 0.125, recipe, CROWDED, 14_400) == 40
+    assert cycles.cycle_s(1e6, 20, 2.0, recipe, CALM, 14_400) == cycles.LONGEST_LEG_S
 
 
 def test_a_small_cluster_gets_few_legs_however_many_servers_are_idle():
@@ -160,3 +162,13 @@ def test_a_device_may_cause_a_burst_of_records_and_then_only_a_trickle():
     assert [allowance.take("a", 0) for _ in range(4)] == [True, True, True, False]
     assert allowance.take("b", 0)
     assert [allowance.take("a", 2) for _ in range(2)] == [True, False]
+
+
+def test_a_step_of_many_minutes_gets_a_smaller_batch():
+    planner, backlog = (
+        Planner(LLAMA_1B, Recipe(), 192, Codec.INT8),
+        pb.Backlog(total=9, mean_positions=80, mean_answer=17),
+    )
+    normal, slow = (planner.plan(512 << 20, Pace(1e10 / x, 0.08, 6e5 / x), backlog, 1e5, 4e14) for x in (1, 30))
+    assert normal.plan.batch == Recipe().batch > slow.plan.batch
+    assert LONGEST_STEP_S / 2 < slow.step_s <= LONGEST_STEP_S

@@ -19,6 +19,8 @@ OVERHEAD_STEPS = 2
 """Dialling, fetching the version and handing in take about as long as this many steps."""
 JOIN_SHARE = 0.25
 """A device joins a running cycle only while this much of it is left."""
+LONGEST_LEG_S = 20.0
+"""A split server that fails takes a leg's work from each of its devices."""
 LONGEST_BURST_S = 3.0
 
 
@@ -49,8 +51,8 @@ def most_legs(cluster: Cluster, examples: float, recipe: Recipe, traffic: Traffi
 
 def cycle_s(examples: float, legs: int, step_s: float, recipe: Recipe, traffic: Traffic, window_s: float) -> float:
     """Long legs cost the least, so as long as the versions allow; longer only if the store could not keep up."""
-    steps = min(max(examples / (CYCLES * max(legs, 1) * recipe.batch), FEWEST_STEPS), recipe.leg_steps)
-    return min(max(steps * step_s, traffic.burst_s, 0.25), window_s / 8)
+    steps = min(examples / (CYCLES * max(legs, 1) * recipe.batch), recipe.leg_steps, LONGEST_LEG_S / step_s)
+    return min(max(max(steps, FEWEST_STEPS) * step_s, traffic.burst_s, 0.25), window_s / 8)
 
 
 def shortest_leg_s(forecast: Forecast, cycle_s: float, recipe: Recipe, traffic: Traffic) -> float:
