@@ -18,6 +18,8 @@ SPARE_SHARE = 1 / 6
 """One layer may take all of a device's allowance. More layers only relieve the servers, so they get this share."""
 TIME_SHARE = 0.5
 """A plan must finish in this share of the time left, since the device also waits for seats."""
+LONGEST_STEP_S = 240.0
+"""A slower step would come near the ten minutes after which a server gives up a silent device's seat."""
 
 
 class Rung(NamedTuple):
@@ -70,15 +72,18 @@ class Planner:
         why = "the most that its memory allows" if len(rungs) == len(fitting) else "the layers that it holds so far"
         for rung in rungs:
             forecast = self._forecast(rung, self.codec, pace, backlog, server_flops_per_s, why)
-            if forecast.steps * forecast.step_s <= TIME_SHARE * left_s:
+            if forecast.step_s <= LONGEST_STEP_S and forecast.steps * forecast.step_s <= TIME_SHARE * left_s:
                 return forecast
             why = "the most that it can finish in time"
-        forecast = self._forecast(
-            rungs[-1], self.codec, pace, backlog, server_flops_per_s, "the least: it may not finish in time"
-        )
+        for rung in (least for least in self.ladder() if least.cut == 1 and least.batch <= rungs[-1].batch):
+            forecast = self._forecast(
+                rung, self.codec, pace, backlog, server_flops_per_s, "the least: it may not finish in time"
+            )
+            if forecast.step_s <= LONGEST_STEP_S:
+                break
         if self.codec == Codec.INT8:
             thinner = self._forecast(
-                rungs[-1], Codec.INT4, pace, backlog, server_flops_per_s, "four bits, for its slow link"
+                rung, Codec.INT4, pace, backlog, server_flops_per_s, "four bits, for its slow link"
             )
             if thinner.step_s < 0.75 * forecast.step_s:
                 return thinner

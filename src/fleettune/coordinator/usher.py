@@ -129,7 +129,7 @@ class Usher:
             duty=forecast.server_s / forecast.step_s,
             cycle_s=cycle_s,
             at_least_s=cycles.shortest_leg_s(forecast, cycle_s, self._recipe, traffic),
-            patience_s=min(max(LEAST_PATIENCE_S, 10 * forecast.step_s), 600),
+            patience_s=_patience_s(request, forecast.step_s),
             coordinator=self._context.name,
             seen=state.sequence,
             progress=self._view.census.progress(state, choice.candidate.cluster, self._ledger.now()),
@@ -170,3 +170,9 @@ class Usher:
         )
         aggregators = self._view.aggregator_addresses(cluster.owner)
         return pb.CheckInReply(ticket=self._context.seal.sign(ticket), aggregators=aggregators, why=plan.why)
+
+
+def _patience_s(request: pb.CheckInRequest, step_s: float) -> float:
+    """Only a finished leg measures a pace. So a device whose first leg failed may be far slower than was guessed."""
+    steps = 40 if request.avoid and not request.pace.flops_per_s else 10
+    return min(max(LEAST_PATIENCE_S, steps * step_s), 600)

@@ -8,9 +8,9 @@ from array import array
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from functools import cache
 from itertools import pairwise
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -26,6 +26,8 @@ MAX_TOKEN_CHARACTERS = 32
 
 Example = tuple[np.ndarray, int]
 """All its token ids, and how many of the last are the completion and the eos."""
+
+_encoders: WeakValueDictionary[tuple[Path, int], Encoder] = WeakValueDictionary()
 
 
 @dataclass(frozen=True)
@@ -73,9 +75,10 @@ def pair_of(record: object) -> tuple[str, str] | None:
     return None
 
 
-@cache
 def encoder(folder: Path, token_limit: int) -> Encoder:
-    return Encoder(folder, token_limit)
+    """Shared while anyone holds it, and no longer: a real model's tokenizer takes 150 MB, which training needs."""
+    found = _encoders[folder, token_limit] = _encoders.get((folder, token_limit)) or Encoder(folder, token_limit)
+    return found
 
 
 class Examples:

@@ -12,7 +12,9 @@ from fleettune.device.examples import Examples, Source, encoder, source_id
 from fleettune.device.leg import Leg
 from fleettune.device.servers import Servers
 from fleettune.model.base import BaseModel
+from fleettune.model.heap import return_freed_memory
 from fleettune.model.parts import identity_of
+from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import Link
@@ -98,12 +100,17 @@ class Device:
     def _read(self, token_limit: int) -> list[Examples]:
         sources, notes = self._sources(self._night), self._notes
         notes.keep_only({source.name for source in sources})
-        unread = (source for source in sources if not source.size or notes.finished.get(source.name) != source.size)
-        return [examples for source in unread if (examples := self._shelve(source, token_limit)) is not None]
+        unread = [source for source in sources if not source.size or notes.finished.get(source.name) != source.size]
+        shelves = self._shelve_all(unread, encoder(self._base.folder, token_limit)) if unread else []
+        return_freed_memory()
+        return shelves
 
-    def _shelve(self, source: Source, token_limit: int) -> Examples | None:
+    def _shelve_all(self, sources: list[Source], encoder: Encoder) -> list[Examples]:
+        return [examples for source in sources if (examples := self._shelve(source, encoder)) is not None]
+
+    def _shelve(self, source: Source, encoder: Encoder) -> Examples | None:
         try:
-            examples = Examples(source, encoder(self._base.folder, token_limit))
+            examples = Examples(source, encoder)
         except OSError as error:
             log.warning(
                 "Cannot read %s (%s): mend that, and it is trained in a later round.", source.name, error.strerror

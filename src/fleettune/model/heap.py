@@ -1,4 +1,4 @@
-"""A hint to the C library's allocator. Elsewhere than on glibc it does nothing."""
+"""Hints to the C library's allocator. Elsewhere than on glibc they do nothing."""
 
 import ctypes
 
@@ -11,3 +11,9 @@ def keep_freed_memory() -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_MMAP_THRESHOLD, _KEPT_BYTES)
         mallopt(_M_TRIM_THRESHOLD, 2 * _KEPT_BYTES)
+
+
+def return_freed_memory() -> None:
+    """Small freed blocks stay resident, and are of no use to large arrays."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)

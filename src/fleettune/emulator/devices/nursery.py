@@ -37,6 +37,7 @@ def bytes_per_mb(config: ModelConfig, recipe: Recipe, token_limit: int) -> float
 def raise_devices(share: Share, board: Board, tap: int | None) -> None:
     cluster, authority = share.cluster, Authority.load(share.cluster.authority)
     credentials = [authority.issue("device", spec.id) for spec in share.devices]
+    _shared = encoder(cluster.model, cluster.token_limit)  # while this holds it, no device loads its own
     _warm(BaseModel(cluster.model), cluster.token_limit)
     gc.collect()
     fixed_bytes = status_bytes(os.getpid(), "VmData") + _HEAP_BYTES
