@@ -65,7 +65,7 @@ def main(
         if method == "one-merge":
             devices = [replace(device, slow=False) for device in devices]
             pace = replace(pace, legs=len(devices), leg_steps=examples)
-        run_night(base, merger, devices, pace, partial(recipe.rate, night=night), rng)
+        run_night(base, merger, devices, pace, partial(recipe.rate, night=night, width=base.config.width), rng)
         losses = {name: round(heldout_loss(base, merger.version, held), 4) for name, held in heldout.items()}
         click.echo(json.dumps({"night": night, "legs": pace.legs, "loss": losses}))
 

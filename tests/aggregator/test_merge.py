@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
-from fleettune.aggregator.merge import LEVELLED, LOWEST_LEVEL, Merge, Work
+from fleettune.aggregator.merge import LEAST_STRIDE, LEVELLED, LOWEST_LEVEL, Merge, Work
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, unpack
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.probe import probe
@@ -109,11 +109,12 @@ def test_a_merge_rebuilt_from_its_version_continues_as_the_original():
 def test_levelling_evens_out_the_strongest_directions_and_erases_none(rank):
     rng = np.random.default_rng(8)
     update = random_half(rng, range(1), rank), random_half(rng, range(1, CONFIG.layers), rank)
-    merged = merge_cycle(new_merge(), [update])
-    summed = np.linalg.svd(merged.weights[0] * product(update[0][0, "up"]), compute_uv=False)
+    merged = merge_cycle(new_merge(), [update] * 10)
+    summed = np.linalg.svd(sum(merged.weights) * product(update[0][0, "up"]), compute_uv=False)
     level = max(summed[LEVELLED - 1], LOWEST_LEVEL * np.linalg.norm(summed))
     strengths = np.linalg.svd(product(served(merged)[0, "up"]), compute_uv=False)
-    np.testing.assert_allclose(strengths, np.minimum(summed, level), atol=0.15 * level)
+    least = summed * LEAST_STRIDE / RECIPE.stride(10)
+    np.testing.assert_allclose(strengths, np.maximum(np.minimum(summed, level), least), atol=0.15 * level)
 
 
 def enlarged(half, times):

@@ -15,6 +15,8 @@ LEVELLED = 16
 """How many of a sum's strongest directions are brought down to the strength of the last of them."""
 LOWEST_LEVEL = 0.07
 """As a share of the sum's norm. Without it, a sum of few directions would be levelled to nothing."""
+LEAST_STRIDE = 0.6
+"""No direction is levelled below this many times its mean, or a cluster with few cycles would never settle it."""
 ROUNDING = 1e-5
 """A generous bound on a probe's float32 rounding, relative to the size of all that was summed."""
 
@@ -76,7 +78,9 @@ class Merge:
     def finish(self) -> Merged:
         """Close the cycle, and begin the next."""
         added, self._added = self._added, []
-        scale = self._scale([work.answer_tokens for work, _, _ in added])
+        answer_tokens = [work.answer_tokens for work, _, _ in added]
+        stride = self._recipe.stride(_worth_in_equal_legs(answer_tokens))
+        scale = stride / max(sum(answer_tokens), 1)
         sum_probe, target_probe = np.zeros((2, SIZE))
         excess: Adapter = {}
         version: Adapter = {}
@@ -86,7 +90,7 @@ class Merge:
             matrix_OI = stacked.take()
             matrix_OI *= np.float32(scale)
             sum_probe += probe_matrix(key, matrix_OI)
-            excess[key] = _excess(matrix_OI, parent.a_RI[:LEVELLED])
+            excess[key] = _excess(matrix_OI, parent.a_RI[:LEVELLED], stride)
             matrix_OI += product(parent)
             matrix_OI -= product(excess[key])
             target_probe += probe_matrix(key, matrix_OI)
@@ -111,19 +115,19 @@ class Merge:
         dropped = math.sqrt(max(0.0, 1 - kept_energy / target_energy)) if target_energy else 0.0
         return Merged(packed, [scale * weight for _, weight, _ in added], arithmetic, dropped)
 
-    def _scale(self, answer_tokens: list[int]) -> float:
-        """Turns the weighted sum into a mean, times the stride for as many equal legs as these are worth."""
-        if not (total := sum(answer_tokens)):
-            return 0.0
-        return self._recipe.stride(total**2 / sum(tokens**2 for tokens in answer_tokens)) / total
+
+def _worth_in_equal_legs(answer_tokens: list[int]) -> float:
+    squares = sum(tokens**2 for tokens in answer_tokens)
+    return sum(answer_tokens) ** 2 / squares if squares else 1.0
 
 
-def _excess(sum_OI: np.ndarray, guess_RI: np.ndarray) -> Factors:
+def _excess(sum_OI: np.ndarray, guess_RI: np.ndarray, stride: float) -> Factors:
     """Each leg settles the strongest directions by itself, so a stride above 1 would overshoot there."""
     a_RI, b_RO = truncate(sum_OI, guess_RI)
     strengths_R1 = np.linalg.norm(b_RO, axis=1, keepdims=True)
     level = max(float(strengths_R1[-1, 0]), LOWEST_LEVEL * float(np.linalg.norm(sum_OI)), 1e-30)
-    return Factors(a_RI, b_RO * (1 - level / np.maximum(strengths_R1, level)))
+    kept_R1 = np.maximum(level / np.maximum(strengths_R1, level), min(LEAST_STRIDE / stride, 1.0))
+    return Factors(a_RI, b_RO * (1 - kept_R1))
 
 
 def _size(half: Adapter) -> float:
