@@ -1,13 +1,24 @@
 """An update's two halves as matrices: fresh from intake if they are still at hand, otherwise from the store."""
 
 import asyncio
-from typing import NamedTuple
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple, TypeVar
 
 from fleettune.model.adapter import Adapter, unpack
 from fleettune.store.context import Context
 from fleettune.store.ledger.records import Plan
 from fleettune.store.ledger.state import Saved
 from fleettune.wire.tensors import update_codec
+
+T = TypeVar("T")
+
+_bench = ThreadPoolExecutor(1, "halves")
+
+
+async def in_turn(work: Callable[..., T], *arguments: Any) -> T:
+    """All work on updates shares one thread. On a thread each, intake would crowd the merge out of the interpreter."""
+    return await asyncio.get_running_loop().run_in_executor(_bench, work, *arguments)
 
 
 class Halves(NamedTuple):
@@ -27,12 +38,12 @@ def unpack_halves(context: Context, plan: Plan, device_half: bytes, server_half:
 class Shelf:
     def __init__(self, context: Context, capacity: int) -> None:
         self._context = context
-        self._capacity = capacity
+        self.capacity = capacity
         self._fresh: dict[str, Halves] = {}
 
     def put(self, device_half_key: str, halves: Halves) -> None:
         self._fresh[device_half_key] = halves
-        if len(self._fresh) > self._capacity:
+        if len(self._fresh) > self.capacity:
             del self._fresh[next(iter(self._fresh))]
 
     def has(self, saved: Saved) -> bool:
@@ -43,4 +54,4 @@ class Shelf:
             return halves
         blobs, update = self._context.store.blobs, saved.update
         packed = await asyncio.gather(blobs.get(update.device_half), blobs.get(update.server_half))
-        return await asyncio.to_thread(unpack_halves, self._context, saved.leg.seating.plan, *packed)
+        return await in_turn(unpack_halves, self._context, saved.leg.seating.plan, *packed)

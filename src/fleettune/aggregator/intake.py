@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager
 
 import numpy as np
 
-from fleettune.aggregator.halves import Halves, Shelf, unpack_halves
+from fleettune.aggregator.halves import Halves, Shelf, in_turn, unpack_halves
 from fleettune.model.probe import probe
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
@@ -82,7 +82,7 @@ class Intake:
             raise Refused(Reason.STEP_MISMATCH, f"the device took {request.steps} steps and the server {receipt.steps}")
         blobs = self._context.store.blobs
         server_half = await blobs.get(receipt.server_half)
-        halves, checksum = await asyncio.to_thread(self._check, leg, request.factors, server_half)
+        halves, checksum = await in_turn(self._check, leg, request.factors, server_half)
         key = await blobs.put(str(Label(HALF, leg.number)), request.factors)
         self._shelf.put(key, halves)
         work = records.Work(receipt.steps, receipt.examples, receipt.tokens, receipt.answer_tokens, receipt.seconds)

@@ -12,7 +12,7 @@ from typing import NoReturn
 import numpy as np
 
 from fleettune.aggregator.cycle import Cut, end_of_cycle
-from fleettune.aggregator.halves import Shelf
+from fleettune.aggregator.halves import Shelf, in_turn
 from fleettune.aggregator.merge import Merge, Merged, Work
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
@@ -25,7 +25,6 @@ from fleettune.store.versions import read_version
 
 log = logging.getLogger(__name__)
 
-READ_AHEAD = 4
 MISSING_RETRY_S = 10
 
 
@@ -89,11 +88,13 @@ class Owner:
                 if saved.leg.number not in summed and self._unreadable_until.get(saved.leg.number, 0) < now
             ]
             waiting.sort(key=self._shelf.has, reverse=True)
-            for first in range(0, len(waiting), READ_AHEAD):
-                await self._sum(merge, waiting[first : first + READ_AHEAD], summed, generation)
+            at_once = self._shelf.capacity
+            for first in range(0, len(waiting), at_once):
+                await self._sum(merge, waiting[first : first + at_once], summed, generation)
 
     async def _sum(self, merge: Merge, updates: list[Saved], summed: dict[int, Saved], generation: int) -> None:
         fetched = await asyncio.gather(*map(self._shelf.take, updates), return_exceptions=True)
+        readable = []
         for saved, halves in zip(updates, fetched, strict=True):
             if isinstance(halves, BlobMissing):
                 log.warning("update %s cannot be read, and waits for a later version", saved.leg.update_id)
@@ -102,8 +103,14 @@ class Owner:
             if isinstance(halves, BaseException):
                 raise halves
             missed = max(generation - saved.leg.version.generation, 0)
-            await asyncio.to_thread(merge.add, *halves, Work(saved.update.work.answer_tokens, missed))
-            summed[saved.leg.number] = saved
+            readable.append((saved, halves, Work(saved.update.work.answer_tokens, missed)))
+
+        def add_all() -> None:
+            for _, halves, work in readable:
+                merge.add(*halves, work)
+
+        await in_turn(add_all)
+        summed.update((saved.leg.number, saved) for saved, _, _ in readable)
 
     async def _publish(self, merge: Merge, summed: dict[int, Saved], parent: int, cut: Cut) -> bool:
         merged = await asyncio.to_thread(merge.finish)

@@ -32,13 +32,13 @@ SLOWEST_BYTES_PER_S = 20_000
 async def run(context: Context, settings: Settings) -> None:
     config = context.base.config
     update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, Codec.EXACT)
-    # A slot holds an update as it travels and as matrices, one more on the shelf, and four device halves being read.
-    slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (5 * update_bytes)))
+    # A slot holds an update as it travels and as matrices, two on the shelf, two being summed, and four being read.
+    slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (8 * update_bytes)))
     # A device's half is at most half of an update, and is a quarter of that size except under the exact codec.
     limits = Limits(update_bytes // 2 + 1024, 5 + update_bytes / 8 / SLOWEST_BYTES_PER_S, 2 * MAX_WAITING, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     async with context.following_ledger() as ledger:
-        shelf = Shelf(context, slots)
+        shelf = Shelf(context, 2 * slots)
         intake = Intake(context, ledger, shelf, slots)
         async with (
             serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, intake.admit),
