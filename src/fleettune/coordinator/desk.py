@@ -25,7 +25,7 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 LEAST_PLACES = 96
 SLOWEST = 10
-LONGEST_AWAY_S = 120
+LONGEST_AWAY_S = 240
 MAX_EXAMPLES = 10**7
 TICK_GATHER_S = 0.05
 WASTE_EVERY_S = 2.0
@@ -109,7 +109,7 @@ class Desk:
     @property
     def places(self) -> int:
         """For each cluster: enough to fill the seats that come free before those who were sent away return."""
-        return max(LEAST_PLACES, self.legs_at_once // 8)
+        return max(LEAST_PLACES, self.legs_at_once // 40)
 
     def _forecast(self, request: pb.CheckInRequest, layers: int, pace: Pace | None = None) -> Forecast:
         view, left_s = self._view, self._ledger.state.round.last_call - self._ledger.now()

@@ -187,6 +187,7 @@ class Device:
     def _run_leg(self, reply: pb.CheckInReply, examples: Examples, waited_s: float) -> None:
         leg, position = Leg(self._link, self._base, reply.ticket), self._position(examples)
         ticket = leg.ticket
+        self._servers.leave_for(ticket.seconds)
         try:
             self._accept(ticket, reply.why, waited_s)
             batches = examples.batches(position, position + ticket.max_examples, ticket.batch, ticket.max_positions)
@@ -205,6 +206,7 @@ class Device:
             Parcel(self._night, ticket.cluster, examples.source.name, position, list(reply.aggregators), request)
         )
         self._deliver()
+        self._servers.leave_for(ticket.seconds)
 
     def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> None:
         plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}

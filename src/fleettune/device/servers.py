@@ -11,13 +11,14 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
 TIMEOUT_S = 8.0
 LONGEST_TIMEOUT_S = 600.0
 LONGEST_PAUSE_S = 10.0
+FIRST_CROWD_PAUSE_S, LONGEST_CROWD_PAUSE_S = 4.0, 30.0
 KEEP_LINE_S = 3.0
 COMPLAIN_AFTER = 6
 
@@ -55,16 +56,19 @@ class Servers:
             failures += 1
 
     def rest(self, seconds: float) -> None:
-        """A device that waits for long holds no connection, so a server's memory does not grow with the fleet."""
+        self.leave_for(seconds)
+        time.sleep(seconds)
+
+    def leave_for(self, seconds: float) -> None:
+        """A connection that would lie idle for long is closed, so that a server's do not grow with the fleet."""
         if seconds > KEEP_LINE_S:
             self._link.hang_up()
-        time.sleep(seconds)
 
     def back_off(self, failures: int) -> None:
         self.rest(random.uniform(0.5, 1) * min(0.2 * 2 ** min(failures, 10), LONGEST_PAUSE_S))
 
     def _ask_coordinator(self, call: Call[Request, Reply], request: Request, hold_s: float) -> Reply:
-        failures = 0
+        failures, crowd_pause_s = 0, FIRST_CROWD_PAUSE_S
         while True:
             for _ in self._coordinators:
                 address = self._coordinators[self._turn % len(self._coordinators)]
@@ -73,6 +77,9 @@ class Servers:
                 except TryAgain as error:
                     log.debug("no answer to %s: %s", call.name, error)
                     self._turn += 1
+                    if isinstance(error, Crowded):
+                        self.rest(random.uniform(0, crowd_pause_s))
+                        crowd_pause_s = min(2 * crowd_pause_s, LONGEST_CROWD_PAUSE_S)
             if failures == COMPLAIN_AFTER:
                 log.warning("No coordinator answers at %s. Still trying.", ", ".join(self._coordinators))
             self.back_off(failures)

@@ -10,7 +10,7 @@ from google.protobuf.message import DecodeError
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.connection import Connection, Response
 from fleettune.wire.identity import Credentials, dns_name
-from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Refused, TryAgain
 
 _OK, _FAILED_PRECONDITION = 0, 9
 
@@ -55,7 +55,10 @@ class GrpcLink:
             except (ConnectionError, ssl.SSLError):
                 pass  # servers close idle connections, and every call is safe to repeat
         self._close(call.role)
-        fresh = self._connections[call.role] = Connection(address, dns_name(call.role), self._tls, deadline)
+        try:
+            fresh = self._connections[call.role] = Connection(address, dns_name(call.role), self._tls, deadline)
+        except (ConnectionResetError, BrokenPipeError, ssl.SSLEOFError):
+            raise Crowded(f"{call.role} at {address}: it closed the connection before the handshake") from None
         return fresh.call(call.path, message, deadline)
 
     def _close(self, role: str) -> None:

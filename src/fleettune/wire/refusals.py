@@ -38,3 +38,7 @@ class Refused(Exception):
 
 class TryAgain(Exception):
     """No answer: the server is busy or out of reach, and the request may or may not have taken effect."""
+
+
+class Crowded(TryAgain):
+    """The server is up, but has as many connections as it will take. Calling again soon would only add to the crowd."""
