@@ -7,7 +7,7 @@
 #include "multiply.h"
 
 #define SIDE 16
-#define FETCHES 8 /* cache lines of errands for each turn */
+#define FETCHES 24 /* cache lines of errands for each turn */
 #define EACH_SUM(STEP) STEP(0, 4) if (sums > 1) STEP(1, 5) if (sums > 2) STEP(2, 6)
 #define TILE_AT(m, i, j) row(m, i) + (j), (m).down * sizeof(float)
 
