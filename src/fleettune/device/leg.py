@@ -11,7 +11,9 @@ from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.footprint import device_flops
 from fleettune.model.halves import DeviceHalf
+from fleettune.model.heap import keep_freed_memory, return_freed_memory
 from fleettune.model.prediction import EncodedPrediction, decode_prediction
+from fleettune.model.projection import folds
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
@@ -43,7 +45,14 @@ class Leg:
 
     def run(self, batches: Iterable[Batch], least_steps: int = 1) -> pb.HandInRequest:
         ends_at = time.monotonic() + self.ticket.seconds
-        half = self.open()
+        if folds(self._base.config):
+            keep_freed_memory()
+        try:
+            return self._train(self.open(), batches, least_steps, ends_at)
+        finally:
+            return_freed_memory()
+
+    def _train(self, half: DeviceHalf, batches: Iterable[Batch], least_steps: int, ends_at: float) -> pb.HandInRequest:
         for batch in batches:
             self.step(half, batch)
             if len(self.step_s) >= least_steps and time.monotonic() + fmean(self.step_s) / 2 > ends_at:

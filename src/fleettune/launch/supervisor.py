@@ -15,6 +15,7 @@ from fleettune.errors import UserError
 from fleettune.launch.children import Child
 from fleettune.launch.cluster import Cluster, Server
 from fleettune.launch.logs import LOG_FILE
+from fleettune.model.heap import HUGE_PAGES
 
 log = logging.getLogger(__name__)
 
@@ -37,12 +38,12 @@ class Supervised:
         self.wanted.set()
 
     async def keep_running(self) -> NoReturn:
-        pause_s = 0.1
+        pause_s, environment = 0.1, HUGE_PAGES if self.server.role == "split" else {}
         while True:
             await self.wanted.wait()
             self.folder.mkdir(parents=True, exist_ok=True)
             with (self.folder / LOG_FILE).open("ab") as output:
-                self.child = child = Child(self.command, stdout=output, stderr=output)
+                self.child = child = Child(self.command, environment, stdout=output, stderr=output)
             started = time.monotonic()
             code = await child.wait()
             if self.child is not child:

@@ -12,8 +12,9 @@ from fleettune.emulator.devices.board import OVER_CAP_CODE, Board
 from fleettune.emulator.share import Share
 from fleettune.errors import UserError
 from fleettune.launch.children import Child
+from fleettune.model.heap import HUGE_PAGES
 
-_ENVIRONMENT = {"TOKENIZERS_PARALLELISM": "false"}
+_ENVIRONMENT = {"TOKENIZERS_PARALLELISM": "false", **HUGE_PAGES}
 _TAP_STOP_S = 120.0
 
 
