@@ -9,21 +9,20 @@ import socket
 import ssl
 import struct
 import time
-from collections.abc import Iterator
+from functools import lru_cache
 from typing import NamedTuple
 from urllib.parse import unquote
 
-from h2 import events
-from h2.config import H2Configuration
-from h2.connection import H2Connection
-from h2.exceptions import H2Error
-from h2.settings import SettingCodes
+from hpack import Decoder, HPACKError
+
+from fleettune.wire import frames
+from fleettune.wire.frames import frame
 
 MAX_REPLY_BYTES = 256 << 20
 
 _PREFIX = struct.Struct(">?I")  # whether the message is compressed, and its length
-_LARGEST_WINDOW = 2**31 - 1
-_FRAME_BYTES = 1 << 20
+_SETTINGS = {frames.ENABLE_PUSH: 0, frames.INITIAL_WINDOW_SIZE: frames.LARGEST_WINDOW, frames.MAX_FRAME_SIZE: 1 << 20}
+_OPENING = frames.PREFACE + frame(frames.SETTINGS, 0, 0, b"".join(frames.SETTING.pack(*x) for x in _SETTINGS.items()))
 _UNKNOWN = 2
 
 
@@ -44,75 +43,103 @@ class Connection:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             plain.settimeout(_until(deadline))
             self._socket = tls.wrap_socket(plain, server_hostname=server_name)
-        unchecked = ("validate_outbound", "normalize_outbound", "validate_inbound", "normalize_inbound")
-        self._http = H2Connection(H2Configuration(**{f"{check}_headers": False for check in unchecked}))  # type: ignore[arg-type]
-        self._http.initiate_connection()
-        self._http.update_settings(
-            {SettingCodes.INITIAL_WINDOW_SIZE: _LARGEST_WINDOW, SettingCodes.MAX_FRAME_SIZE: _FRAME_BYTES}
-        )
-        # At once, since a large frame may arrive in the same read as the server's consent.
-        self._http.max_inbound_frame_size = _FRAME_BYTES
+        self._decoder, self._received, self._due = Decoder(), bytearray(), [_OPENING]
+        self._stream, self._frame_bytes, self._receiving_room = -1, frames.FIRST_FRAME_BYTES, frames.FIRST_WINDOW
+        self._connection_room = self._each_stream_room = frames.FIRST_WINDOW
+        self._stream_credit = 0
+        """What the server has granted this call beyond each stream's first room, less what it has sent."""
 
     def call(self, path: str, message: bytes, deadline: float) -> Response:
         try:
             return self._exchange(path, message, deadline)
-        except (H2Error, ValueError) as error:
+        except (HPACKError, struct.error, ValueError) as error:
             raise ConnectionError(f"the connection broke ({error})") from None
 
     def close(self) -> None:
         self._socket.close()
 
     def _exchange(self, path: str, message: bytes, deadline: float) -> Response:
-        http = self._http
-        if http.inbound_flow_control_window < 2 * MAX_REPLY_BYTES:
-            http.increment_flow_control_window(_LARGEST_WINDOW - http.inbound_flow_control_window)
-        stream = http.get_next_available_stream_id()
-        http.send_headers(stream, self._headers(path, deadline))
+        self._begin(_headers(path, self._server_name, math.ceil(_until(deadline))))
         unsent = memoryview(_PREFIX.pack(False, len(message)) + message)
         headers: dict[bytes, bytes] = {}
-        body = bytearray()
-        while True:
-            while unsent and (room := min(http.local_flow_control_window(stream), http.max_outbound_frame_size)) > 0:
-                http.send_data(stream, bytes(unsent[:room]), end_stream=room >= len(unsent))
-                unsent = unsent[room:]
-            for event in self._turn(deadline):
-                match event:
-                    case events.ResponseReceived() | events.TrailersReceived():
-                        headers.update(event.headers)
-                    case events.DataReceived():
-                        body += event.data
-                    case events.StreamEnded():
-                        details = unquote(headers.get(b"grpc-message", b""))
-                        return Response(
-                            int(headers.get(b"grpc-status", _UNKNOWN)), details, bytes(body[_PREFIX.size :])
-                        )
-                    case events.StreamReset() if event.stream_id == stream:
-                        raise ConnectionError("the server gave up the call")
-                    case events.ConnectionTerminated():
-                        raise ConnectionError("the server hung up")
-            if len(body) > MAX_REPLY_BYTES:
+        body, block, ended = bytearray(), bytearray(), False
+        while not ended or block:
+            if unsent:
+                unsent = self._queue(unsent)
+            kind, flags, stream, payload = self._next_frame(deadline)
+            if kind not in (frames.DATA, frames.HEADERS, frames.CONTINUATION):
+                self._heed(kind, flags, stream, payload)
+                continue
+            if stream != self._stream:
+                raise ConnectionError("the server answered another call")
+            ended |= bool(flags & frames.END_STREAM)
+            (body if kind == frames.DATA else block).extend(payload)
+            if len(body) + len(block) > MAX_REPLY_BYTES:
                 raise ConnectionError("the reply is too large")
+            if kind != frames.DATA and flags & frames.END_HEADERS:
+                headers.update(self._decoder.decode(bytes(block), raw=True))
+                block.clear()
+        if unsent:  # it answered without reading
+            self._due.append(frame(frames.RESET, 0, self._stream, bytes(4)))
+        self._receiving_room -= len(body)
+        details = unquote(headers.get(b"grpc-message", b""))
+        return Response(int(headers.get(b"grpc-status", _UNKNOWN)), details, bytes(memoryview(body)[_PREFIX.size :]))
 
-    def _turn(self, deadline: float) -> Iterator[events.Event]:
-        """Sends what is due, and waits for something to arrive."""
-        self._socket.settimeout(_until(deadline))
-        if data := self._http.data_to_send():
-            self._socket.sendall(data)
+    def _begin(self, headers: bytes) -> None:
+        if self._receiving_room < 2 * MAX_REPLY_BYTES:
+            self._due.append(frame(frames.WINDOW_UPDATE, 0, 0, (4 * MAX_REPLY_BYTES).to_bytes(4)))
+            self._receiving_room += 4 * MAX_REPLY_BYTES
+        self._stream, self._stream_credit = self._stream + 2, 0
+        self._due.append(frame(frames.HEADERS, frames.END_HEADERS, self._stream, headers))
+
+    def _queue(self, unsent: memoryview) -> memoryview:
+        """As much of the request as the server has room for. Returns the rest."""
+        while unsent:
+            room = min(self._connection_room, self._each_stream_room + self._stream_credit, self._frame_bytes)
+            if room <= 0:
+                break
+            piece, unsent = bytes(unsent[:room]), unsent[room:]
+            self._due.append(frame(frames.DATA, 0 if unsent else frames.END_STREAM, self._stream, piece))
+            self._connection_room -= len(piece)
+            self._stream_credit -= len(piece)
+        return unsent
+
+    def _heed(self, kind: int, flags: int, stream: int, payload: bytes | bytearray) -> None:
+        match kind:
+            case frames.WINDOW_UPDATE if stream == 0:
+                self._connection_room += int.from_bytes(payload)
+            case frames.WINDOW_UPDATE if stream == self._stream:
+                self._stream_credit += int.from_bytes(payload)
+            case frames.SETTINGS if not flags & frames.ACK:
+                settings = dict(frames.SETTING.iter_unpack(payload))
+                self._each_stream_room = settings.get(frames.INITIAL_WINDOW_SIZE, self._each_stream_room)
+                self._frame_bytes = settings.get(frames.MAX_FRAME_SIZE, self._frame_bytes)
+                self._due.append(frame(frames.SETTINGS, frames.ACK, 0))
+            case frames.PING if not flags & frames.ACK:
+                self._due.append(frame(frames.PING, frames.ACK, 0, payload))
+            case frames.RESET if stream == self._stream:
+                raise ConnectionError("the server gave up the call")
+            case frames.GO_AWAY:
+                raise ConnectionError("the server hung up")
+
+    def _next_frame(self, deadline: float) -> frames.Frame:
+        """Sends what is due before it waits."""
+        while (taken := frames.take_frame(self._received)) is None:
+            if self._due:
+                self._socket.settimeout(_until(deadline))
+                self._socket.sendall(b"".join(self._due))
+                self._due.clear()
             self._socket.settimeout(_until(deadline))
-        if not (data := self._socket.recv(1 << 14)):
-            raise ConnectionError("the server hung up")
-        return iter(self._http.receive_data(data))
+            if not (data := self._socket.recv(1 << 14)):
+                raise ConnectionError("the server hung up")
+            self._received += data
+        return taken
 
-    def _headers(self, path: str, deadline: float) -> list[tuple[str, str]]:
-        return [
-            (":method", "POST"),
-            (":scheme", "https"),
-            (":path", path),
-            (":authority", self._server_name),
-            ("content-type", "application/grpc"),
-            ("te", "trailers"),
-            ("grpc-timeout", f"{math.ceil(_until(deadline))}S"),
-        ]
+
+@lru_cache(16)
+def _headers(path: str, server_name: str, timeout_s: int) -> bytes:
+    http = {":method": "POST", ":scheme": "https", ":path": path, ":authority": server_name, "te": "trailers"}
+    return frames.literal_headers(http | {"content-type": "application/grpc", "grpc-timeout": f"{timeout_s}S"})
 
 
 def _until(deadline: float) -> float:
