@@ -38,7 +38,7 @@ static void encode_blocks(Matrix blocks, Matrix rotation, float top_level, char 
     int8_t *levels = (int8_t *)data + 2 * blocks.rows;
     for (Index first = 0; first < blocks.rows; first += AT_ONCE) {
         Index count = LESSER(AT_ONCE, blocks.rows - first);
-        multiply(rows_of(blocks, first, count), rotation, NONE, dense(turned, count, CODED));
+        multiply(rows_of(blocks, first, count), rotation, NONE, dense(turned, count, CODED), NULL);
         for (Index i = 0; i < count; i++) {
             uint16_t scale = quantize(turned + i * CODED, top_level, levels + (first + i) * CODED);
             memcpy(data + 2 * (first + i), &scale, 2);
@@ -58,6 +58,6 @@ static void decode_blocks(const char *data, Matrix rotation, Matrix blocks) {
             for (int j = 0; j < CODED; j++)
                 turned[i * CODED + j] = levels[(first + i) * CODED + j] * float_of((uint32_t)scale << 16);
         }
-        multiply(dense(turned, count, CODED), rotation, NONE, rows_of(blocks, first, count));
+        multiply(dense(turned, count, CODED), rotation, NONE, rows_of(blocks, first, count), NULL);
     }
 }

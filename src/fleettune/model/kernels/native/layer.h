@@ -160,7 +160,7 @@ static void project_gradient(Group *group, Matrix input, const Matrix *gradients
 
 /* A narrow build saves each gate and its up as one pair. */
 INLINE float pair(float upper, float lower) {
-    return float_of(bits_of(rounded(upper)) | bits_of(rounded(lower)) >> 16);
+    return float_of(((bits_of(upper) + 0x8000) & 0xFFFF0000) | (bits_of(lower) + 0x8000) >> 16);
 }
 INLINE float upper_of(float pair) { return float_of(bits_of(pair) & 0xFFFF0000); }
 INLINE float lower_of(float pair) { return float_of(bits_of(pair) << 16); }

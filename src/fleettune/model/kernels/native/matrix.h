@@ -115,12 +115,13 @@ INLINE float float_of(uint32_t x) {
         .value;
 }
 
-/* e to the x within 3e-7, in plain arithmetic so that loops around it vectorize. NaN stays NaN. */
+/* e to the x within 3e-7, or 1e-3 in a narrow build, in plain arithmetic so that loops around it vectorize. NaN stays
+ * NaN. */
 INLINE float exponential(float x) {
     x = x < -88.0f ? -88.0f : x; /* which gives exactly zero */
     x = x > 88.0f ? 88.0f : x;
     const float biased = x * 1.44269504f + (ROUNDER + 127), whole = biased - (ROUNDER + 127);
     const float r = x - whole * 0.693359375f + whole * 2.12194440e-4f; /* ln 2 in two parts */
-    const float tail = 1 / 24.0f + r * (1 / 120.0f + r * (1 / 720.0f));
-    return float_of(bits_of(biased) << 23) * (1 + r * (1 + r * (1 / 2.0f + r * (1 / 6.0f + r * tail))));
+    const float tail = NARROW ? 1 / 6.0f : 1 / 6.0f + r * (1 / 24.0f + r * (1 / 120.0f + r * (1 / 720.0f)));
+    return float_of(bits_of(biased) << 23) * (1 + r * (1 + r * (1 / 2.0f + r * tail)));
 }

@@ -28,7 +28,7 @@ INLINE Vector add_product(Vector sum, float a, Vector b, bool pairs) {
 INLINE void accumulate(Vector sums[][WIDEST], const Product *p, Index i, Index j, int height, int vectors, bool pairs) {
     const Index down = p->a.down, across = p->a.across, b_down = p->b.down;
     const float *a = row(p->a, i), *b = p->b.values + j;
-    const float *errand = vectors == WIDEST ? take_errand(p->errands, p->a.columns) : NULL;
+    const float *errand = vectors > 1 ? take_errand(p->errands, p->a.columns) : NULL;
     for (Index turn = 0; turn < p->a.columns; turn++, a += across, b += b_down) {
         if (errand) __builtin_prefetch(errand + turn * LINE, 0, 2);
         UNROLLED(r, height)
@@ -87,6 +87,6 @@ static void multiply_all(const Product *products, int count, const Matrix *start
     }
 }
 
-INLINE void multiply(Matrix a, Matrix b, Matrix start, Matrix out) {
-    multiply_all(&(Product){a, b, NULL}, 1, &start, &out, false);
+INLINE void multiply(Matrix a, Matrix b, Matrix start, Matrix out, Errands *errands) {
+    multiply_all(&(Product){a, b, errands}, 1, &start, &out, false);
 }
