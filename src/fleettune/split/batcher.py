@@ -1,4 +1,4 @@
-"""Runs the engine on a thread of its own, giving it as many legs' passes at once as it likes."""
+"""Runs the engine, giving it as many legs' passes at once as it likes."""
 
 import asyncio
 import time
@@ -41,7 +41,11 @@ class Batcher:
         return await self._enqueue(self._backwards, (half, gradient_AD))
 
     async def compute(self, work: Callable[..., T], *arguments: Any) -> T:
-        """Any other work for the engine's thread."""
+        """Any work for the engine. A quick one stays on the event loop: a change of thread costs more than it hides."""
+        if self.engine.is_quick:
+            await asyncio.sleep(0)  # the last pass's reply leaves first
+            with np.errstate(all="ignore"):
+                return self._timed(work, arguments)
         return await asyncio.get_running_loop().run_in_executor(self._thread, self._timed, work, arguments)
 
     async def code(self, work: Callable[..., T], *arguments: Any) -> T:

@@ -32,6 +32,7 @@ def suits(config: ModelConfig) -> bool:
 
 class GpuEngine:
     width = 16
+    is_quick = False
     graph_share = 0.5  # of `footprint.graph_bytes`, which counts float32
 
     def __init__(self, base: BaseModel, token_limit: int, device: str, dtype: torch.dtype = torch.bfloat16) -> None:
