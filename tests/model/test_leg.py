@@ -19,6 +19,7 @@ from tests.support.models import random_adapter, random_examples, random_model
 from tests.support.reference import ReferenceLeg, distance, padded, products
 
 RATE = 0.002
+SHIPPED_EPSILON = optimizer.EPSILON
 LLAMA_3_ROPE = {
     "rope_type": "llama3",
     "factor": 8.0,
@@ -64,14 +65,16 @@ def train(base, version, batches, cut, device_rank, server_rank, keep_graph=True
     return losses, device.change() | server.change()
 
 
-def assert_matches_peft(folder, cut=1, device_rank=4, server_rank=8, make_version=random_adapter, lengths=(2, 40)):
+def assert_matches_peft(
+    folder, cut=1, device_rank=4, server_rank=8, make_version=random_adapter, lengths=(2, 40), bound=2e-4
+):
     base = BaseModel(folder)
     version = make_version(base.config, 16)
     batches = [random_examples(base.config, 5, seed, lengths) for seed in range(6)]
     losses, change = train(base, version, batches, cut, device_rank, server_rank)
     reference = ReferenceLeg(folder, version, cut, device_rank, server_rank, RATE)
     assert losses == pytest.approx([reference.step(examples) for examples in batches], abs=1e-4)
-    assert distance(products(change), reference.change()) < 2e-4
+    assert distance(products(change), reference.change()) < bound
     assert all(
         len(a_RI) == 2 * (device_rank if layer < cut else server_rank) for (layer, _), (a_RI, _) in change.items()
     )
@@ -90,6 +93,13 @@ def test_every_cut_and_rank(folder, build, cut, device_rank, server_rank):
 
 def test_the_shipped_model(build):
     assert_matches_peft(SMALL_MODEL, cut=2, server_rank=16)
+
+
+def test_the_shipped_epsilon(folder, build, monkeypatch):
+    """Only this sees what becomes of gradients far smaller than the other tests' epsilon."""
+    monkeypatch.setattr(optimizer, "EPSILON", SHIPPED_EPSILON)
+    assert_matches_peft(folder, make_version=initial_adapter, bound=5e-3)
+    assert_matches_peft(SMALL_MODEL, cut=2, server_rank=16, bound=5e-3)
 
 
 def test_a_first_version(folder):

@@ -83,7 +83,8 @@ class GpuEngine:
         self.width = max(1, min(self.width, int(_WORKING_SHARE * free / graph_bytes)))
         start = self.load(initial_adapter(config, recipe.version_rank), recipe.server_rank)
         largest = (length,) * (positions // length)
-        for legs, lengths in (self.width, largest), (3, (length // 2 + 1,) * 2), (1, (1,)):
+        # A size is compiled as a constant until it is seen to change, and a size of one always is.
+        for legs, lengths in (3, (length // 2 + 1,) * 2), (self.width, largest), (1, (1,)):
             layout, halves = Layout(lengths, lengths), [self.open(start, 1, 0.0) for _ in range(legs)]
             hidden_TD = np.ones((layout.positions, config.width), np.float32)
             self.forward([(half, hidden_TD, layout, False) for half in halves])

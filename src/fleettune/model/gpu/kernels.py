@@ -9,7 +9,7 @@ from torch import Tensor
 
 
 def fused(function: Callable[..., Any]) -> Callable[..., Any]:
-    compiled = torch.compile(function, fullgraph=True)
+    compiled = torch.compile(function)
 
     @wraps(function)
     def run(first: Tensor, *rest: Any) -> Any:
