@@ -4,6 +4,7 @@
 
 It takes about half an hour on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
 A run that is already in FOLDER is checked again, and not run again.
+Real text needs `fleettune workload --text`'s packages.
 """
 
 import sys
@@ -22,6 +23,9 @@ from tests.promises.trials import Trial
 LEAST_FAULTS = 200
 TRIALS = {seed: Trial(seed, devices=80, examples=400, faults=44, window_s=600) for seed in (1, 2, 3, 5, 6, 7)}
 TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=50, nights=3, window_allows=False) for seed in (4, 8)}
+TRIALS |= {seed: Trial(seed, 60, 400, 30, window_s=600, converges=True) for seed in (9, 14)}
+RARE_CRASHES = (("kill", "regrouped"), ("kill", "closing"), ("pause", "closing"), ("kill", "closed"))
+TRIALS[15] = Trial(15, 60, 400, 16, window_s=30, nights=4, window_allows=False, coordinator_crashes=RARE_CRASHES)
 
 
 @click.command(help=__doc__)
@@ -38,8 +42,8 @@ def main(folder: Path, seeds: tuple[int, ...], at_once: int, poison: bool) -> No
     summarise(records)
     if not seeds and sum(len(record.faults) for record in records) < LEAST_FAULTS:
         broken.append(f"fewer than {LEAST_FAULTS} faults fired")
-    if poison:
-        broken += check_poisoning(folder / "poisoning")
+    for tasks in poisoning.TASKS if poison else ():
+        broken += check_poisoning(folder / f"poisoning-{tasks}", tasks)
     print(*broken, f"{len(broken)} breaches", sep="\n")
     sys.exit(bool(broken))
 
@@ -78,9 +82,9 @@ def summarise(records: list[Record]) -> None:
     print(f"{acknowledged} updates acknowledged; {len(updates)} saved, {carried} of them carried; {examples} examples")
 
 
-def check_poisoning(folder: Path) -> list[str]:
+def check_poisoning(folder: Path, tasks: str) -> list[str]:
     if not folder.exists():
-        poisoning.run_clean_and_poisoned(folder, seed=1, devices=200, examples=200)
+        poisoning.run_clean_and_poisoned(folder, seed=1, devices=200, examples=200, tasks=tasks)
     broken, losses = [], {}
     for name in ("clean", *poisoning.POISONS):
         record = Record(folder / name / "workload", folder / name / "run")

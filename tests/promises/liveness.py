@@ -114,7 +114,10 @@ def waits(record: Record) -> Iterator[Wait]:
             unstepped_s = after["t"] - handed["t"] - sum(after["step_ms"]) / 1000
             longest_s = max([unstepped_s, *(ms / 1000 for ms in after["step_ms"])])
             yield Wait(after["t"] - longest_s, longest_s, f"leg {handed['leg']} waited for its split server")
-    yield from _merge_waits(record)
+    homes = record.homes()
+    for line in record.lines("update"):
+        for version in homes[line["update"]] if not line["carried"] else []:
+            yield Wait(line["t"], version["t"] - line["t"], f"{line['update']} waited to be merged")
     for opened in record.lines("opened"):
         ours = [ack["t"] for ack in normal_acks if ack["night"] == opened["night"] and not ack["carried"]]
         saves = [line["t"] for line in record.lines("update") if opened["t"] < line["t"] <= max(ours, default=0)]
@@ -135,16 +138,6 @@ def longest_pauses(record: Record) -> dict[str, Wait]:
             if wait.start < _end(fault) and fault["t"] < wait.start + wait.seconds:
                 longest[fault["role"]] = wait
     return longest
-
-
-def _merge_waits(record: Record) -> Iterator[Wait]:
-    """A version's first update waits for its cycle to end, which is no pause: as long as a normal device trained."""
-    saved = record.by("update", "update")
-    trained_s = {line["leg"]: line["seconds"] for line in record.events("trained") if record.is_normal(line["device"])}
-    for version in record.lines("version"):
-        if updates := [saved[name] for name in version["updates"] if name in saved and not saved[name]["carried"]]:
-            due = min(line["t"] for line in updates) + max(trained_s.get(line["leg"], 0) for line in updates)
-            yield Wait(due, version["t"] - due, f"version {version['version']} was overdue")
 
 
 def _end(fault: Line) -> float:

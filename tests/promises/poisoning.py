@@ -16,11 +16,12 @@ from tests.promises.trials import emulate, fleettune, rewrite_devices
 ALLOWED_LOSS = 0.04
 ONE_IN = 20
 POISONS = ("nan", "huge")
+TASKS = {"made-up": (), "text": ("--text",)}  # the made-up ones are learnt so well that they hide a little harm
 
 
-def run_clean_and_poisoned(folder: Path, seed: int, devices: int, examples: int) -> None:
+def run_clean_and_poisoned(folder: Path, seed: int, devices: int, examples: int, tasks: str) -> None:
     """The same fleet and data each time, in `folder`/clean, nan and huge."""
-    calm = ("--no-links", "--slow", 0, "--silent", 0, "--drift", 0)
+    calm = ("--no-links", "--slow", 0, "--silent", 0, "--drift", 0, *TASKS[tasks])
     clean = folder / "clean" / "workload"
     fleettune("workload", clean, "--seed", seed, "--devices", devices, "--examples", examples, *calm)
     for poison in POISONS:

@@ -147,7 +147,7 @@ def stall(record):
 
 
 def leave_a_cluster_without_an_owner(record):
-    merges(record)[0]["t"] += 61 + max(line["seconds"] for line in record.events("trained"))
+    merges(record)[0]["t"] += 61
 
 
 FALSEHOODS = {
@@ -174,7 +174,7 @@ FALSEHOODS = {
     close_late: "after its window",
     keep_a_seat: "never freed",
     stall: "waited for its answer",
-    leave_a_cluster_without_an_owner: "was overdue",
+    leave_a_cluster_without_an_owner: "waited to be merged",
 }
 
 

@@ -15,6 +15,16 @@ DRIFTS = (
     ("--drift", 1, "--drift-to", "repair"),  # founds one and empties the others
     ("--drift", 0.5),  # moves devices between those that there are
 )
+COORDINATOR_CRASH = """
+[[faults]]
+night = {night}
+at = 0
+role = "coordinator"
+count = 2
+action = "{action}"
+point = "{point}"
+for_s = 10
+"""
 TROUBLED_SHARE = 0.4
 SLOW_EXAMPLES = 64  # or the slow devices' tail, which is no load, would be most of each night
 
@@ -29,11 +39,18 @@ class Trial:
     nights: int = 2
     split_servers: int = 3
     window_allows: bool = True  # otherwise it is too short on purpose, so that updates race the close
+    converges: bool = False  # each night the tasks blend into one, so that clusters end under load
+    coordinator_crashes: tuple[tuple[str, str], ...] = ()  # an action and a point for each night: chance misses these
 
     def write(self, workload: Path) -> None:
         sizes = ("--devices", self.devices, "--examples", self.examples, "--nights", self.nights)
         trouble = ("--slow", 0.15, "--silent", 0.1, "--behaviours", BEHAVIOURS, *DRIFTS[self.seed % len(DRIFTS)])
         fleettune("workload", workload, "--seed", self.seed, "--window", self.window_s, *sizes, *trouble)
+        with (workload / "workload.toml").open("a") as file:
+            for night, (action, point) in enumerate(self.coordinator_crashes, 1):
+                file.write(COORDINATOR_CRASH.format(night=night, action=action, point=point))
+        if self.converges:
+            _blend_tasks(workload, random.Random(self.seed))
         _trouble_devices(workload, random.Random(self.seed))
 
     def run(self, folder: Path) -> None:
@@ -62,6 +79,15 @@ def rewrite_devices(workload: Path) -> Iterator[list[dict[str, object]]]:
         writer = csv.DictWriter(file, list(dict.fromkeys(name for row in rows for name in row)))
         writer.writeheader()
         writer.writerows(rows)
+
+
+def _blend_tasks(workload: Path, dice: random.Random) -> None:
+    """Along each file, more and more examples are drawn from the whole fleet's; from its middle on, all."""
+    files = {path: path.read_bytes().splitlines() for path in sorted(workload.glob("data/*/*.jsonl"))}
+    pool = [line for lines in files.values() for line in lines]
+    for path, lines in files.items():
+        blend = [dice.choice(pool) if dice.random() < 2 * at / len(lines) else line for at, line in enumerate(lines)]
+        path.write_bytes(b"".join(line + b"\n" for line in blend))
 
 
 def _trouble_devices(workload: Path, dice: random.Random) -> None:
