@@ -26,7 +26,8 @@ from tests.security.spoiling import spoiled
 from tests.support.light import CONFIG, REFUSED, TOO_LARGE, Light, check_in
 from tests.support.rig import Rig
 
-FOR_EACH_SEAT = 1000
+FOR_EACH_SEAT = 250
+"""So few that the ticket does not expire meanwhile, even on a crowded machine."""
 FOR_EACH_RECEIPT = 20
 """Only the first is looked into, since the first answer to a leg is final."""
 

@@ -5,6 +5,7 @@ It is asynchronous and does no arithmetic, so that one process can be thousands 
 
 import asyncio
 import random
+import ssl
 import struct
 from contextlib import suppress
 from functools import cache
@@ -17,7 +18,7 @@ from h2.connection import H2Connection
 from h2.exceptions import H2Error
 
 from fleettune.device.fingerprint import fingerprint
-from fleettune.device.servers import KEEP_LINE_S, LONGEST_PAUSE_S
+from fleettune.device.servers import FIRST_CROWD_PAUSE_S, KEEP_LINE_S, LONGEST_CROWD_PAUSE_S, LONGEST_PAUSE_S
 from fleettune.model.adapter import Factors, initial_adapter, of_layers, pack
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec, encode
@@ -28,13 +29,14 @@ from fleettune.wire.calls import Call
 from fleettune.wire.connection import Response
 from fleettune.wire.identity import Credentials, dns_name
 from fleettune.wire.link import _tls_context
-from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Refused, TryAgain
 from fleettune.wire.tensors import update_codec
 from tests.support.servers import sums
 
 CONFIG = ModelConfig.load(SMALL_MODEL)
 POSITIONS, ANSWER = 24, 4
 OK, TOO_LARGE, REFUSED, UNAVAILABLE = 0, 8, 9, 14
+CROWDED = "the server closed the connection before the handshake"
 
 
 class Line(asyncio.Protocol):
@@ -139,7 +141,10 @@ class Light:
                     if line.is_open or response.status in (OK, REFUSED):
                         return response
                 self.hang_up(call.role)
-                self._lines[call.role] = address, (line := await self.dial(address, call.role))
+                try:
+                    self._lines[call.role] = address, (line := await self.dial(address, call.role))
+                except (ConnectionResetError, BrokenPipeError, ssl.SSLEOFError):
+                    return Response(UNAVAILABLE, CROWDED, b"")
                 return await line.send(call.path, framed(message)) if line.is_open else response
         self.hang_up(call.role)
         return response
@@ -151,14 +156,19 @@ class Light:
         if status == REFUSED:
             raise Refused.parse(details)
         self.hang_up(call.role)
-        raise TryAgain(details)
+        raise (Crowded if details == CROWDED else TryAgain)(details)
 
     async def insist(self, addresses: list[str], call: Call, request):
         """With a real device's pauses."""
+        crowd_pause_s = FIRST_CROWD_PAUSE_S
         for failures in range(100):
             for address in addresses:
-                with suppress(TryAgain):
+                try:
                     return await self.call(address, call, request)
+                except TryAgain as error:
+                    if isinstance(error, Crowded) and call.role == "coordinator":
+                        await self.rest(random.uniform(0, crowd_pause_s))
+                        crowd_pause_s = min(2 * crowd_pause_s, LONGEST_CROWD_PAUSE_S)
             await self.rest(random.uniform(0.5, 1) * min(0.2 * 2**failures, LONGEST_PAUSE_S))
         raise TryAgain(f"nobody answers {call.name}")
 

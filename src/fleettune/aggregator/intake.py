@@ -23,8 +23,9 @@ from fleettune.wire.calls import Call
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
-MAX_WAITING = 256
-READERS_A_SLOT = 4
+MAX_WAITING = 96
+"""About two seconds of work. Any more go on to the next aggregator, which is how intake spreads."""
+READERS_A_SLOT = 8
 """Uploads are read apart from the slots, so that slow or silent ones do not hold up those that have arrived."""
 LARGEST_FACTOR = 1e6
 """Far above any that training makes, and low enough that no product or square of products overflows."""

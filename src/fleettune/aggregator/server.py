@@ -7,12 +7,13 @@ from typing import NoReturn
 
 from fleettune.aggregator.cycle import heirs
 from fleettune.aggregator.halves import Shelf
-from fleettune.aggregator.intake import MAX_WAITING, Intake
+from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
 from fleettune.aggregator.sweep import sweep
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
+from fleettune.model.heap import keep_freed_memory
 from fleettune.store.context import Context, running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import Takeover
@@ -27,15 +28,17 @@ SWEEP_EVERY_S = 5
 MAX_SLOTS = 16
 """More updates at once than this gain nothing: intake is then bound by the processor, not by the store's delay."""
 SLOWEST_BYTES_PER_S = 20_000
+MAX_CONNECTIONS = 384
 
 
 async def run(context: Context, settings: Settings) -> None:
+    keep_freed_memory()
     config = context.base.config
     update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, Codec.EXACT)
-    # A slot holds an update as it travels and as matrices, two on the shelf, two being summed, and four being read.
-    slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (8 * update_bytes)))
+    # For each slot: one as it travels, one as matrices, two on the shelf, two being summed, and eight halves being read.
+    slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (10 * update_bytes)))
     # A device's half is at most half of an update, and is a quarter of that size except under the exact codec.
-    limits = Limits(update_bytes // 2 + 1024, 5 + update_bytes / 8 / SLOWEST_BYTES_PER_S, 2 * MAX_WAITING, idle_s=1)
+    limits = Limits(update_bytes // 2 + 1024, 5 + update_bytes / 8 / SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     async with context.following_ledger() as ledger:
         shelf = Shelf(context, 2 * slots)

@@ -5,5 +5,5 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Settings:
-    budget_mb: int = 128
+    budget_mb: int = 256
     """Memory for updates on their way in. Others wait, unread, on their devices. One is always let in."""

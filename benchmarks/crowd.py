@@ -1,0 +1,100 @@
+"""Thousands of light devices, shared among a few processes, that all begin at one moment."""
+
+import asyncio
+import gc
+import json
+import sys
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+import uvloop
+
+from fleettune.launch.cluster import Cluster
+from fleettune.wire import calls
+from fleettune.wire.identity import Authority
+from tests.support.light import Light, check_in, made_up_half
+from tests.support.rig import Rig
+
+PROCESSES = 4
+
+
+def names(count: int) -> list[str]:
+    return [f"light-{number}" for number in range(count)]
+
+
+@asynccontextmanager
+async def crowd(rig: Rig, count: int, deed: str, **how: float) -> AsyncIterator[Callable[[], Awaitable[Counter]]]:
+    """Yields, once every device has its keys, a function that sets them all off and adds up what they report."""
+    pipe = asyncio.subprocess.PIPE
+    arguments = [[str(rig.file), share, count, deed, how] for share in range(PROCESSES)]
+    processes = [
+        await asyncio.create_subprocess_exec(sys.executable, "-m", __name__, json.dumps(each), stdin=pipe, stdout=pipe)
+        for each in arguments
+    ]
+
+    async def go() -> Counter:
+        outputs = await asyncio.gather(*(process.communicate(b"\n") for process in processes))
+        return sum((Counter(json.loads(output)) for output, _ in outputs), Counter())
+
+    try:
+        for process in processes:
+            await process.stdout.readline()
+        yield go
+    finally:
+        for process in processes:
+            if process.returncode is None:
+                process.kill()
+
+
+async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: float) -> None:
+    await asyncio.sleep(delay_s)
+    reply = await device.insist([device.coordinator], calls.CHECK_IN, check_in(total=3000))
+    tally[reply.WhichOneof("answer")] += 1
+    device.hang_up()
+
+
+async def train(device: Light, cluster: Cluster, tally: Counter, delay_s: float, legs: int, steps: int) -> None:
+    """Each leg is a source of its own, so that legs are alike however long the cycles are."""
+    await asyncio.sleep(delay_s)
+    examples = steps * cluster.recipe.batch
+    for source in range(legs):
+        leg = await device.get_ticket(check_in(total=examples, source=source, later=(legs - 1 - source) * examples))
+        await leg.hand_in(leg.update(await leg.train(steps)))
+        tally["updates"] += 1
+    tally["finished"] += 1
+    device.hang_up()
+
+
+async def barge(device: Light, cluster: Cluster, tally: Counter, delay_s: float) -> None:
+    """Goes straight to a split server and an aggregator with a large message, and stays on the line."""
+    message = made_up_half(range(3), 32, 2, 0.01)[:150_000]
+    await asyncio.sleep(delay_s)
+    for server, call in (("split-1", calls.OPEN), ("aggregator-1", calls.HAND_IN)):
+        response = await device.send(cluster.servers[server].address, call, message)
+        tally[f"{call.name} status {response.status}"] += 1
+
+
+async def _share(file: str, share: int, count: int, deed: str, how: dict) -> None:
+    cluster = Cluster.load(Path(file))
+    authority, coordinators = Authority.load(cluster.authority), cluster.of_role("coordinator")
+    devices = [
+        Light(authority.issue("device", name), coordinators[index % len(coordinators)].address)
+        for index, name in enumerate(names(count)[share::PROCESSES])
+    ]
+    for _ in range(1000):
+        check_in()  # makes the fingerprints beforehand
+    gc.freeze()
+    gc.set_threshold(200_000)  # or collecting takes half of the time
+    print("ready", flush=True)
+    sys.stdin.readline()
+    act, tally, started = {"call_once": call_once, "train": train, "barge": barge}[deed], Counter(), time.process_time()
+    gap_s = how.pop("within_s") / len(devices)
+    await asyncio.gather(*(act(device, cluster, tally, index * gap_s, **how) for index, device in enumerate(devices)))
+    print(json.dumps(tally | Counter(clients_cpu_s=round(time.process_time() - started))))
+
+
+if __name__ == "__main__":
+    uvloop.run(_share(*json.loads(sys.argv[1])))

@@ -1,0 +1,64 @@
+"""A flood of one cluster's devices in the same second, against a calm fleet at the same seats.
+
+python -m benchmarks.flood [DEVICES]
+
+In a night, every device checks in and trains. In a barge, every device skips the coordinator and sends a split server
+and an aggregator a large message. Each run has fresh servers.
+"""
+
+import json
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import uvloop
+
+from benchmarks.crowd import crowd, names
+from tests.support.rig import running_rig
+
+CALM, CALM_LEGS, STEPS = 300, 8, 2
+
+
+async def run(count: int, deed: str, **how: float) -> dict:
+    with tempfile.TemporaryDirectory() as folder:
+        async with running_rig(Path(folder)) as rig, crowd(rig, count, deed, within_s=1, **how) as go:
+            await rig.open_round(names(count))
+            at_rest, before, started = rig.memory_mb(), rig.cpu_s(), time.monotonic()
+            tally = await go()
+            seconds, cpu_s, peak = time.monotonic() - started, rig.cpu_s_since(before), rig.memory_mb("VmHWM")
+            servers = ("split-1", "aggregator-1", "coordinator-1")
+            result = {
+                **tally,
+                "seconds": round(seconds, 1),
+                "updates_per_s": round(tally["updates"] / seconds, 2),
+                "cpu_s": cpu_s,
+                "at_rest_mb": {name: at_rest[name] for name in servers},
+                "peak_mb": {name: peak[name] for name in servers},
+                "trouble": rig.trouble(),
+            }
+    print(count, deed, result, flush=True)
+    return result
+
+
+def memory_ratios(calm: dict, flood: dict) -> dict[str, float]:
+    return {name: round(peak / calm["peak_mb"][name], 2) for name, peak in flood["peak_mb"].items()}
+
+
+async def main(count: int = 12_000) -> None:
+    barges = await run(CALM, "barge"), await run(count, "barge")
+    calm = await run(CALM, "train", legs=CALM_LEGS, steps=STEPS)
+    flood = await run(count, "train", legs=1, steps=STEPS)
+    per_cpu_s = [night["updates"] / night["cpu_s"]["split-1"] for night in (calm, flood)]
+    summary = {
+        "night_memory_ratio": memory_ratios(calm, flood),
+        "barge_memory_ratio": memory_ratios(*barges),
+        "starved": count - flood["finished"],
+        "throughput_ratio": round(flood["updates_per_s"] / calm["updates_per_s"], 2),
+        "throughput_ratio_by_split_cpu": round(per_cpu_s[1] / per_cpu_s[0], 2),
+    }
+    print(json.dumps(summary | {"calm": calm, "flood": flood, "barges": barges}))
+
+
+if __name__ == "__main__":
+    uvloop.run(main(*map(int, sys.argv[1:])))
