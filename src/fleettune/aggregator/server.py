@@ -35,7 +35,7 @@ async def run(context: Context, settings: Settings) -> None:
     keep_freed_memory()
     config = context.base.config
     update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, Codec.EXACT)
-    # For each slot: one as it travels, one as matrices, two on the shelf, two being summed, and eight halves being read.
+    # Updates for each slot: one as it travels, one as matrices, four on the shelf or being summed, eight halves read.
     slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (10 * update_bytes)))
     # A device's half is at most half of an update, and is a quarter of that size except under the exact codec.
     limits = Limits(update_bytes // 2 + 1024, 5 + update_bytes / 8 / SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
