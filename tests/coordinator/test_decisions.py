@@ -122,11 +122,12 @@ def test_a_small_cluster_gets_few_legs_however_many_servers_are_idle():
 
 
 def test_legs_end_with_their_cycle_unless_they_are_slow_or_too_many():
-    quick, slow = Forecast(PLAN, 0.1, 0.05, 400), Forecast(PLAN, 5.0, 0.05, 400)
+    quick, slow = Forecast(PLAN, 0.1, 0.05, 4000), Forecast(PLAN, 5.0, 0.05, 400)
     assert cycles.shortest_leg_s(quick, 2, Recipe(), CALM) == 0
     assert cycles.shortest_leg_s(slow, 2, Recipe(), CALM) > 5 * Recipe().leg_steps
     lengths = [cycles.shortest_leg_s(quick, 40, Recipe(), CROWDED) for _ in range(200)]
     assert 20 <= min(lengths) < 30 < 50 < max(lengths) <= 60
+    assert cycles.shortest_leg_s(quick._replace(steps=200), 40, Recipe(), CROWDED) >= 60
 
 
 def test_a_round_closes_when_all_are_done_or_unheard_or_its_window_ends():

@@ -22,6 +22,7 @@ JOIN_SHARE = 0.25
 LONGEST_LEG_S = 20.0
 """A split server that fails takes a leg's work from each of its devices."""
 LONGEST_BURST_S = 3.0
+FINISHING_ROOM = 3
 
 
 class Traffic(NamedTuple):
@@ -58,6 +59,9 @@ def cycle_s(examples: float, legs: int, step_s: float, recipe: Recipe, traffic: 
 def shortest_leg_s(forecast: Forecast, cycle_s: float, recipe: Recipe, traffic: Traffic) -> float:
     """0 for a leg that ends with its cycle. A device too slow to gain by that gets a whole leg, and lands late."""
     staggered_s = cycle_s * random.uniform(0.5, 1.5) if traffic.is_staggered else 0.0
+    if (finishing_s := forecast.steps * forecast.step_s) <= staggered_s:
+        # Time to spare, so that it finishes. Scraps left on every device would end the night with a flood of updates.
+        staggered_s = max(staggered_s, FINISHING_ROOM * finishing_s)
     if (1 + OVERHEAD_STEPS) * forecast.step_s <= cycle_s:
         return staggered_s
     return max(staggered_s, (min(recipe.leg_steps, forecast.steps) + OVERHEAD_STEPS) * forecast.step_s)
