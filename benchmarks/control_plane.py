@@ -45,7 +45,7 @@ async def cores_over(rig: Rig, seconds: float) -> dict[str, float]:
 
 
 async def check_ins(count: int = 40_000) -> dict:
-    """Each is a device's first of the night: a handshake, a place in a cluster, and a record in the ledger."""
+    """Each is a device's first of the night: a handshake, a Hello, a place in a cluster, and a record in the ledger."""
     async with fresh(coordinator=2) as rig, crowd(rig, count, "call_once", within_s=45) as go:
         await rig.open_round(names(count))
         before, started = rig.cpu_s(), time.monotonic()

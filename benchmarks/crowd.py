@@ -14,11 +14,15 @@ import uvloop
 
 from fleettune.launch.cluster import Cluster
 from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority
 from tests.support.light import Light, check_in, made_up_half
 from tests.support.rig import Rig
 
 PROCESSES = 4
+
+_dialling = asyncio.Semaphore(32)
+"""A handshake costs the client as much as the server. With too many begun, the client would be what is measured."""
 
 
 def names(count: int) -> list[str]:
@@ -51,6 +55,8 @@ async def crowd(rig: Rig, count: int, deed: str, **how: float) -> AsyncIterator[
 
 async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: float) -> None:
     await asyncio.sleep(delay_s)
+    async with _dialling:
+        await device.insist([device.coordinator], calls.HELLO, pb.HelloRequest())
     reply = await device.insist([device.coordinator], calls.CHECK_IN, check_in(total=3000))
     tally[reply.WhichOneof("answer")] += 1
     device.hang_up()
