@@ -30,7 +30,8 @@ class BadTensor(ValueError):
     """Bytes that are not a finite tensor of the expected shape."""
 
 
-_LEVELS = {Codec.HALF: 32767, Codec.INT8: 127, Codec.INT4: 7}
+_BITS = {Codec.INT8: 8, Codec.INT4: 4}
+_HALF_LEVELS = 32767
 _SIGNS = np.array([1 - 2 * (0x9E3779B97F4A7C15 >> bit & 1) for bit in range(BLOCK)])
 _ROTATION = (_SIGNS[:, None] * reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 6) / 8).astype(np.float32)
 _ROTATION_BACK = _ROTATION.T.copy()
@@ -81,7 +82,7 @@ def _decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> F
 
 
 def _encode_half(rows: Floats) -> bytes:
-    scales = np.maximum(np.abs(rows).max(axis=1, keepdims=True) / _LEVELS[Codec.HALF], np.float32(1e-30))
+    scales = np.maximum(np.abs(rows).max(axis=1, keepdims=True) / _HALF_LEVELS, np.float32(1e-30))
     return scales.astype("<f4").tobytes() + np.rint(rows / scales).astype("<i2").tobytes()
 
 
@@ -94,16 +95,9 @@ def _encode_blocks(rows: Floats, codec: Codec) -> bytes:
     if rows.shape[1] % BLOCK:
         rows = np.pad(rows, ((0, 0), (0, -rows.shape[1] % BLOCK)))
     blocks = np.ascontiguousarray(rows).reshape(-1, BLOCK)
-    data = kernels.fastest.encode_blocks(blocks, _ROTATION, _LEVELS[codec])
-    if codec == Codec.INT8:
-        return data
-    levels = np.frombuffer(data, np.int8, offset=2 * len(blocks)).reshape(-1, 2, BLOCK // 2)
-    return data[: 2 * len(blocks)] + (levels[:, 0] & 15 | levels[:, 1] << 4).tobytes()
+    return kernels.fastest.encode_blocks(blocks, _ROTATION, _BITS[codec])
 
 
 def _decode_blocks(data: bytes, rows: int, width: int, codec: Codec) -> Floats:
-    if codec == Codec.INT4:
-        scales = 2 * rows * math.ceil(width / BLOCK)
-        pairs = np.frombuffer(data, np.int8, offset=scales).reshape(-1, BLOCK // 2)
-        data = data[:scales] + np.hstack([pairs << 4 >> 4, pairs >> 4]).tobytes()
-    return np.ascontiguousarray(kernels.fastest.decode_blocks(data, _ROTATION_BACK).reshape(rows, -1)[:, :width])
+    blocks = kernels.fastest.decode_blocks(data, _ROTATION_BACK, _BITS[codec])
+    return np.ascontiguousarray(blocks.reshape(rows, -1)[:, :width])

@@ -14,6 +14,7 @@ class Graph(NamedTuple):
     """What a layer's backward pass needs from its forward pass."""
 
     layout: Layout
+    heads: Heads
     input_TD: Floats
     qkv: Sequence[Floats]
     attended: Floats
@@ -29,8 +30,8 @@ class Layer:
 
         def group(gain_D: Floats | None, *names: str) -> Group:
             keys = [(index, name) for name in names]
-            projections = [Projection(key, start.frozen(*key, run.fold), base.bias(*key), trained[key]) for key in keys]
-            return Group(None if gain_D is None else Norm(gain_D, config.norm_epsilon), projections)
+            projections = (Projection(key, start.frozen(*key, run.fold), base.bias(*key), trained[key]) for key in keys)
+            return Group(None if gain_D is None else Norm(gain_D, config.norm_epsilon), tuple(projections))
 
         self._qkv, self._out = group(base.attention_norm(index), "q", "k", "v"), group(None, "o")
         self._mlp = group(base.mlp_norm(index), "gate", "up", "down")
@@ -38,17 +39,17 @@ class Layer:
 
     def forward(self, input_TD: Floats, layout: Layout) -> tuple[Floats, Graph]:
         qkv, residual_TD, saved_qkv = self._into_attention(input_TD, layout)
-        attended = self._run.attend(qkv, self._heads(layout))
+        attended = self._run.attend(qkv, heads := self._heads(layout))
         [middle_TD], saved_out = self._run.project(self._out, attended, residual_TD)
         output_TD, saved_mlp = self._run.mlp(self._mlp, middle_TD)
-        return output_TD, Graph(layout, input_TD, qkv, attended, middle_TD, (saved_qkv, saved_out, saved_mlp))
+        return output_TD, Graph(layout, heads, input_TD, qkv, attended, middle_TD, (saved_qkv, saved_out, saved_mlp))
 
     def backward(self, graph: Graph, gradient_TD: Floats, into: Adapter) -> Floats:
         """Uses up the graph, writes its factors' gradients, and returns the input's."""
         _, saved_out, saved_mlp = graph.saved
         middle_TD = self._run.mlp_gradient(self._mlp, graph.middle_TD, saved_mlp, gradient_TD, into)
         attended = self._run.project_gradient(self._out, graph.attended, saved_out, [middle_TD], into, None, True)
-        qkv = self._run.attend_gradient(graph.qkv, self._heads(graph.layout), attended)
+        qkv = self._run.attend_gradient(graph.qkv, graph.heads, attended)
         return self._back_from_attention(graph, qkv, middle_TD, into)
 
     def _heads(self, layout: Layout) -> Heads:

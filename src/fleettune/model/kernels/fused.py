@@ -49,8 +49,8 @@ class Fused:
         return Folded(self._operand(matrix_OI, turned=False), self._operand(matrix_OI, turned=True))
 
     def project(self, group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], bytes]:
-        outputs = tuple(self._empty(len(x), each.trained.b_RO.shape[1]) for each in group.projections)
-        return outputs, self._native.project(_flatten(group), x, start, outputs)
+        outputs = tuple([self._empty(len(x), each.trained.b_RO.shape[1]) for each in group.projections])
+        return outputs, self._native.project(group, x, start, outputs)
 
     def project_gradient(
         self,
@@ -63,15 +63,15 @@ class Fused:
         wanted: bool,
     ) -> Floats:
         out = self._empty(*x.shape) if wanted else None
-        self._native.project_gradient(_flatten(group, into), x, saved, tuple(gradients), start, out)
+        self._native.project_gradient((group, into), x, saved, tuple(gradients), start, out)
         return x[:0] if out is None else out
 
     def mlp(self, group: Group, x_TD: Floats) -> tuple[Floats, bytes]:
         out_TD = self._empty(*x_TD.shape)
-        return out_TD, self._native.mlp(_flatten(group), x_TD, out_TD)
+        return out_TD, self._native.mlp(group, x_TD, out_TD)
 
     def mlp_gradient(self, group: Group, x_TD: Floats, saved: bytes, gradient_TD: Floats, into: Adapter) -> Floats:
-        self._native.mlp_gradient(_flatten(group, into), x_TD, saved, gradient_TD, out_TD := self._empty(*x_TD.shape))
+        self._native.mlp_gradient((group, into), x_TD, saved, gradient_TD, out_TD := self._empty(*x_TD.shape))
         return out_TD
 
     def attend(self, qkv: Sequence[Floats], heads: Heads) -> Floats:
@@ -87,10 +87,9 @@ class Fused:
         self._native.predict(self._head(head), hidden_AD, mean_row_AD, log_sum_exp_A)
         return mean_row_AD, log_sum_exp_A
 
-    def decode_blocks(self, data: bytes, rotation: Floats) -> Floats:
-        self._native.decode_blocks(
-            data, rotation, blocks := self._empty(len(data) // (2 + len(rotation)), len(rotation))
-        )
+    def decode_blocks(self, data: bytes, rotation: Floats, bits: int) -> Floats:
+        blocks = self._empty(len(data) // (2 + len(rotation) * bits // 8), len(rotation))
+        self._native.decode_blocks(data, rotation, bits, blocks)
         return blocks
 
     def _ready_head(self, head: Weight) -> tuple[Floats, Floats, Floats | None]:
@@ -109,11 +108,3 @@ class Fused:
         """Starts on a cache line, which numpy's own arrays do not: a vector that straddles two costs two loads."""
         memory = np.empty(rows * columns + _WIDEST_VECTOR, np.float32)
         return np.ndarray((rows, columns), np.float32, memory, 4 * self._native.misalignment(memory))
-
-
-def _flatten(group: Group, into: Adapter | None = None) -> tuple:
-    parts = []
-    for key, frozen, bias_O, trained in group.projections:
-        assert isinstance(frozen, Folded)
-        parts.append((frozen.matrix_IO, bias_O, *trained, *into[key]) if into else (frozen.matrix_OI, bias_O, *trained))
-    return *(group.norm or (None, 0.0)), *parts

@@ -17,7 +17,7 @@ class Group(NamedTuple):
     """Projections that work together, and the RMS norm before them."""
 
     norm: Norm | None
-    projections: Sequence[Projection]
+    projections: tuple[Projection, ...]
 
 
 class Heads(NamedTuple):
@@ -72,8 +72,8 @@ class Kernels(Protocol):
     ) -> None:
         """Blends the gradient's square into its running mean, and steps by the gradient over that mean's root."""
 
-    def encode_blocks(self, blocks: Floats, rotation: Floats, top_level: int) -> bytes:
-        """Each rotated block's scale as a bfloat16, and then each value as an int8 of at most `top_level`."""
+    def encode_blocks(self, blocks: Floats, rotation: Floats, bits: int) -> bytes:
+        """Each rotated block's scale as a bfloat16, and then the levels. At 4 bits, a block's halves share bytes."""
 
-    def decode_blocks(self, data: bytes, rotation: Floats) -> Floats:
+    def decode_blocks(self, data: bytes, rotation: Floats, bits: int) -> Floats:
         """The blocks, scaled back and then rotated."""

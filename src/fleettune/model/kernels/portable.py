@@ -118,17 +118,22 @@ def adam_step(values: Floats, gradient: Floats, mean_square: Floats, blend: floa
     values -= rate * (gradient / (np.sqrt(mean_square) + epsilon))
 
 
-def encode_blocks(blocks: Floats, rotation: Floats, top_level: int) -> bytes:
+def encode_blocks(blocks: Floats, rotation: Floats, bits: int) -> bytes:
     blocks = blocks @ rotation
-    scales = np.maximum(np.abs(blocks).max(axis=1, keepdims=True) / top_level, np.float32(1e-30))
+    scales = np.maximum(np.abs(blocks).max(axis=1, keepdims=True) / (2 ** (bits - 1) - 1), np.float32(1e-30))
     upper_bits = (scales.view(np.uint32) + 0xFFFF) >> 16  # rounded up, so that no level overflows
-    levels = np.rint(blocks / (upper_bits << 16).view(np.float32))
-    return upper_bits.astype("<u2").tobytes() + levels.astype(np.int8).tobytes()
+    levels = np.rint(blocks / (upper_bits << 16).view(np.float32)).astype(np.int8)
+    if bits == 4:
+        low, high = np.hsplit(levels, 2)
+        levels = low & 15 | high << 4
+    return upper_bits.astype("<u2").tobytes() + levels.tobytes()
 
 
-def decode_blocks(data: bytes, rotation: Floats) -> Floats:
-    upper_bits = np.frombuffer(data, "<u2", len(data) // (2 + len(rotation)))
+def decode_blocks(data: bytes, rotation: Floats, bits: int) -> Floats:
+    upper_bits = np.frombuffer(data, "<u2", len(data) // (2 + len(rotation) * bits // 8))
     levels = np.frombuffer(data, np.int8, offset=upper_bits.nbytes).reshape(len(upper_bits), -1)
+    if bits == 4:
+        levels = np.hstack([levels << 4 >> 4, levels >> 4])
     return levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None] @ rotation
 
 

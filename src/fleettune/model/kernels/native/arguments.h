@@ -53,35 +53,50 @@ static int several(PyObject *tuple, void *matrices) {
     return 1;
 }
 
-/* (weight, bias, a, b), and for a backward pass also where the gradients of a and b go. That pass gives the weight
-   transposed, so that both read their own copy from start to end. */
-static int projection(PyObject *tuple, Projection *p) {
+/* A `Projection`. A backward pass, which has a dictionary to write gradients `into`, takes the other frozen copy. */
+static int projection(PyObject *tuple, PyObject *into, Projection *p) {
+    PyObject *key, *frozen[2];
     *p = (Projection){NONE};
-    PARSE(tuple, "O&O&O&O&|O&O&", readable, &p->weight, readable, &p->bias, readable, &p->a, readable, &p->b, writable,
-          &p->a_gradient, writable, &p->b_gradient);
+    PARSE(tuple, "O(OO)O&(O&O&)", &key, &frozen[0], &frozen[1], readable, &p->bias, readable, &p->a, readable, &p->b);
+    if (!readable(frozen[into != NULL], &p->weight)) return 0;
+    if (into) {
+        PyObject *gradients = PyDict_GetItem(into, key);
+        REQUIRE(gradients);
+        PARSE(gradients, "O&O&", writable, &p->a_gradient, writable, &p->b_gradient);
+    }
     const Index outputs = outputs_of(p), inputs = inputs_of(p), rank = p->a.rows;
-    REQUIRE(p->a_gradient.values ? is_operand(p->weight, inputs, outputs) : is_operand(p->weight, outputs, inputs));
-    p->weight.columns = operand_depth(p->a_gradient.values ? outputs : inputs);
+    REQUIRE(into ? is_operand(p->weight, inputs, outputs) : is_operand(p->weight, outputs, inputs));
+    p->weight.columns = operand_depth(into ? outputs : inputs);
     REQUIRE(outputs % LANES == 0 && inputs % LANES == 0 && (!p->bias.values || has_shape(p->bias, 1, outputs)));
     REQUIRE(rank > 0 && has_shape(p->a, rank, inputs) && has_shape(p->b, rank, outputs));
-    REQUIRE(!p->a_gradient.values || (alike(p->a_gradient, p->a) && alike(p->b_gradient, p->b)));
+    REQUIRE(!into || (alike(p->a_gradient, p->a) && alike(p->b_gradient, p->b)));
     return 1;
 }
 
-/* (gain, epsilon, one to three projections) */
-static int group_of(PyObject *tuple, void *address) {
-    Group *group = address;
-    Matrix gain;
-    PyObject *parts[3];
-    PARSE(tuple, "O&fO|OO", readable, &gain, &group->norm.epsilon, &parts[0], &parts[1], &parts[2]);
+/* A `Group` of one to three. */
+static int group_of(PyObject *tuple, PyObject *into, Group *group) {
+    Matrix gain = NONE;
+    PyObject *norm, *parts;
+    PARSE(tuple, "OO!", &norm, &PyTuple_Type, &parts);
+    if (norm != Py_None) PARSE(norm, "O&f", readable, &gain, &group->norm.epsilon);
     group->norm.gain = gain.values;
-    group->count = PyTuple_Size(tuple) - 2;
+    group->count = PyTuple_Size(parts);
+    REQUIRE(1 <= group->count && group->count <= 3);
     for (Index i = 0; i < group->count; i++)
-        if (!projection(parts[i], &group->projections[i])) return 0;
+        if (!projection(PyTuple_GetItem(parts, i), into, &group->projections[i])) return 0;
     group->errands = (Errands){0};
     for (Index i = 0; i < group->count; i++) group->projections[i].errands = &group->errands;
     REQUIRE(!gain.values || has_shape(gain, 1, inputs_of(group->projections)));
     return 1;
+}
+
+static int forward_group(PyObject *tuple, void *group) { return group_of(tuple, NULL, group); }
+
+/* (group, into) */
+static int backward_group(PyObject *pair, void *group) {
+    PyObject *tuple, *into;
+    PARSE(pair, "OO!", &tuple, &PyDict_Type, &into);
+    return group_of(tuple, into, group);
 }
 
 /* Fills in the heads' counts and longest, if the two tuples describe q and k exactly. */
@@ -97,12 +112,6 @@ static int count_positions(Heads *heads, PyObject *keys, PyObject *queries, Matr
     }
     REQUIRE(q.rows == 0 && k.rows == 0);
     return 1;
-}
-
-static bool wants_gradients(const Group *group) {
-    for (Index i = 0; i < group->count; i++)
-        if (!group->projections[i].a_gradient.values) return false;
-    return true;
 }
 
 /* Whether each of the group's projections takes x to its own one of these. */

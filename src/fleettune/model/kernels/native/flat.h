@@ -33,30 +33,37 @@ INLINE uint16_t quantize(const float *restrict block, float top_level, int8_t *r
     return scale;
 }
 
-static void encode_blocks(Matrix blocks, Matrix rotation, float top_level, char *data) {
+static void encode_blocks(Matrix blocks, Matrix rotation, int bits, char *data) {
     float turned[AT_ONCE * CODED] ALIGNED;
-    int8_t *levels = (int8_t *)data + 2 * blocks.rows;
+    int8_t *next = (int8_t *)data + 2 * blocks.rows, levels[CODED];
     for (Index first = 0; first < blocks.rows; first += AT_ONCE) {
         Index count = LESSER(AT_ONCE, blocks.rows - first);
         multiply(rows_of(blocks, first, count), rotation, NONE, dense(turned, count, CODED), NULL);
         for (Index i = 0; i < count; i++) {
-            uint16_t scale = quantize(turned + i * CODED, top_level, levels + (first + i) * CODED);
+            uint16_t scale = quantize(turned + i * CODED, (1 << (bits - 1)) - 1, levels);
+            if (bits == 8) memcpy(next, levels, CODED);
+            for (int j = 0; j < CODED / 2 && bits == 4; j++) next[j] = (levels[j] & 15) | levels[CODED / 2 + j] * 16;
+            next += CODED * bits / 8;
             memcpy(data + 2 * (first + i), &scale, 2);
         }
     }
 }
 
-static void decode_blocks(const char *data, Matrix rotation, Matrix blocks) {
+static void decode_blocks(const char *data, Matrix rotation, int bits, Matrix blocks) {
     float turned[AT_ONCE * CODED] ALIGNED;
-    const int8_t *levels = (const int8_t *)data + 2 * blocks.rows;
+    const int8_t *next = (const int8_t *)data + 2 * blocks.rows;
+    int8_t halves[CODED];
     for (Index first = 0; first < blocks.rows; first += AT_ONCE) {
         Index count = LESSER(AT_ONCE, blocks.rows - first);
         for (Index i = 0; i < count; i++) {
             uint16_t scale;
             memcpy(&scale, data + 2 * (first + i), 2);
+            for (int j = 0; j < CODED / 2 && bits == 4; j++)
+                halves[j] = (int8_t)(next[j] * 16) >> 4, halves[CODED / 2 + j] = next[j] >> 4;
+            const int8_t *levels = bits == 8 ? next : halves;
+            next += CODED * bits / 8;
 #pragma omp simd
-            for (int j = 0; j < CODED; j++)
-                turned[i * CODED + j] = levels[(first + i) * CODED + j] * float_of((uint32_t)scale << 16);
+            for (int j = 0; j < CODED; j++) turned[i * CODED + j] = levels[j] * float_of((uint32_t)scale << 16);
         }
         multiply(dense(turned, count, CODED), rotation, NONE, rows_of(blocks, first, count), NULL);
     }

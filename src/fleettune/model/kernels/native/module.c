@@ -40,7 +40,7 @@
 KERNEL(project) {
     Group group;
     Matrix x, start, outputs[3];
-    PARSE(arguments, "O&O&O&O&", group_of, &group, readable, &x, readable, &start, several, outputs);
+    PARSE(arguments, "O&O&O&O&", forward_group, &group, readable, &x, readable, &start, several, outputs);
     REQUIRE(maps(&group, x, outputs) && (!start.values || (group.count == 1 && alike(start, outputs[0]))));
     PyObject *saved = new_memory(group_saves(&group, x, false));
     float *into = saved ? floats_in(saved) : NULL;
@@ -51,10 +51,10 @@ KERNEL(project_gradient) {
     Group group;
     Matrix x, gradients[3], start, out;
     PyObject *saved;
-    PARSE(arguments, "O&O&SO&O&O&", group_of, &group, readable, &x, &saved, several, gradients, readable, &start,
+    PARSE(arguments, "O&O&SO&O&O&", backward_group, &group, readable, &x, &saved, several, gradients, readable, &start,
           writable, &out);
     REQUIRE(maps(&group, x, gradients) && (!start.values || alike(start, x)) && (!out.values || alike(out, x)));
-    REQUIRE(wants_gradients(&group) && PyBytes_Size(saved) == bytes_for(group_saves(&group, x, false)));
+    REQUIRE(PyBytes_Size(saved) == bytes_for(group_saves(&group, x, false)));
     float *from = floats_in(saved);
     RUN(NOTHING, group_scratch(&group, true), project_gradient(&group, x, gradients, start, out, from, scratch));
 }
@@ -62,7 +62,7 @@ KERNEL(project_gradient) {
 KERNEL(mlp) {
     Group group;
     Matrix x, out;
-    PARSE(arguments, "O&O&O&", group_of, &group, readable, &x, writable, &out);
+    PARSE(arguments, "O&O&O&", forward_group, &group, readable, &x, writable, &out);
     REQUIRE(is_mlp(&group, x) && alike(out, x));
     PyObject *saved = new_memory(group_saves(&group, x, true));
     float *into = saved ? floats_in(saved) : NULL;
@@ -73,9 +73,9 @@ KERNEL(mlp_gradient) {
     Group group;
     Matrix x, gradient, out;
     PyObject *saved;
-    PARSE(arguments, "O&O&SO&O&", group_of, &group, readable, &x, &saved, readable, &gradient, writable, &out);
+    PARSE(arguments, "O&O&SO&O&", backward_group, &group, readable, &x, &saved, readable, &gradient, writable, &out);
     REQUIRE(is_mlp(&group, x) && alike(gradient, x) && alike(out, x));
-    REQUIRE(wants_gradients(&group) && PyBytes_Size(saved) == bytes_for(group_saves(&group, x, true)));
+    REQUIRE(PyBytes_Size(saved) == bytes_for(group_saves(&group, x, true)));
     float *from = floats_in(saved);
     RUN(NOTHING, group_scratch(&group, true), mlp_gradient(&group, x, gradient, out, from, scratch));
 }
@@ -158,21 +158,23 @@ KERNEL(adam_step) {
 
 KERNEL(encode_blocks) {
     Matrix blocks, rotation;
-    float top_level;
-    PARSE(arguments, "O&O&f", readable, &blocks, readable, &rotation, &top_level);
-    REQUIRE(blocks.columns == CODED && has_shape(rotation, CODED, CODED));
-    PyObject *data = PyBytes_FromStringAndSize(NULL, blocks.rows * (2 + CODED));
+    int bits;
+    PARSE(arguments, "O&O&i", readable, &blocks, readable, &rotation, &bits);
+    REQUIRE(blocks.columns == CODED && has_shape(rotation, CODED, CODED) && (bits == 4 || bits == 8));
+    PyObject *data = PyBytes_FromStringAndSize(NULL, blocks.rows * (2 + CODED * bits / 8));
     char *into = data ? PyBytes_AsString(data) : NULL;
-    RUN(data, 0, encode_blocks(blocks, rotation, top_level, into));
+    RUN(data, 0, encode_blocks(blocks, rotation, bits, into));
 }
 
 KERNEL(decode_blocks) {
     const char *data;
     Py_ssize_t size;
     Matrix rotation, blocks;
-    PARSE(arguments, "y#O&O&", &data, &size, readable, &rotation, writable, &blocks);
-    REQUIRE(blocks.columns == CODED && size == blocks.rows * (2 + CODED) && has_shape(rotation, CODED, CODED));
-    RUN(NOTHING, 0, decode_blocks(data, rotation, blocks));
+    int bits;
+    PARSE(arguments, "y#O&iO&", &data, &size, readable, &rotation, &bits, writable, &blocks);
+    REQUIRE(blocks.columns == CODED && has_shape(rotation, CODED, CODED) && (bits == 4 || bits == 8));
+    REQUIRE(size == blocks.rows * (2 + CODED * bits / 8));
+    RUN(NOTHING, 0, decode_blocks(data, rotation, bits, blocks));
 }
 
 /* How many floats to skip to reach the start of a cache line. */
