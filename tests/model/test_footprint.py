@@ -5,7 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from fleettune.model import footprint
+from fleettune.model import footprint, kernels
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack, unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Layout
@@ -40,10 +40,27 @@ def packed_version(config, layers):
     return pack(of_layers(initial_adapter(config, VERSION_RANK), layers), VERSION_CODEC)
 
 
-@pytest.mark.parametrize(("cut", "rank", "examples"), [(1, 4, 2), (1, 4, 8), (2, 8, 16), (2, 32, 4)])
+plans = pytest.mark.parametrize(("cut", "rank", "examples"), [(1, 4, 2), (1, 4, 8), (2, 8, 16), (2, 32, 4)])
+
+
+@plans
 def test_a_device_peaks_where_the_planner_expects(folder, build, cut, rank, examples):
     if build != "numpy" and folder != SMALL_MODEL:
         pytest.skip("a large model runs on numpy whatever the build")
+    estimate, peak = device_estimate_and_peak(folder, cut, rank, examples, exact=True)
+    assert estimate == pytest.approx(peak, rel=0.1)
+
+
+@plans
+@pytest.mark.parametrize("name", kernels.NARROW_BUILDS)
+@pytest.mark.parametrize("folder", ["kept in memory"], indirect=True)
+def test_narrow_kernels_need_no_more(folder, monkeypatch, name, cut, rank, examples):
+    monkeypatch.setattr(kernels, "narrow", kernels.NARROW_BUILDS[name][0])
+    estimate, peak = device_estimate_and_peak(folder, cut, rank, examples, exact=False)
+    assert peak < 1.1 * estimate
+
+
+def device_estimate_and_peak(folder, cut, rank, examples, exact):
     base = BaseModel(folder)
     config, data = base.config, packed_version(base.config, range(cut))
     batch = Batch.of(random_examples(config, examples, lengths=(30, 80)))
@@ -51,16 +68,14 @@ def test_a_device_peaks_where_the_planner_expects(folder, build, cut, rank, exam
     before = held()
     tracemalloc.reset_peak()
     version = unpack(data, config, range(cut), VERSION_RANK, VERSION_CODEC)
-    half = DeviceHalf(base, version, cut, rank, 1e-3)
+    half = DeviceHalf(base, version, cut, rank, 1e-3, exact)
     for _ in range(2):
         hidden_TD = half.forward(batch)
         half.loss(Prediction(rows_AD, rows_AD, rows_AD[:, 0]))
         half.backward(hidden_TD)
     pack(half.change(), VERSION_CODEC)
     peak = tracemalloc.get_traced_memory()[1] - before
-    assert footprint.device_bytes(config, cut, rank, VERSION_RANK, batch.layout.positions) == pytest.approx(
-        peak, rel=0.1
-    )
+    return footprint.device_bytes(config, cut, rank, VERSION_RANK, batch.layout.positions), peak
 
 
 @pytest.mark.parametrize("cut", [1, 2])

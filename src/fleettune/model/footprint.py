@@ -1,4 +1,7 @@
-"""What a leg costs in memory and arithmetic, from the model's shape alone. Tests hold these to measurements."""
+"""What a leg costs in memory and arithmetic, from the model's shape alone. Tests hold these to measurements.
+
+The bytes are for float32. Narrow kernels need less for a graph and a version, but no planner knows who has them.
+"""
 
 import math
 

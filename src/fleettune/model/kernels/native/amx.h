@@ -52,7 +52,7 @@ INLINE void sum_tiles(const Product *products, int count, Matrix start, Matrix o
             if (tall) {
                 TILE(loadd, 3, TILE_AT(p->b, k, j));
             } else {
-                TILE(stream_loadd, 3, TILE_AT(p->a, i, k));
+                TILE(loadd, 3, TILE_AT(p->a, i, k));
             }
             EACH_SUM(ADD)
             const float *errand = take_errand(p->errands, FETCHES);
