@@ -20,7 +20,7 @@ from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.state import Answer, Leg
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
 MAX_WAITING = 96
@@ -44,7 +44,7 @@ class Intake:
     @asynccontextmanager
     async def admit(self, device: str, call: Call) -> AsyncIterator[None]:
         if device in self.arriving or len(self.arriving) >= MAX_WAITING:
-            raise TryAgain("the aggregator is busy")
+            raise Crowded("the aggregator is busy")
         self.arriving.add(device)
         try:
             async with self._readers:

@@ -16,6 +16,8 @@ from fleettune.store.presence import Member
 
 HAND_IN_S = 1.0
 """How long after its end a leg is still taken to hold its seat."""
+HAND_IN_CYCLES = 3
+"""The same for a leg that no cycle waits for. So if the aggregators fall behind, seating slows to their pace."""
 LIGHT_SEATS = 0.75
 """The share of a server's seats that may go to legs too slow to keep it busy, while quicker ones wait."""
 
@@ -67,7 +69,7 @@ class Floor:
             table = floor.tables.get(seating.server)
             if (
                 table
-                and now < leg.ends + HAND_IN_S
+                and now < leg.ends + (HAND_IN_S if leg.ends == leg.due else HAND_IN_CYCLES * seating.cycle_s)
                 and table.server.boot == seating.server_boot
                 and seating.device not in waiting
             ):

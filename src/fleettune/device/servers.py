@@ -4,7 +4,7 @@ import logging
 import random
 import time
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
 from fleettune.wire import calls
@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 TIMEOUT_S = 8.0
 LONGEST_TIMEOUT_S = 600.0
 LONGEST_PAUSE_S = 10.0
-FIRST_CROWD_PAUSE_S, LONGEST_CROWD_PAUSE_S = 4.0, 30.0
+LONGEST_CROWD_PAUSE_S = 30.0
 KEEP_LINE_S = 8.0
 COMPLAIN_AFTER = 6
 
@@ -42,13 +42,16 @@ class Servers:
         return self._ask_coordinator(calls.FETCH, request, TIMEOUT_S)
 
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str], sending_s: float) -> pb.HandInReply:
-        failures = 0
+        failures, crowd_pauses = 0, _crowd_pauses(first_s=0.25)
         while True:
-            for address in aggregators:
+            # The owner first, which spares it reading the update back from the store.
+            for address in [*aggregators[:1], *random.sample(aggregators[1:], len(aggregators[1:]))]:
                 try:
                     return self._link.call(address, calls.HAND_IN, request, 2 * sending_s + _timeout_s(failures))
                 except TryAgain as error:
                     log.debug("no answer to the update: %s", error)
+                    if isinstance(error, Crowded):
+                        self.rest(next(crowd_pauses))
             self.back_off(failures)
             if failures % 2:
                 with suppress(Refused):  # only an aggregator's refusal answers an update
@@ -68,7 +71,7 @@ class Servers:
         self.rest(random.uniform(0.5, 1) * min(0.2 * 2 ** min(failures, 10), LONGEST_PAUSE_S))
 
     def _ask_coordinator(self, call: Call[Request, Reply], request: Request, hold_s: float) -> Reply:
-        failures, crowd_pause_s = 0, FIRST_CROWD_PAUSE_S
+        failures, crowd_pauses = 0, _crowd_pauses(first_s=4.0)
         while True:
             for _ in self._coordinators:
                 address = self._coordinators[self._turn % len(self._coordinators)]
@@ -78,12 +81,18 @@ class Servers:
                     log.debug("no answer to %s: %s", call.name, error)
                     self._turn += 1
                     if isinstance(error, Crowded):
-                        self.rest(random.uniform(0, crowd_pause_s))
-                        crowd_pause_s = min(2 * crowd_pause_s, LONGEST_CROWD_PAUSE_S)
+                        self.rest(next(crowd_pauses))
             if failures == COMPLAIN_AFTER:
                 log.warning("No coordinator answers at %s. Still trying.", ", ".join(self._coordinators))
             self.back_off(failures)
             failures += 1
+
+
+def _crowd_pauses(first_s: float) -> Iterator[float]:
+    longest_s = first_s
+    while True:
+        yield random.uniform(0, longest_s)
+        longest_s = min(2 * longest_s, LONGEST_CROWD_PAUSE_S)
 
 
 def _timeout_s(failures: int) -> float:

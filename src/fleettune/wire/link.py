@@ -12,7 +12,7 @@ from fleettune.wire.connection import Connection, Response
 from fleettune.wire.identity import Credentials, dns_name
 from fleettune.wire.refusals import Crowded, Refused, TryAgain
 
-_OK, _FAILED_PRECONDITION = 0, 9
+_OK, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION = 0, 8, 9
 
 
 class Link(Protocol):
@@ -37,11 +37,11 @@ class GrpcLink:
                 return call.reply.FromString(response.message)
             if response.status == _FAILED_PRECONDITION:
                 raise Refused.parse(response.details)
-            trouble = response.details
+            failure, trouble = Crowded if response.status == _RESOURCE_EXHAUSTED else TryAgain, response.details
         except (OSError, DecodeError) as error:
-            trouble = str(error)
+            failure, trouble = TryAgain, str(error)
         self._close(call.role)
-        raise TryAgain(f"{call.role} at {address}: {trouble}")
+        raise failure(f"{call.role} at {address}: {trouble}")
 
     def hang_up(self) -> None:
         for role in list(self._connections):

@@ -41,4 +41,4 @@ class TryAgain(Exception):
 
 
 class Crowded(TryAgain):
-    """The server is up, but has as many connections as it will take. Calling again soon would only add to the crowd."""
+    """The server is up, but has as many callers as it will take. Calling again soon would only add to the crowd."""

@@ -15,7 +15,7 @@ from fleettune.errors import UserError
 from fleettune.wire import meters
 from fleettune.wire.calls import Call
 from fleettune.wire.identity import Credentials
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
@@ -155,7 +155,9 @@ def _answerer(call: Call, handler: Handler, admit: Admission, read_s: float) -> 
             context.set_details(str(refusal))
         except TryAgain as delay:
             meter.delays.inc()
-            context.set_code(grpc.StatusCode.UNAVAILABLE)
+            context.set_code(
+                grpc.StatusCode.RESOURCE_EXHAUSTED if isinstance(delay, Crowded) else grpc.StatusCode.UNAVAILABLE
+            )
             context.set_details(str(delay))
         return b""
 
