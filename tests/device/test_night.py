@@ -67,7 +67,7 @@ async def test_losing_every_reply_once_changes_nothing(tmp_path):
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         await servers.open_round(["a"])
-        await night(servers.device("a", sums(40), Meddler(servers.link("a"), lose_once)))
+        await night(servers.device("a", sums(5 * servers.recipe.batch), Meddler(servers.link("a"), lose_once)))
 
         assert {name for name, _ in lost} == {"Hello", "Open", "Forward", "Backward", "Close", "HandIn"}
         assert not history(servers, "a", "abandoned", "refused")

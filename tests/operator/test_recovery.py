@@ -1,7 +1,9 @@
 """Going back: to an older version, and to a backup."""
 
 import json
+import os
 import shutil
+import signal
 
 from fleettune.device.trainer import Trainer
 from tests.support.servers import sums
@@ -75,12 +77,15 @@ def test_a_device_that_trained_after_the_backup_goes_on_and_a_revoked_one_stays_
 
 
 def test_an_acknowledged_update_that_the_backup_lacks_is_reported_and_trained_again(tmp_path):
-    with running_site(tmp_path, "recipe.leg_steps=200") as site:
+    with running_site(tmp_path) as site:
         site.write("a/1.jsonl", 1600)
         site.device("a")
+        aggregator = json.loads(site.page("aggregator-1", "/health"))["pid"]
+        os.kill(aggregator, signal.SIGSTOP)
         site.run("open")
-        until(lambda: site.history("a", "handed"))
+        until(lambda: site.history("a", "sent"))
         site.run("close")  # so the leg's update is carried, and stays unmerged
+        os.kill(aggregator, signal.SIGCONT)
         until(lambda: site.history("a", "acked"))
         carried = site.history("a", "acked")[-1]
         assert carried["carried"]

@@ -88,8 +88,8 @@ def test_noise_is_not_worse_but_a_steady_rise_is():
 
 
 def test_a_newest_version_that_the_backup_lacks_gives_way_to_the_last_that_it_has():
-    kept = {night: ledger.Version(10 * night, night, f"w{night}", f"c{night}", 32) for night in (1, 2, 3)}
+    kept = {night: ledger.Version(10 * night, night, f"w{night}", 32) for night in (1, 2, 3)}
     state = ledger.State(sequence=40, clusters={"c1": (cluster := ledger.Cluster(b"", kept[3], kept=kept))})
     recovery.do_without(state, {"w3"})
-    assert cluster.head == ledger.Version(40, 4, "w2", "", 32)
+    assert cluster.head == ledger.Version(40, 4, "w2", 32)
     assert recovery.needed_blobs(state) == {"w1", "w2"}

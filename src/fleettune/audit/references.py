@@ -97,10 +97,12 @@ def _run_all(base: Path, trainings: Sequence[_Training]) -> list[Quality]:
     cores = len(os.sched_getaffinity(0))
 
     def run(path: Path) -> None:
+        # Threads that spin while they wait make a training many times slower on cores that others use too.
+        threads = {"OMP_NUM_THREADS": str(max(1, cores // len(missing))), "OMP_WAIT_POLICY": "PASSIVE"}
         worker = subprocess.run(
             [sys.executable, "-m", __name__, base],
             input=json.dumps(missing[path]).encode(),
-            env=os.environ | {"OMP_NUM_THREADS": str(max(1, cores // len(missing)))},
+            env=threads | os.environ,
             stdout=subprocess.PIPE,
         )
         if worker.returncode:

@@ -2,6 +2,7 @@
 
 import logging
 import os
+from copy import deepcopy
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -74,15 +75,19 @@ def apply_another_versions_gradients():
 
 
 def accept_stale_activations():
-    from fleettune.split import seat
+    """Just once: the first that only its stamp would have stopped."""
+    from fleettune.split.seat import Seat
 
     let_in = []
 
-    @wraps(seat, "check_stamp")
-    def _(sound, got, due):
-        if got != due and not let_in:
-            return let_in.append(got)
-        return sound(got, due)
+    @wraps(Seat, "check_forward")
+    def _(sound, seat, request, token_limit):
+        if request.stamp == seat.stamp or let_in:
+            return sound(seat, request, token_limit)
+        restamped = deepcopy(request)
+        restamped.stamp.CopyFrom(seat.stamp)
+        let_in.append(layout := sound(seat, restamped, token_limit))
+        return layout
 
 
 def drop_late_updates():
