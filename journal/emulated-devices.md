@@ -23,6 +23,11 @@ The cap is not tight for a scanner: 8 MB for buffers is of the same order as its
 test expected a tablet that never dialled to end at 1.2 times its allowance, and it did not; a box does. We kept the slack,
 because a device that ends by mistake spoils a run, and at 1B parameters it is under 2% of the allowance.
 
+A second reader found the test weaker for that move: a scanner could take between 1.2 and 1.3 times its 29 MB unnoticed.
+The slack had been for grpcio, which devices no longer use, so it is now 2 MB. Every kind now goes on at 1.0 times its
+allowance and ends at 1.1, and the test covers all three. No device ended in five nights under the new cap; the closest,
+on the numpy kernels with exact tensors, was sampled 12 MB below it.
+
 ## One process for all nights, or one a night
 
 Forking afresh each night would be simpler. But a device's first steps copy the pages that it touches and start gRPC, and

@@ -4,6 +4,8 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 from fleettune.emulator.cues import Phase, Stage
 from fleettune.emulator.devices.board import OVER_CAP_CODE, Board
 from fleettune.emulator.sizing import one_machine
@@ -22,9 +24,10 @@ runpy.run_module("fleettune.emulator.devices.nursery", run_name="__main__")
 """
 
 
-def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_path):
+@pytest.mark.parametrize("memory_mb", [1024, 8192, 24576])
+def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_path, memory_mb):
     workload = calm_workload(tmp_path / "workload", devices=2, examples=5)
-    trouble_devices(workload, [{"kind": share_used, "memory_mb": 24576} for share_used in (0.9, 1.2)])
+    trouble_devices(workload, [{"kind": share_used, "memory_mb": memory_mb} for share_used in (0.9, 1.2)])
     cluster = Cluster.of({"machines": [one_machine(Workload.read(workload), 7400, {})]}, tmp_path, "")
     (tmp_path / "cluster.toml").write_text(as_toml(cluster))
     Authority.create(cluster.authority)

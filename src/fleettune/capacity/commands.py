@@ -41,7 +41,7 @@ _GPU_GFLOPS = 200_000.0
 @click.option("--server-gflops", type=_POSITIVE, default=_CORE_GFLOPS, help="One split server's useful arithmetic.")
 @click.option("--seats", type=click.IntRange(min=1), default=96, help="On one split server.")
 @click.option("--gpu-gb", type=_POSITIVE, default=100.0, help="A GPU's memory for seats, in the 1B projection.")
-@click.option("--gpu-gflops", type=_POSITIVE, default=_GPU_GFLOPS, help="A GPU's useful arithmetic.")
+@click.option("--gpu-gflops", type=_POSITIVE, default=_GPU_GFLOPS, help="A GPU's useful rate: assumed, not measured.")
 @click.option("--store-mb-s", type=_POSITIVE, default=50.0, help="What updates may write to the store.")
 @click.option("--json", "as_json", is_flag=True)
 def plan(
@@ -78,6 +78,7 @@ def plan(
     from fleettune.model.footprint import seat_bytes
     from fleettune.model.recipe import Recipe
     from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
+    from fleettune.wire.tensors import max_positions
 
     folder = model or SMALL_MODEL
     config, scale = ModelConfig.load(folder), SHARE * 2**20
@@ -98,7 +99,8 @@ def plan(
         )
     }
     if not (model or workload):
-        gpu_seats = max(1, int(gpu_gb * 1e9 / seat_bytes(LLAMA_1B, 1, Recipe().server_rank, DEFAULT_LIMIT)))
+        seat = seat_bytes(LLAMA_1B, 1, Recipe().server_rank, max_positions(Recipe().batch, DEFAULT_LIMIT))
+        gpu_seats = max(1, int(gpu_gb * 1e9 / seat))
         cases["a 1B model, on GPUs"] = LLAMA_1B, Site(window_s, gpu_gflops * 1e9, gpu_seats, store_mb_s, scale)
     answers = {
         name: estimate(fleet, Planner(shape, Recipe(), DEFAULT_LIMIT, Codec.INT8), site)

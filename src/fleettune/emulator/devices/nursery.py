@@ -26,7 +26,7 @@ from fleettune.wire.identity import Authority
 
 _SCANNER_MB, _SCANNER_HEADROOM = 1024, 1.25
 """Memory is scaled so that a scanner has this much more than the smallest plan needs, whatever the model."""
-_HEAP_BYTES = 8 << 20
+_HEAP_BYTES = 2 << 20
 """The part of the fixed cost that cannot be measured beforehand: connections and their buffers."""
 
 
