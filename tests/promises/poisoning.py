@@ -3,6 +3,7 @@
 import csv
 import shutil
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -28,8 +29,8 @@ def run_clean_and_poisoned(folder: Path, seed: int, devices: int, examples: int,
         with rewrite_devices(shutil.copytree(clean, folder / poison / "workload")) as rows:
             for row in rows[::ONE_IN]:
                 row["behaviour"] = poison
-    for name in ("clean", *POISONS):
-        emulate(folder / name)
+    with ThreadPoolExecutor() as pool:  # at the same time, since what is learnt depends on how crowded the cores are
+        list(pool.map(emulate, (folder / name for name in ("clean", *POISONS))))
 
 
 def held_out_losses(record: Record) -> dict[str, float]:

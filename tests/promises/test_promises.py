@@ -137,7 +137,7 @@ def close_late(record):
 def keep_a_seat(record):
     trained = next(line for line in normal(record, record.events("trained")) if line["steps"])
     history = record.histories[trained["device"]]
-    record.histories[trained["device"]] = [line for line in history if line["event"] != "sent"]
+    record.histories[trained["device"]] = [line for line in history if "update" not in line]
     record.logs[record.by("leg", "leg")[trained["leg"]]["server"]] = [{"t": trained["t"] + 500, "message": "running"}]
     record.faults.clear()
 
