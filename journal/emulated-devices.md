@@ -26,7 +26,9 @@ because a device that ends by mistake spoils a run, and at 1B parameters it is u
 A second reader found the test weaker for that move: a scanner could take between 1.2 and 1.3 times its 29 MB unnoticed.
 The slack had been for grpcio, which devices no longer use, so it is now 2 MB. Every kind now goes on at 1.0 times its
 allowance and ends at 1.1, and the test covers all three. No device ended in five nights under the new cap; the closest,
-on the numpy kernels with exact tensors, was sampled 12 MB below it.
+on the numpy kernels with exact tensors, was sampled 12 MB below it. The scanner's case still failed at first, at 1.7
+times: the test had started the parent without the emulator's limit of one BLAS thread, and the threads' stacks counted
+as fixed cost. It now starts it as the emulator does.
 
 ## One process for all nights, or one a night
 

@@ -10,6 +10,7 @@ from fleettune.emulator.cues import Phase, Stage
 from fleettune.emulator.devices.board import OVER_CAP_CODE, Board
 from fleettune.emulator.sizing import one_machine
 from fleettune.emulator.spec import Workload
+from fleettune.launch.children import ONE_THREAD
 from fleettune.launch.cluster import Cluster
 from fleettune.launch.writing import as_toml
 from fleettune.wire.identity import Authority
@@ -25,7 +26,9 @@ runpy.run_module("fleettune.emulator.devices.nursery", run_name="__main__")
 
 
 @pytest.mark.parametrize("memory_mb", [1024, 8192, 24576])
-def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_path, memory_mb):
+def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_path, monkeypatch, memory_mb):
+    for name, value in ONE_THREAD.items():  # as the emulator starts it; BLAS's threads would count as fixed cost
+        monkeypatch.setenv(name, value)
     workload = calm_workload(tmp_path / "workload", devices=2, examples=5)
     trouble_devices(workload, [{"kind": share_used, "memory_mb": memory_mb} for share_used in (0.9, 1.2)])
     cluster = Cluster.of({"machines": [one_machine(Workload.read(workload), 7400, {})]}, tmp_path, "")

@@ -2,17 +2,19 @@
 
 import asyncio
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pytest
 import pytest_asyncio
+import torch
 
 from fleettune.device.leg import Leg
 from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, encode
 from fleettune.model.footprint import graph_bytes, seat_bytes, start_bytes
+from fleettune.model.gpu.engine import GpuEngine
 from fleettune.store.context import Context
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
@@ -96,6 +98,24 @@ async def test_a_leg_equals_peft_on_one_machine(bench: Bench, cut: int, rank: in
     assert distance(products(change), reference.change()) < 0.03
     assert (receipt.steps, receipt.examples) == (4, 16)
     assert receipt.tokens == sum(len(ids) for examples in steps for ids, _ in examples)
+
+
+async def test_a_batching_engine_serves_legs_at_once_and_refuses_a_nan_among_them(bench: Bench, monkeypatch):
+    servers = bench.servers
+    engine = GpuEngine(servers.base, 192, "cpu", torch.float32)
+    monkeypatch.setattr("fleettune.split.server.choose_engine", lambda _, settings: (engine, settings))
+    batching = replace(bench, split=await servers.start("split", "batching"))
+    steps = [random_examples(servers.base.config, 4, seed) for seed in range(3)]
+    legs = {cut: batching.leg(f"cut-{cut}", cut=cut) for cut in (1, 2, 4)}
+    await asyncio.to_thread((faulty := batching.leg("faulty")).open)
+    *_, reason = await asyncio.gather(
+        *(asyncio.to_thread(leg.run, map(Batch.of, steps)) for leg in legs.values()),
+        batching.refusal("faulty", calls.FORWARD, forward(faulty, fill=np.nan)),
+    )
+    assert reason == Reason.NOT_FINITE
+    for cut, leg in legs.items():
+        reference = ReferenceLeg(servers.base.folder, bench.version, cut, 4, servers.recipe.server_rank, RATE)
+        assert leg.losses == pytest.approx([reference.step(examples) for examples in steps], rel=1e-3)
 
 
 async def test_a_repeat_gets_the_same_reply_and_anything_else_out_of_turn_is_refused(bench: Bench):
