@@ -7,6 +7,7 @@ Coordinators, aggregators and the store are real processes. Devices are light. S
 
 import asyncio
 import json
+import re
 import sys
 import tempfile
 import time
@@ -20,6 +21,7 @@ import uvloop
 
 from benchmarks.crowd import crowd, names
 from fleettune.launch.children import Child
+from fleettune.launch.logs import LOG_FILE
 from fleettune.store.labels import Label
 from fleettune.store.ledger import records
 from fleettune.store.presence import Roster
@@ -115,6 +117,7 @@ async def hand_in_all(rig: Rig, count: int, cycle_s: float) -> dict:
     before, started = rig.cpu_s(), time.monotonic()
     await asyncio.gather(*(work() for _ in range(64)))
     intake_s = time.monotonic() - started
+    await asyncio.sleep(3)  # a close publishes at once whatever has been summed
     await rig.ledger.propose(records.CloseRound(state.round.number, "by hand"))
     await rig.until(lambda: state.settled, 1200)
     merged_s = time.monotonic() - started
@@ -136,7 +139,9 @@ async def merging(count: int, cycle_s: float, **counts: int) -> dict:
         await rig.trained_leg("absent", "", cycle_s)  # a leg that is awaited, so that no cycle ends early
         result = await hand_in_all(rig, count, cycle_s)
         cluster = rig.ledger.state.clusters["c1"]
-        return result | {"updates": cluster.trained // 8, "versions": cluster.head.generation}
+        log = (rig.servers[cluster.owner].folder / LOG_FILE).read_text()
+        largest = max(map(int, re.findall(r"holds (\d+) updates", log)))
+        return result | {"updates": cluster.trained // 8, "versions": cluster.head.generation, "most_in_one": largest}
 
 
 async def cycle(count: int = 12_000) -> dict:

@@ -7,7 +7,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import uvloop
@@ -62,13 +62,13 @@ async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: fl
     device.hang_up()
 
 
-async def train(device: Light, cluster: Cluster, tally: Counter, delay_s: float, legs: int, steps: int) -> None:
-    """Each leg is a source of its own, so that legs are alike however long the cycles are."""
+async def train(device: Light, cluster: Cluster, tally: Counter, delay_s: float, legs: int, has: int) -> None:
+    """Trains some of the sources that it has. Each is one step, so that legs are alike however long the cycles are."""
     await asyncio.sleep(delay_s)
-    examples = steps * cluster.recipe.batch
+    examples = cluster.recipe.batch
     for source in range(legs):
-        leg = await device.get_ticket(check_in(total=examples, source=source, later=(legs - 1 - source) * examples))
-        await leg.hand_in(leg.update(await leg.train(steps)))
+        leg = await device.get_ticket(check_in(total=examples, source=source, later=(has - 1 - source) * examples))
+        await leg.hand_in(leg.update(await leg.train()))
         tally["updates"] += 1
     tally["finished"] += 1
     device.hang_up()
@@ -98,7 +98,9 @@ async def _share(file: str, share: int, count: int, deed: str, how: dict) -> Non
     sys.stdin.readline()
     act, tally, started = {"call_once": call_once, "train": train, "barge": barge}[deed], Counter(), time.process_time()
     gap_s = how.pop("within_s") / len(devices)
-    await asyncio.gather(*(act(device, cluster, tally, index * gap_s, **how) for index, device in enumerate(devices)))
+    with suppress(TimeoutError):
+        async with asyncio.timeout(how.pop("limit_s", None)):
+            await asyncio.gather(*(act(each, cluster, tally, at * gap_s, **how) for at, each in enumerate(devices)))
     print(json.dumps(tally | Counter(clients_cpu_s=round(time.process_time() - started))))
 
 

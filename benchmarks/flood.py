@@ -1,6 +1,6 @@
 """A flood of one cluster's devices in the same second, against a calm fleet at the same seats.
 
-python -m benchmarks.flood [DEVICES]
+python -m benchmarks.flood [DEVICES] [SECONDS AT MOST]
 
 In a night, every device checks in and trains. In a barge, every device skips the coordinator and sends a split server
 and an aggregator a large message. Each run has fresh servers.
@@ -17,7 +17,7 @@ import uvloop
 from benchmarks.crowd import crowd, names
 from tests.support.rig import running_rig
 
-CALM, CALM_LEGS, STEPS = 300, 8, 2
+CALM, CALM_LEGS = 300, 3
 
 
 async def run(count: int, deed: str, **how: float) -> dict:
@@ -45,15 +45,15 @@ def memory_ratios(calm: dict, flood: dict) -> dict[str, float]:
     return {name: round(peak / calm["peak_mb"][name], 2) for name, peak in flood["peak_mb"].items()}
 
 
-async def main(count: int = 12_000) -> None:
+async def main(count: int = 12_000, limit_s: int = 3600) -> None:
     barges = await run(CALM, "barge"), await run(count, "barge")
-    calm = await run(CALM, "train", legs=CALM_LEGS, steps=STEPS)
-    flood = await run(count, "train", legs=1, steps=STEPS)
+    calm = await run(CALM, "train", legs=CALM_LEGS, has=count // CALM)  # as much work as the flood, so the same seats
+    flood = await run(count, "train", legs=1, has=1, limit_s=limit_s)
     per_cpu_s = [night["updates"] / night["cpu_s"]["split-1"] for night in (calm, flood)]
     summary = {
         "night_memory_ratio": memory_ratios(calm, flood),
         "barge_memory_ratio": memory_ratios(*barges),
-        "starved": count - flood["finished"],
+        "unserved": count - flood["finished"],
         "throughput_ratio": round(flood["updates_per_s"] / calm["updates_per_s"], 2),
         "throughput_ratio_by_split_cpu": round(per_cpu_s[1] / per_cpu_s[0], 2),
     }

@@ -26,9 +26,10 @@ from tests.security.spoiling import spoiled
 from tests.support.light import CONFIG, REFUSED, TOO_LARGE, Light, check_in
 from tests.support.rig import Rig
 
+LANES = 4
 FOR_EACH_SEAT = 250
 """So few that the ticket does not expire meanwhile, even on a crowded machine."""
-FOR_EACH_RECEIPT = 20
+FOR_EACH_RECEIPT = 25
 """Only the first is looked into, since the first answer to a leg is final."""
 
 
@@ -53,12 +54,13 @@ class Fuzzer:
             status, details, _ = await device.send(address, call, message)
             outcome = details.partition(":")[0] if status == REFUSED else f"status {status}: {details}"
             self.outcomes[call.name]["malformed" if status == TOO_LARGE else outcome] += 1
+        device.hang_up()
 
     async def _coordinator(self, each: int) -> None:
         device = await self._enrolled()
         sizes = (await device.insist([device.coordinator], calls.CATALOGUE, pb.CatalogueRequest())).sizes
         pace = pb.Pace(flops_per_s=1e10, round_trip_s=0.01, bytes_per_s=1e6)
-        for call, good, is_sound in (
+        attacks = (
             (calls.HELLO, pb.HelloRequest(), lambda _: True),
             (calls.CATALOGUE, pb.CatalogueRequest(), lambda _: True),
             (
@@ -67,8 +69,8 @@ class Fuzzer:
                 lambda r: r.part < len(sizes) and r.offset < sizes[r.part],
             ),
             (calls.CHECK_IN, check_in(pace=pace), _is_check_in),
-        ):
-            await self._send(device, device.coordinator, call, good, is_sound, each)
+        )
+        await asyncio.gather(*[self._send(await self._enrolled(), device.coordinator, *one, each) for one in attacks])
 
     async def _door(self, each: int) -> None:
         secret, server = self._dice.randbytes(16), self._rig.cluster.servers["coordinator-1"]
@@ -179,7 +181,7 @@ async def fuzz(rig: Rig, each: int, seed: int = 0) -> dict:
     await rig.found_cluster()
     fuzzer, readings = Fuzzer(rig, seed), []
     for _ in range(10):
-        await fuzzer.run(each // 10)
+        await asyncio.gather(*(fuzzer.run(each // 10 // LANES) for _ in range(LANES)))
         readings.append(rig.memory_mb())
     memory = {name: [reading[name] for reading in readings] for name in rig.servers if "store" not in name}
     return {"outcomes": fuzzer.outcomes, "memory_mb": memory, "trouble": rig.trouble()}

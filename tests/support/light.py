@@ -18,7 +18,7 @@ from h2.connection import H2Connection
 from h2.exceptions import H2Error
 
 from fleettune.device.fingerprint import fingerprint
-from fleettune.device.servers import FIRST_CROWD_PAUSE_S, KEEP_LINE_S, LONGEST_CROWD_PAUSE_S, LONGEST_PAUSE_S
+from fleettune.device.servers import KEEP_LINE_S, LONGEST_PAUSE_S, _crowd_pauses
 from fleettune.model.adapter import Factors, initial_adapter, of_layers, pack
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec, encode
@@ -160,15 +160,14 @@ class Light:
 
     async def insist(self, addresses: list[str], call: Call, request):
         """With a real device's pauses."""
-        crowd_pause_s = FIRST_CROWD_PAUSE_S
+        crowd_pauses = _crowd_pauses(first_s=4.0 if call.role == "coordinator" else 0.25)
         for failures in range(100):
             for address in addresses:
                 try:
                     return await self.call(address, call, request)
                 except TryAgain as error:
-                    if isinstance(error, Crowded) and call.role == "coordinator":
-                        await self.rest(random.uniform(0, crowd_pause_s))
-                        crowd_pause_s = min(2 * crowd_pause_s, LONGEST_CROWD_PAUSE_S)
+                    if isinstance(error, Crowded):
+                        await self.rest(next(crowd_pauses))
             await self.rest(random.uniform(0.5, 1) * min(0.2 * 2**failures, LONGEST_PAUSE_S))
         raise TryAgain(f"nobody answers {call.name}")
 
