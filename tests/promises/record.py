@@ -37,7 +37,7 @@ class Record:
         self.cut_short = {(d, night["night"]) for night in emulation["nights"] for d in night["histories_cut_short"]}
         self.histories = {device: self._history(device) for device in self.devices}
         self.logs = {log.parent.name: _lines(log) for log in run.glob("servers/*split*/server.log")}
-        self.captures = [json.loads(path.read_text()) for path in run.glob("capture/*.json")]
+        self.captures = [capture for path in run.glob("capture/*.json") for capture in _lines(path)]
         self.tokenizer = Tokenizer.from_file(str(run / "base" / "tokenizer.json"))
         self._eos = json.loads((run / "base" / "config.json").read_text())["eos_token_id"]
 
@@ -105,7 +105,7 @@ def _texts(line: bytes) -> tuple[str, str] | None:
 
 
 def _lines(path: Path) -> list[Line]:
-    """A process that was killed, or whose disk was full, may have left part of a line."""
+    """A kill, a power cut or a full disk may have left part of a line."""
     lines = []
     for text in path.read_bytes().splitlines():
         try:

@@ -17,7 +17,12 @@ PROMISE = "Only activations, fingerprints and adapter factors leave a device. Ra
 
 def check_run(evidence: Evidence) -> Findings:
     run = evidence.run
-    captures = [msgspec.json.decode(path.read_bytes(), type=Capture) for path in sorted(run.glob("capture/*.json"))]
+    captures = []
+    for path in sorted(run.glob("capture/*.json")):
+        try:
+            captures.append(msgspec.json.decode(path.read_bytes(), type=Capture))
+        except msgspec.DecodeError:
+            yield Unchecked(f"what capture/{path.name} found: it was cut short, as by a power cut")
     for capture in captures:
         yield from map(Breach, sorted(capture.sent | capture.stored))
         yield Checked("requests searched", capture.requests)
