@@ -25,6 +25,8 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [The first night](first-night.md): the figures that later versions are measured against.
 - [Flower](flower-baseline.md): the peer at its best.
 - [The step](the-step.md): from numpy to fused kernels.
+- [bfloat16](bfloat16.md): narrower products, huge pages, and what they cost in quality.
+- [Around the step](around-the-step.md): Python, the allocator and handshakes, and a whole night's speed.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.

@@ -60,7 +60,7 @@ I expected a large win and at first got a loss: 39 ms a step against 33. Three t
 It ends only about a seventh ahead of the simpler design. It was kept because that seventh is servers.
 
 Huge pages looked like a 15 to 25% gain in single runs and were within the noise when run alternately (58% against
-56%), so they are not used. Stopping glibc from returning each step's memory to the kernel gave about a sixth in a
+56%), so they were not used until [bfloat16](bfloat16.md) changed that. Stopping glibc from returning each step's memory to the kernel gave about a sixth in a
 single comparison, and a split server does it.
 
 ## Keeping graphs against recomputing
