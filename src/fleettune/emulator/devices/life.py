@@ -1,5 +1,6 @@
 """An emulated device's process, from its fork to its end."""
 
+import os
 import resource
 import time
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from fleettune.emulator.cues import Phase
 from fleettune.emulator.devices import behaviours, links, tap
 from fleettune.emulator.devices.board import Board
 from fleettune.emulator.disks import copy_disk
+from fleettune.emulator.meter import status_bytes
 from fleettune.emulator.share import Share
 from fleettune.emulator.spec import DeviceSpec
 from fleettune.model.base import BaseModel
@@ -19,6 +21,8 @@ from fleettune.wire.link import GrpcLink, Link
 
 _HELD_PER_BYTE = 4
 """A night's examples, as text and tokens, are part of the fixed cost: they do not shrink with the model."""
+_LEAST_ROOM = 6 << 20
+"""A device too small even for the shared weights must live to be refused, and its heap grows 2 MB at a time."""
 
 
 @dataclass(frozen=True)
@@ -41,7 +45,8 @@ class Life:
         memory_bytes = int(spec.memory_mb * self.bytes_per_mb)
         files = self.share.workload.data_folder(spec).glob("*.jsonl")
         example_bytes = _HELD_PER_BYTE * max((path.stat().st_size for path in files), default=0)
-        resource.setrlimit(resource.RLIMIT_DATA, (self.fixed_bytes + example_bytes + memory_bytes,) * 2)
+        cap = max(self.fixed_bytes + memory_bytes, status_bytes(os.getpid(), "VmData") + _LEAST_ROOM)
+        resource.setrlimit(resource.RLIMIT_DATA, (cap + example_bytes,) * 2)
         if spec.clock_skew_s:
             true_time = time.time
             time.time = lambda: true_time() + spec.clock_skew_s
