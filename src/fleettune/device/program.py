@@ -12,8 +12,9 @@ from fleettune.device.examples import Examples, Source, encoder, source_id
 from fleettune.device.leg import Leg
 from fleettune.device.servers import Servers
 from fleettune.model.base import BaseModel
-from fleettune.model.heap import return_freed_memory
+from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
+from fleettune.model.projection import folds
 from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials
@@ -96,6 +97,8 @@ class Device:
         if self._given_base and (own := identity_of(self._given_base)) != hello.model:
             raise Refused(Reason.WRONG_MODEL, f"this device has the model {own} and the cluster {hello.model}")
         self._base = self._given_base or self._download.complete(layers=1)
+        if not folds(self._base.config):
+            map_large_blocks()
 
     def _read(self, token_limit: int) -> list[Examples]:
         sources, notes = self._sources(self._night), self._notes

@@ -21,3 +21,9 @@ def return_freed_memory() -> None:
     """Small freed blocks stay resident, and are of no use to large arrays."""
     if hasattr(_LIBC, "malloc_trim"):
         _LIBC.malloc_trim(0)
+
+
+def map_large_blocks() -> None:
+    """Left alone, glibc comes to put tensors of up to 32 MB in its heap, where the gaps between them stay resident."""
+    if hasattr(_LIBC, "mallopt"):
+        _LIBC.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
