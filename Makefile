@@ -14,6 +14,11 @@ install: .venv/installed
 	$(BIN)/pip install --quiet --editable '.[dev]'
 	touch $@
 
+.venv-flower/installed: benchmarks/flower-requirements.txt
+	$(PYTHON) -m venv .venv-flower
+	.venv-flower/bin/pip install --quiet --requirement $<
+	touch $@
+
 demo: install
 	$(BIN)/fleettune demo
 
@@ -25,6 +30,9 @@ lint: .venv/installed-dev
 
 test: lint
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --dist loadfile
+
+bench: install .venv-flower/installed
+	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/python benchmarks/table.py $(BENCH)
 
 proto: .venv/installed-dev
 	PATH=$(BIN):$$PATH python -m grpc_tools.protoc -Isrc --python_out=src --mypy_out=src src/fleettune/wire/fleet.proto

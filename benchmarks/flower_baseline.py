@@ -59,6 +59,8 @@ def train(message: Message, context: Context) -> Message:
         for name, values in message.content["arrays"].to_torch_state_dict().items():
             factors[name].copy_(values)
     examples = encoded(encoder, read_examples(device_files(config["workload"])[context.node_config["partition-id"]]))
+    if config["server-round"] == 1 and not config["compiled"]:
+        examples = examples[:BATCH]  # with nothing to compile, this warms it as well as they all would
     optimizer = torch.optim.AdamW(factors.values(), RATE, fused=True)
     loss = torch.tensor(0.0)
     for start in range(0, len(examples), BATCH):
@@ -120,7 +122,7 @@ def main() -> None:
         seconds = ends[number] - ends[number - 1]
         rates.append(metrics["tokens"] / seconds)
         print(f"round {number}: {seconds:.1f} s, {rates[-1]:,.0f} tokens/s, last loss {metrics['last_loss']:.3f}")
-    summary = {"cores": cores, "clients": clients, "tokens": rounds[1]["tokens"], "warm_rates": rates[1:]}
+    summary = {"cores": cores, "clients": clients, "tokens": rounds[2]["tokens"], "warm_rates": rates[1:]}
     print(json.dumps(summary | {"tokens_per_second": max(rates[1:])}))
 
 

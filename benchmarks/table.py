@@ -1,0 +1,135 @@
+"""`make bench`: the comparisons on one machine, run in turn several times, in one table of medians and ranges.
+
+Name CASES to run only those. `ours`, `float32`, `flower` and `eager` share one workload and 8 cores, and so does `old`,
+which needs --old. `slowest` and `size` use the whole machine, and `size` needs about 50 GB. Run nothing else meanwhile.
+"""
+
+import json
+import os
+import sys
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from statistics import median
+from tempfile import TemporaryDirectory, mkdtemp
+
+import click
+import fleet_size
+import night
+import nights
+import slowest
+from nights import Figures
+
+from fleettune.model import kernels
+
+ROOT = Path(__file__).parent.parent
+CORES, DEVICES, EXAMPLES = 8, 200, 200
+CASES = "ours", "flower", "float32", "eager", "slowest", "size"
+RATE, FINISH = "tokens a second", "normal devices finish"
+RATIOS = [
+    *(("ours", other, RATE) for other in ("flower", "eager", "old")),
+    ("float32", "flower", RATE),
+    *(("slow and silent", "nobody slow", f"{FINISH}, {which} s") for which in ("mean", "last")),
+    ("3200 devices", "320 devices", "CPU µs a token"),
+]
+Samples = dict[tuple[str, str], list[float]]
+
+
+@contextmanager
+def eight_cores() -> Iterator[list[int]]:
+    """Every second one if there are enough: whether twin hyperthreads are numbered side by side or not, it has none."""
+    usable = sorted(os.sched_getaffinity(0))
+    chosen = usable[:: 2 if len(usable) >= 4 * CORES else 1][:CORES]
+    os.sched_setaffinity(0, chosen)
+    try:
+        yield chosen
+    finally:
+        os.sched_setaffinity(0, usable)
+
+
+def ours(workload: Path, run: Path, float32: bool) -> Figures:
+    measured = night.measure(workload, run, (), float32)
+    rates, shares = measured["float32_gflops"], measured["useful_share_of_float32_rate"]
+    return {
+        RATE: measured["tokens_per_s"],
+        f"{RATE} for each server core": measured["tokens_per_s_per_server_core"],
+        "in bfloat16": int(kernels.narrow and not float32),
+        **{f"% of the cores, {role}": 100 * share for role, share in measured["share_of_cores"].items()},
+        "split server's useful GFLOP/s": measured["split_useful_gflops"],
+        **{f"fp32 GFLOP/s, {which}": rate for which, rate in rates.items()},
+        **{f"useful % of the {which} fp32 rate": 100 * share for which, share in shares.items()},
+        **nights.checks(workload, run, measured["cores"]),
+    }
+
+
+def flower(workload: Path, *options: str) -> Figures:
+    script = ROOT / ".venv-flower/bin/python", ROOT / "benchmarks/flower_baseline.py"
+    summary = nights.last_json(*script, workload, "--warm-rounds=1", *options, PYTHONPATH=str(ROOT / "src"))
+    return {RATE: summary["tokens_per_second"], "tokens": summary["tokens"]}
+
+
+def earlier(workload: Path, run: Path, cores: list[int], python: Path) -> Figures:
+    if nights.emulate(workload, run, cores, python).wait():
+        raise click.ClickException("the old version's night failed")
+    figures = nights.night_of(run)
+    return {RATE: figures["tokens_merged"] / figures["seconds"], "tokens": figures["tokens_merged"]}
+
+
+def measure(case: str, folder: Path, seed: int, old: Path) -> dict[str, Figures]:
+    scratch = Path(mkdtemp(prefix=f"{case}-", dir=folder))
+    if case == "slowest":
+        return slowest.measure(scratch, seed)
+    if case == "size":
+        return {f"{devices} devices": fleet_size.measure(scratch, seed, devices) for devices in (320, 3200)}
+    size = f"--devices={DEVICES}", f"--examples={EXAMPLES}", f"--seed={seed}"
+    workload = nights.workload(folder / f"workload-{seed}", *size, *nights.UNHINDERED)
+    with eight_cores() as cores:
+        if case == "old":
+            return {case: earlier(workload, scratch / "run", cores, old)}
+        if case in ("flower", "eager"):
+            return {case: flower(workload, *["--eager"] * (case == "eager"))}
+        return {case: ours(workload, scratch / "run", case == "float32")}
+
+
+def table(samples: Samples) -> Iterator[str]:
+    """A ratio's range sets the worst of one side against the best of the other."""
+
+    def row(case: str, figure: str, *values: float) -> str:
+        middle, least, most = (f"{x:,.0f}" if abs(x) >= 100 else f"{x:.3g}" for x in values)
+        return f"| {case} | {figure} | {middle} | {least} to {most} |"
+
+    yield "| case | figure | median | range |\n| --- | --- | --- | --- |"
+    for (case, figure), values in samples.items():
+        yield row(case, figure, median(values), min(values), max(values))
+    for case, other, figure in RATIOS:
+        if (above := samples.get((case, figure))) and (below := samples.get((other, figure))):
+            ratios = median(above) / median(below), min(above) / max(below), max(above) / min(below)
+            yield row(f"**{case} / {other}**", figure, *ratios)
+
+
+@click.command(help=__doc__)
+@click.argument("cases", nargs=-1, type=click.Choice([*CASES, "old"]))
+@click.option("--repeats", default=3)
+@click.option("--seed", default=0)
+@click.option("--old", type=click.Path(exists=True, path_type=Path), help="The Python of an older checkout's .venv.")
+@click.option("--keep", type=click.Path(path_type=Path), help="Leave the runs here, and add to its figures.jsonl.")
+def main(cases: tuple[str, ...], repeats: int, seed: int, old: Path, keep: Path | None) -> None:
+    if "old" in cases and not old:
+        raise click.UsageError("the case `old` needs --old")
+    samples: Samples = defaultdict(list)
+    with TemporaryDirectory() as scratch:
+        (folder := (keep or Path(scratch)).resolve()).mkdir(parents=True, exist_ok=True)
+        with (folder / "figures.jsonl").open("a+") as record:
+            for case in (cases or (*["old"] * bool(old), *CASES)) * repeats:
+                print(f"== {case}", file=sys.stderr)
+                print(json.dumps(measure(case, folder, seed, old)), file=record, flush=True)
+            record.seek(0)
+            for name, figures in (item for line in record for item in json.loads(line).items()):
+                for figure, value in figures.items():
+                    samples[name, figure].append(value)
+    click.echo("\n".join(table(samples)))
+
+
+if __name__ == "__main__":
+    main()
