@@ -100,6 +100,12 @@ def test_a_silent_leg_frees_its_seat_and_a_late_version_does_not_stop_the_cluste
     assert seated(script, waiting, now=13, servers=1)
 
 
+def test_a_cluster_whose_steps_take_seconds_waits_as_much_longer_for_its_version():
+    cluster = Script().state.clusters["c1"]
+    cluster.cycle_ends, cluster.cycle_s, cluster.step_s = 100, 40, 8
+    assert [cycles.most_legs(cluster, 500, Recipe(), CALM, now) for now in (80, 115, 130)] == [2, 0, 2]
+
+
 def test_a_device_is_kept_from_the_server_that_failed_it():
     assert {seated(Script(), {"c1": queue("c1", [0.5], avoid="s0")}, servers=2)[0].server.name for _ in range(20)} == {
         "s1"

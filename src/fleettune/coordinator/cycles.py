@@ -44,7 +44,8 @@ class Traffic(NamedTuple):
 def most_legs(cluster: Cluster, examples: float, recipe: Recipe, traffic: Traffic, now: float) -> int:
     """No more than leave the night its versions. Between cycles none, but only briefly: a merge may have failed."""
     left_s = cluster.cycle_ends - now
-    between = cluster.cycle_ends and -max(1.0, cluster.cycle_s / 4) < left_s < JOIN_SHARE * cluster.cycle_s
+    merging_s = max(1.0, cluster.cycle_s / 4, 3 * cluster.step_s)  # an aggregator waits two steps for a late leg
+    between = cluster.cycle_ends and -merging_s < left_s < JOIN_SHARE * cluster.cycle_s
     if between and not traffic.is_staggered:
         return 0
     return max(2, round(examples / (CYCLES * FEWEST_STEPS * recipe.batch)))
