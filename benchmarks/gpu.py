@@ -34,7 +34,7 @@ RECIPE, CODEC = Recipe(), Codec.INT8
 
 
 async def serve(engine: GpuEngine, starts: list[Start], legs: int, examples: int, keep: bool, seconds: float) -> dict:
-    batcher, config = Batcher(engine), engine.base.config
+    batcher, config = Batcher(engine, lambda: 0), engine.base.config
 
     async def leg(number: int) -> None:
         random, cut = np.random.default_rng(number), CUTS[number % len(CUTS)]

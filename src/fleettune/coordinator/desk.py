@@ -144,7 +144,7 @@ class Desk:
         )
         calls_per_s = max(10.0, 2 * max(self.legs_at_once, 2 * len(self._view.servers)) / cycle_s)
         left_s = max(0.0, self._ledger.state.round.last_call - self._ledger.now())
-        return 1 + random.uniform(0, min(2 * self._view.census.unfinished / calls_per_s, LONGEST_AWAY_S, left_s / 4))
+        return 1 + random.uniform(0, min(self._view.census.unfinished / calls_per_s, LONGEST_AWAY_S, left_s / 4))
 
     def _send_away(self, seconds: float) -> pb.CheckInReply:
         self.expecting_until = max(self.expecting_until, self._ledger.now() + seconds)

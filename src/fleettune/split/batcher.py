@@ -17,14 +17,18 @@ from fleettune.model.halves import ServerHalf
 from fleettune.model.prediction import Prediction
 
 CODERS = 6
+FEW_LEGS = 4
+"""With more, the engine must leave the event loop free to read requests. A queue that forms in the sockets is not in a
+reply's `server_s`, so devices would take it for a slow link, and the coordinators would seat still more of them."""
 
 T = TypeVar("T")
 Queue = deque[tuple[Any, asyncio.Future[Any]]]
 
 
 class Batcher:
-    def __init__(self, engine: Engine) -> None:
+    def __init__(self, engine: Engine, legs: Callable[[], int]) -> None:
         self.engine = engine
+        self._legs = legs
         self.busy_s = 0.0
         """Processor time, so that a crowded machine does not look like a slow server."""
         self._thread = ThreadPoolExecutor(1, "engine", partial(np.seterr, all="ignore"))
@@ -42,7 +46,7 @@ class Batcher:
 
     async def compute(self, work: Callable[..., T], *arguments: Any) -> T:
         """Any work for the engine. A quick one stays on the event loop: a change of thread costs more than it hides."""
-        if self.engine.is_quick:
+        if self.engine.is_quick and self._legs() <= FEW_LEGS:
             await asyncio.sleep(0)  # the last pass's reply leaves first
             with np.errstate(all="ignore"):
                 return self._timed(work, arguments)

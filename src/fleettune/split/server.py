@@ -71,7 +71,7 @@ class SplitServer:
         self._config = context.base.config
         self._coordinators = coordinators
         self.max_positions = max_positions(context.recipe.batch, context.token_limit)
-        self.batcher = Batcher(engine)
+        self.batcher = Batcher(engine, lambda: len(self.room.seats))
         self.room = Room(self._config, context.recipe, settings, self.max_positions)
         self._versions = Versions(context, self.batcher)
         self._flops = 0.0
