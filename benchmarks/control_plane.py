@@ -22,7 +22,7 @@ import uvloop
 from benchmarks.crowd import crowd, names
 from fleettune.launch.children import Child
 from fleettune.launch.logs import LOG_FILE
-from fleettune.store.labels import Label
+from fleettune.store.labels import HALF, Label
 from fleettune.store.ledger import records
 from fleettune.store.presence import Roster
 from fleettune.wire import calls
@@ -30,6 +30,9 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.seal import Seal
 from tests.support.light import Light, check_in
 from tests.support.rig import Rig, running_rig
+
+AT_ONCE = 200
+"""Devices handing in. More than one aggregator lets wait."""
 
 
 @asynccontextmanager
@@ -105,7 +108,9 @@ async def hand_in_all(rig: Rig, count: int, cycle_s: float) -> dict:
     async def hand_in(device: Light) -> None:
         update = await rig.trained_leg(device.name, half, cycle_s)
         receipt = pb.Receipt.FromString(update.receipt.body)
-        receipt.server_half = await rig.store.blobs.put(str(Label(Label.of(half).kind, receipt.leg)), data)
+        mark = receipt.leg.to_bytes(8)  # a blob's content chooses its store group
+        receipt.server_half = await rig.store.blobs.put(str(Label(HALF, receipt.leg)), data[:-8] + mark)
+        update.factors = update.factors[:-8] + mark
         update.receipt.CopyFrom(seal.sign(receipt))
         await device.insist([each.address for each in aggregators], calls.HAND_IN, update)
         device.hang_up()
@@ -115,13 +120,13 @@ async def hand_in_all(rig: Rig, count: int, cycle_s: float) -> dict:
             await hand_in(rig.light(name))
 
     before, started = rig.cpu_s(), time.monotonic()
-    await asyncio.gather(*(work() for _ in range(64)))
+    await asyncio.gather(*(work() for _ in range(AT_ONCE)))
     intake_s = time.monotonic() - started
     await asyncio.sleep(3)  # a close publishes at once whatever has been summed
     await rig.ledger.propose(records.CloseRound(state.round.number, "by hand"))
     await rig.until(lambda: state.settled, 1200)
     merged_s = time.monotonic() - started
-    while any(key.startswith("half") and key != half for key in await rig.store.blobs.keys()):
+    while any(key.startswith(HALF) and key != half for key in await rig.store.blobs.keys()):
         await asyncio.sleep(2)
     return {
         "intake_s": round(intake_s, 1),

@@ -28,7 +28,6 @@ from tests.support.rig import Rig
 
 LANES = 4
 FOR_EACH_SEAT = 250
-"""So few that the ticket does not expire meanwhile, even on a crowded machine."""
 FOR_EACH_RECEIPT = 25
 """Only the first is looked into, since the first answer to a leg is final."""
 
@@ -87,7 +86,7 @@ class Fuzzer:
             await self._seat(await self._enrolled())
 
     async def _seat(self, device: Light) -> None:
-        """Each call is attacked just when it is due, and the leg must come through unharmed."""
+        """A step or a close is attacked just when it is due, and the leg must come through unharmed."""
         leg = await device.get_ticket(check_in())
         ticket, leg.examples = leg.ticket, 2
 
@@ -110,8 +109,8 @@ class Fuzzer:
             shape = (sum(leg.forward().answers), CONFIG.width)
             return is_due(request) and _decodes(decode, request.gradient, shape, Codec(ticket.codec))
 
+        await leg.ask(calls.OPEN, leg.opening)
         for call, due, is_sound in (
-            (calls.OPEN, lambda: leg.opening, is_opening),
             (calls.FORWARD, leg.forward, is_forward),
             (calls.BACKWARD, leg.backward, is_backward),
             (calls.CLOSE, lambda: pb.CloseRequest(stamp=leg.stamp), is_due),
@@ -121,6 +120,8 @@ class Fuzzer:
             leg.stamp.step += call == calls.BACKWARD
         assert pb.Receipt.FromString(reply.receipt.body).examples == leg.examples
         await leg.hand_in(leg.update(reply.receipt))
+        # Last, or the ticket might expire meanwhile. Its seal is checked before anything else.
+        await self._send(device, ticket.server_address, calls.OPEN, leg.opening, is_opening, FOR_EACH_SEAT)
         device.hang_up()
 
     async def _aggregator(self, each: int) -> None:
