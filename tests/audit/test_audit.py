@@ -80,6 +80,10 @@ def inject(script, **fields):
     script.note("a", "injected", **fields)
 
 
+def reverse_step(arithmetic):
+    change(arithmetic, excess=[2 * value for value in arithmetic.sum])
+
+
 def scale(vector, factor):
     vector[:] = [factor * value for value in vector]
 
@@ -112,6 +116,7 @@ FAULTS = [
     (1, "not that of the updates", lambda s: change(merge(s).arithmetic, sum=[None] * 64)),
     (1, "no weight", lambda s: change(merge(s), weights=[0.5, 0.0])),
     (1, "took away nearly all", lambda s: change(merge(s, 1).arithmetic, excess=merge(s, 1).arithmetic.sum)),
+    (1, "goes against its sum", lambda s: reverse_step(merge(s, 1).arithmetic)),
     (1, "levelling added", lambda s: scale(merge(s, 1).arithmetic.excess, -20)),
     (1, "not its parent plus", lambda s: scale(merge(s, 1).arithmetic.excess, 1.001)),
     (1, "not its parent plus", lambda s: scale(merge(s, -1).arithmetic.version, 1.001)),

@@ -68,6 +68,8 @@ def _check_merge(
     for what, error, allowed in identities:
         if not norm(error) <= allowed:
             yield Breach(f"{_name(line)}: {what} (off by {norm(error):.3g}, where {allowed:.3g} is allowed)", [line])
+    if step @ total < -tolerance * norm(total):  # levelling only shortens directions, so it cannot turn the sum round
+        yield Breach(f"{_name(line)}: its step goes against its sum", [line])
     # The aggregator states its own tolerance, so say where that is too wide to prove anything.
     for _ in range(np.count_nonzero(norm(terms_US, axis=1) <= 2 * sum_tolerance)):
         yield Unchecked("updates too small, beside the rest of their version, for a probe to show their absence")
