@@ -1,0 +1,49 @@
+# How many legs to seat, and whether they end together
+
+**The problem.** Every leg more at once costs learning ([the recipe](learning.md)), and too few leave servers idle. How many is
+enough depends on the links: a scanner 80 ms away keeps a core busy for a twentieth of each step, and one on loopback for
+over half. So a fixed number of seats is wrong for one fleet or the other.
+
+**The choice.** Each leg is given a duty, the server's part of its step over the whole step, from its device's measured pace.
+A server is filled until its duties add up to `load`. The seats in use are read from the ledger, so coordinators need not talk.
+Two that fill the same vacancy are sorted out by the rules: the second seating is rejected.
+
+## The estimate feeds itself
+
+[The first night](first-night.md) seated 207 of 300 devices at once, and a step took 2.3 s in place of 0.5.
+
+I first blamed wall clocks, and changed the devices and servers to count processor time and the lower quartile of their
+waits. That changed nothing: 191 legs. The cause was the launcher. It started each child in a session of its own, and Linux
+shares the cores equally between sessions. So 300 devices together had the share of one split server, waited seconds for a core,
+reported that as a slow link, and were given a small duty, which seated more of them. Process groups in place of sessions cured it.
+The same loop came back at scale from another cause: see [large fleets](large-fleets.md).
+
+## A barrier, against cycles that overlap
+
+Both are in [`cycles.py`](../src/fleettune/coordinator/cycles.py) (commit `dcc30e5`). 200 devices without link delays on one virtual
+machine of 8 cores, three runs each, taken in turn:
+
+| | Tokens a second | Updates | Versions |
+| --- | --- | --- | --- |
+| A barrier at each cycle | 75,900; 85,400; 94,000 | 562 to 595 | 47 to 50 |
+| Staggered legs, no barrier | 96,100; 105,200; 96,100 | 246 to 273 | 29 to 33 |
+
+Staggering is about a seventh quicker, and probably as much because its legs are longer as because nothing idles. But in
+simulation, half of the legs landing one version late cost nearly as much learning as doubling the legs at once (0.03 to 0.07
+of held-out loss on real text). A small fleet has little data and cannot spare that. A large one has data to spare, and cannot
+have a barrier: 10,000 legs that ended together would be 5 GB for the store at once.
+
+So neither lost. Legs end together while the store can take their updates in 3 s, and are staggered beyond that.
+
+## The length of a cycle
+
+It began as 16 steps of a typical device. A rare task then had four or five versions a night, and learnt little. It is now
+as long as leaves the cluster 16 versions, between 5 and 16 steps, and at most 20 s, since a failed server takes a leg's work
+with it. The store's bandwidth overrides all of these.
+
+## Slow devices
+
+At first a slow device got four steps a leg. It spent as long dialling and fetching the version as training, and the first
+night's last 100 s were a few of them alone. One that cannot do three steps in a cycle now gets a whole leg, and lands late. A
+device whose pace is not known is ranked as if it were slow, so that the slow ones are found early. A night is still as long as
+its slowest device needs, unless the window ends it.
