@@ -18,7 +18,7 @@ from fleettune.wire import calls
 from fleettune.wire.serving import Handlers, Limits, serving, serving_strangers
 
 LIMITS = Limits(request_bytes=4096, read_s=10, connections=1536, idle_s=30)
-"""Few enough connections that all their handshakes end well before the callers give up: see `journal/large-fleets.md`."""
+"""Few enough connections that all their handshakes end before the callers give up: see `journal/large-fleets.md`."""
 
 
 async def run(context: Context, settings: Settings) -> None:
