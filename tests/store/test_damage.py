@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 from pathlib import Path
 
 import pytest
@@ -83,7 +82,7 @@ async def test_a_scrub_finds_the_damaged_node_and_emptying_it_mends_it(tmp_path)
         await scrub_until(store, [])
 
 
-async def test_a_disk_lost_while_no_other_is_whole_stops_the_store_but_loses_nothing(tmp_path):
+async def test_a_disk_lost_while_no_other_is_whole_loses_nothing(tmp_path):
     """The leader commits with a node that is still fetching old entries, the third being down. Then its disk dies."""
     leader, behind, fetching = 0, 1, 2
     async with running_trio(tmp_path) as trio:
@@ -113,14 +112,6 @@ async def test_a_disk_lost_while_no_other_is_whole_stops_the_store_but_loses_not
             await store.log.append(data)
         trio.kill(leader, fetching)
         trio.swap_disk(leader, None)
-        trio.start(0, 1, 2)
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(trio.connect(), 20)
-
-        trio.kill(0, 1, 2)
-        source, target = (trio.nodes[index].data_folder / "jetstream/$G/streams/LOG" for index in (behind, fetching))
-        shutil.rmtree(target)
-        shutil.copytree(source, target)
         trio.start(0, 1, 2)
         await asyncio.wait_for(trio.connect(), 90)
         assert [entry.data for entry in await read_log(store)] == writes

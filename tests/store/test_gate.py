@@ -8,7 +8,7 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.store.client import Store
 from fleettune.store.gate import vouch_for_disk
-from fleettune.store.positions import read_positions
+from fleettune.store.positions import Holding, read_holdings, read_positions
 from tests.support.store import Trio, running_trio
 from tests.support.store_traffic import read_log
 
@@ -181,3 +181,4 @@ async def test_positions_on_disk_follow_the_raft_log(tmp_path):
         trio.processes[0].terminate()  # a clean stop replaces the log with a snapshot
         assert trio.processes[0].wait() == 0
         assert read_positions(data_folder)[group] >= (term, index + len(WRITES))
+        assert read_holdings(data_folder)[group] == Holding("LOG", last=len(WRITES), needed=len(WRITES))

@@ -5,7 +5,17 @@ from dataclasses import replace
 from hypothesis import given
 from hypothesis import strategies as st
 
-from fleettune.store.gate_rules import Report, Step, decide, must_stop
+from fleettune.store.gate_rules import (
+    STALL_S,
+    Report,
+    Step,
+    decide,
+    has_stalled,
+    holds_a_peer_back,
+    must_stop,
+    ought_to_serve,
+)
+from fleettune.store.positions import Holding
 
 positions = st.tuples(st.integers(1, 3), st.integers(1, 4))
 disks = st.one_of(st.just({}), st.fixed_dictionaries({"log": positions, "blobs": positions}))
@@ -43,3 +53,59 @@ def test_an_invitation_ends_with_the_spell_that_it_was_made_for():
     assert decide(restarted, [runner, third], 2).step is Step.WAIT
     assert must_stop(runner, [restarted, third])
     assert not must_stop(runner, [restarted, None])
+
+
+def stopped(index: int, **streams: tuple[int, int, int]) -> Report:
+    """For each stream: the index of its Raft log, its last message, and the last message of its snapshot."""
+    positions = {name: (1, position) for name, (position, _, _) in streams.items()}
+    holdings = {name: Holding(name, last, needed) for name, (_, last, needed) in streams.items()}
+    return Report(index, f"spell{index}", positions=positions, holdings=holdings)
+
+
+def test_of_two_equal_logs_the_one_that_can_lead_is_started():
+    fetching = stopped(0, blobs=(212, 77, 149), log=(271, 9, 0))
+    behind = stopped(1, blobs=(211, 177, 0), log=(272, 9, 0))
+    leader = stopped(2, blobs=(212, 178, 0), log=(200, 9, 0))
+    assert starters([fetching, behind, leader]) == [behind, leader]
+
+
+replicas = st.tuples(st.integers(1, 3), st.integers(0, 3), st.integers(0, 3))
+
+
+@given(st.lists(st.fixed_dictionaries({"log": replicas, "blobs": replicas}), min_size=3, max_size=3))
+def test_copies_leave_no_gap_and_end_with_a_pair_that_can_lead_whenever_there_can_be_one(three):
+    reports = [stopped(index, **disk) for index, disk in enumerate(three)]
+    for _ in range(3):
+        decisions = [decide(me, [peer for peer in reports if peer is not me], 2) for me in reports]
+        copies = [(me, decision.copy) for me, decision in zip(reports, decisions, strict=True) if decision.copy]
+        if not copies:
+            break
+        assert sorted(decision.step.name for decision in decisions) == ["COPY", "WAIT", "WAIT"]
+        [(me, copy)] = copies
+        mine, theirs = me.holdings[copy.stream], copy.source.holdings[copy.stream]
+        assert mine.last < mine.needed <= theirs.last and theirs.is_whole
+        assert me.positions[copy.stream] > copy.source.positions[copy.stream]
+        reports[me.index] = replace(me, holdings=me.holdings | {copy.stream: mine._replace(last=theirs.last)})
+    chosen = starters(reports)
+    for stream in ("log", "blobs"):
+        newest = max(each.positions[stream] for each in reports)
+        started = [each.holdings[stream] for each in chosen if each.positions[stream] == newest]
+        assert started
+        needed = min(each.holdings[stream].needed for each in reports if each.positions[stream] == newest)
+        if any(each.holdings[stream].is_whole and each.holdings[stream].last >= needed for each in reports):
+            assert any(holding.is_whole for holding in started)
+
+
+def test_a_node_that_cannot_commit_stops_only_if_all_three_can_then_compare_disks():
+    running, waiting = Report(1, "b", is_running=True), Report(2, "c")
+    assert holds_a_peer_back([running, waiting])
+    assert not holds_a_peer_back([running, running]) and not holds_a_peer_back([None, waiting])
+    assert not has_stalled(STALL_S - 1, 0) and has_stalled(STALL_S + 1, 0)
+    assert not has_stalled(STALL_S + 1, 1) and has_stalled(2 * STALL_S + 1, 1)
+
+
+def test_a_node_that_serves_no_reads_restarts_only_once_it_is_whole_and_can_be_spared():
+    running, whole, fetching = Report(1, "b", is_running=True), Holding("LOG", 5, 5), Holding("LOG", 4, 5)
+    assert ought_to_serve("LOG", [whole], [running, running])
+    assert not ought_to_serve("LOG", [fetching, Holding("BLOBS", 5, 5)], [running, running])
+    assert not any(ought_to_serve("LOG", [whole], [running, peer]) for peer in (None, Report(2, "c")))

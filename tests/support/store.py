@@ -28,7 +28,7 @@ from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer, status_of
 from fleettune.store.node import StoreNode, run_store_node
 from fleettune.store.provision import provision
-from fleettune.store.server import running_server
+from fleettune.store.server import running_server, write_configuration
 from fleettune.store.stream import Stream
 from fleettune.store.tls import tls_context
 from fleettune.wire.identity import Authority
@@ -140,6 +140,13 @@ class Trio:
                     await self.call(stream, "LEADER.STEPDOWN", {"placement": {"preferred": f"store-0-{index}"}})
                     await asyncio.sleep(0.5)
 
+    async def wait_until_current(self) -> None:
+        """Until NATS says that all three Raft logs have caught up. A node may still be fetching older messages."""
+        async with asyncio.timeout(120):
+            for stream in self.nodes[0].streams:
+                while not _is_level(await self.call(stream, "INFO", {})):
+                    await asyncio.sleep(0.1)
+
     async def wait_until_level(self) -> None:
         """Until all three nodes serve, and have caught up."""
         async with asyncio.timeout(120):
@@ -219,6 +226,7 @@ def reserve_ports(claims: ExitStack) -> int:
 
 async def _run_without_gate(node: StoreNode) -> None:
     node.folder.mkdir(parents=True, exist_ok=True)
+    write_configuration(node)
     with (node.folder / "lock").open("ab") as lock:
         async with running_server(node, lock):
             if node.index == 0:

@@ -140,7 +140,7 @@ async def crash_at_random(trio: Trio, traffic: Traffic, seed: int, crashes: int)
             trio.start(index)
             await asyncio.sleep(draw.uniform(0, 1))
         await traffic.wait_for_progress()
-        await trio.wait_until_level()
+        await trio.wait_until_current()
         tally[f"{len(killed)} killed, {disk} disk"] += 1
     return tally
 

@@ -1,33 +1,45 @@
 """The start gate: it tells its peers where this node stands, and holds the server back until it is safe to start.
 
-It replicates nothing and elects nobody. The reasoning is in `gate_rules`.
+It elects nobody, and never touches a Raft log. The reasoning is in `gate_rules`.
 """
 
 import asyncio
 import json
 import logging
 import secrets
-from collections.abc import Sequence
-from contextlib import suppress
+import time
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import asdict, replace
 from pathlib import Path
 
 from fleettune.errors import UserError
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.gate_rules import Decision, Report, Step, decide, must_stop
-from fleettune.store.layout import Address
-from fleettune.store.link import Link
-from fleettune.store.positions import read_positions
+from fleettune.store.gate_rules import (
+    Copy,
+    Decision,
+    Report,
+    Step,
+    decide,
+    has_stalled,
+    holds_a_peer_back,
+    must_stop,
+    ought_to_serve,
+)
+from fleettune.store.layout import READ_PREFIX, Address
+from fleettune.store.link import Link, NoAnswer
+from fleettune.store.positions import Holding, read_holdings, read_positions
 from fleettune.store.server import DATA_FOLDER, StoreNode
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
+from fleettune.store.transfer import receive_messages, send_messages
 
 logger = logging.getLogger(__name__)
 
 _VOUCHED_FILE = "vouched"
 _QUICKEST_POLL_S, _SLOWEST_POLL_S = 0.1, 1.0
-_ANSWER_S = 2.0
-_BARRIER_S = 2.0
+_LEAST_PATIENCE_S, _MOST_PATIENCE_S = 2.0, 6.0
+_REQUEST_S = 10.0
 
 
 def vouch_for_disk(folder: Path) -> None:
@@ -43,6 +55,8 @@ class Gate:
         self._tls = tls_context(node.credentials_folder)
         self._vouched = node.folder / _VOUCHED_FILE
         self._report: Report | None = None
+        self._patience_s = _LEAST_PATIENCE_S  # for a peer's answer; it grows, since the peer may only be busy
+        self._stalls = 0  # since the server last worked
 
     async def listen(self) -> asyncio.Server:
         tls = tls_context(self._node.credentials_folder, listening=True)
@@ -50,31 +64,38 @@ class Gate:
 
     async def wait_for_leave_to_start(self) -> None:
         """Call while the server is stopped. On return the peers are told that it runs."""
-        positions = await asyncio.to_thread(read_positions, self._node.data_folder)
-        self._report = me = Report(self._node.index, secrets.token_hex(8), positions=positions)
-        reason, pause = "", _QUICKEST_POLL_S
+        self._report = me = await asyncio.to_thread(self._read_disk)
+        reason, pause, self._patience_s = "", _QUICKEST_POLL_S, _LEAST_PATIENCE_S
         while True:
             decision = await self._consult(me)
             if decision.reason != reason:
                 reason, pause = decision.reason, _QUICKEST_POLL_S
                 logger.info("%s: %s: %s", self._node.name, decision.step.value, reason)
-            if decision.step is Step.START or (decision.step is Step.START_AFTER_BARRIER and await self._barrier()):
+            if decision.step is Step.START or (
+                decision.step is Step.START_AFTER_BARRIER and await self._barrier(self._node.peers, self._patience_s)
+            ):
                 self._report = replace(me, is_running=True, invited=decision.invited)
                 self._vouched.unlink(missing_ok=True)
                 return
+            if decision.copy is not None and await self._copy(decision.copy):
+                self._report = me = await asyncio.to_thread(self._read_disk)
             await asyncio.sleep(pause)
             pause = min(1.2 * pause, _SLOWEST_POLL_S)
 
     async def wait_for_call_to_stop(self) -> None:
-        assert self._report is not None
-        while not must_stop(self._report, await self._ask_peers()):
-            self._vouched.unlink(missing_ok=True)  # a word given now says nothing of a later start
-            await asyncio.sleep(_SLOWEST_POLL_S)
-        logger.warning("%s: stopping the server, because both peers wait to compare disks", self._node.name)
+        not_served = set(self._node.streams)
+        async with asyncio.TaskGroup() as tasks:
+            reading = tasks.create_task(self._strike_off_once_served(not_served))
+            logger.warning("%s: stopping the server, because %s", self._node.name, await self._watch(not_served))
+            reading.cancel()
 
     def fall_silent(self) -> None:
         """Call when the server has stopped."""
         self._report = None
+
+    def _read_disk(self) -> Report:
+        positions, holdings = read_positions(self._node.data_folder), read_holdings(self._node.data_folder)
+        return Report(self._node.index, secrets.token_hex(8), positions=positions, holdings=holdings)
 
     async def _consult(self, me: Report) -> Decision:
         if self._vouched.exists():
@@ -85,16 +106,71 @@ class Gate:
             peers = again
         return decide(me, peers, len(self._node.streams))
 
-    async def _barrier(self) -> bool:
+    async def _watch(self, not_served: set[str]) -> str:
+        """Until there is a reason to stop."""
+        assert self._report is not None
+        stuck_since = None
+        while not must_stop(self._report, peers := await self._ask_peers()):
+            self._vouched.unlink(missing_ok=True)  # a word given now says nothing of a later start
+            began = time.monotonic()
+            if (trouble := await self._trouble(peers, not_served)) is None:
+                stuck_since = None
+                if not not_served:
+                    self._stalls = 0
+            elif stuck_since is None:
+                stuck_since = began
+            elif has_stalled(time.monotonic() - stuck_since, self._stalls):
+                self._stalls += 1
+                return trouble
+            await asyncio.sleep(_SLOWEST_POLL_S)
+        return "both peers wait to compare disks"
+
+    async def _trouble(self, peers: Sequence[Report | None], not_served: set[str]) -> str | None:
+        everyone = [self._node.local_address, *self._node.peers]
+        if holds_a_peer_back(peers) and not await self._barrier(everyone, _MOST_PATIENCE_S):
+            still_waits = holds_a_peer_back(await self._ask_peers())  # its own try may have come after an election
+            return "it cannot commit, and a peer waits for that" if still_waits else None
+        # A server that starts in the middle of a fetch and finds no leader does finish it, but then never serves reads.
+        holdings = await asyncio.to_thread(read_holdings, self._node.data_folder) if not_served else {}
+        if any(ought_to_serve(stream, holdings.values(), peers) for stream in not_served):
+            return "it has caught up but serves no reads"
+        return None
+
+    async def _strike_off_once_served(self, streams: set[str]) -> None:
+        link = Link(self._node.local_address, self._tls)
+        try:
+            while streams:
+                await asyncio.sleep(_SLOWEST_POLL_S)
+                for stream in list(streams):
+                    with suppress(NoAnswer):
+                        await link.request(f"{READ_PREFIX}.{stream}", b'{"seq": 1}', _MOST_PATIENCE_S)
+                        streams.remove(stream)
+        finally:
+            await link.close()
+
+    async def _barrier(self, addresses: Sequence[Address], patience_s: float) -> bool:
         """A write that commits while this node is stopped proves that both peers hold every earlier one."""
-        links = [Link(address, self._tls) for address in self._node.peers]
+        links = [Link(address, self._tls) for address in addresses]
         try:
             for name in self._node.streams:
-                await Stream(name, links, _BARRIER_S).barrier(_BARRIER_S)
+                await Stream(name, links, patience_s).barrier(patience_s)
         except StoreUnavailable:
+            self._be_more_patient()
             return False
         finally:
             await asyncio.gather(*(link.close() for link in links))
+        return True
+
+    async def _copy(self, copy: Copy) -> bool:
+        try:
+            async with self._call(Address.parse(self._node.addresses[copy.source.index])) as (report, reader, writer):
+                if report != copy.source:
+                    return False
+                writer.write(copy.stream.encode() + b"\n")
+                await receive_messages(reader, self._node.data_folder, copy.stream)
+        except (OSError, ValueError, EOFError) as error:
+            logger.error("%s: copying %s failed, and will be tried again: %r", self._node.name, copy.stream, error)
+            return False
         return True
 
     async def _ask_peers(self) -> Sequence[Report | None]:
@@ -102,21 +178,41 @@ class Gate:
 
     async def _ask(self, peer: Address) -> Report | None:
         try:
-            async with asyncio.timeout(_ANSWER_S):
-                reader, writer = await asyncio.open_connection(
-                    peer.host, peer.gate_port, ssl=self._tls, server_hostname=STORE_NAME
-                )
-                try:
-                    fields = json.loads(await reader.readline())
-                finally:
-                    writer.transport.abort()
-        except (OSError, ValueError):
+            async with self._call(peer) as (report, _, _):
+                return report
+        except (OSError, ValueError) as error:
+            if isinstance(error, TimeoutError):
+                self._be_more_patient()
             return None
-        positions = {group: (term, index) for group, (term, index) in fields["positions"].items()}
-        return Report(**fields | {"positions": positions, "invited": tuple(fields["invited"])})
 
-    async def _answer(self, _: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with suppress(OSError, RuntimeError):  # the peer has hung up
-            if self._report is not None:
-                writer.write(json.dumps(asdict(self._report)).encode() + b"\n")
-        writer.close()
+    def _be_more_patient(self) -> None:
+        self._patience_s = min(1.5 * self._patience_s, _MOST_PATIENCE_S)
+
+    @asynccontextmanager
+    async def _call(self, peer: Address) -> AsyncIterator[tuple[Report, asyncio.StreamReader, asyncio.StreamWriter]]:
+        async with asyncio.timeout(self._patience_s) as timeout:
+            reader, writer = await asyncio.open_connection(
+                peer.host, peer.gate_port, ssl=self._tls, server_hostname=STORE_NAME
+            )
+            try:
+                report = _parse(await reader.readline())
+                timeout.reschedule(None)
+                yield report, reader, writer
+            finally:
+                writer.transport.abort()
+
+    async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """With this node's report. The caller may then name a stream whose messages it wants."""
+        with closing(writer), suppress(OSError, RuntimeError, ValueError):  # the peer has hung up, or is no gate
+            if (report := self._report) is not None:
+                writer.write(json.dumps(asdict(report)).encode() + b"\n")
+                stream = (await asyncio.wait_for(reader.readline(), _REQUEST_S)).decode().strip()
+                if stream in self._node.streams and not report.is_running:
+                    await send_messages(writer, self._node.data_folder, stream, lambda: self._report is report)
+
+
+def _parse(line: bytes) -> Report:
+    fields = json.loads(line)
+    positions = {group: (term, index) for group, (term, index) in fields["positions"].items()}
+    holdings = {group: Holding(*holding) for group, holding in fields["holdings"].items()}
+    return Report(**fields | {"positions": positions, "holdings": holdings, "invited": tuple(fields["invited"])})

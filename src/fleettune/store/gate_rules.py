@@ -4,12 +4,14 @@ Raft assumes that a node never forgets. A node that is back with an old or empty
 has, and could vote a lagging peer into the lead. So no node trusts its disk, on any start.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from itertools import combinations
 
-from fleettune.store.positions import NOTHING, Position
+from fleettune.store.positions import NOTHING, Holding, Position
+
+STALL_S = 18.0  # an election takes up to 9 s, and may have to be held twice
 
 
 @dataclass(frozen=True)
@@ -20,6 +22,7 @@ class Report:
     spell: str  # new each time that the node begins to wait
     is_running: bool = False
     positions: dict[str, Position] = field(default_factory=dict)  # while it waits
+    holdings: dict[str, Holding] = field(default_factory=dict)  # likewise
     invited: tuple[str, ...] = ()  # while it runs: the spells that were chosen to start with it
 
 
@@ -27,6 +30,13 @@ class Step(Enum):
     WAIT = "wait"
     START = "start"
     START_AFTER_BARRIER = "start once the other two have committed a write without this node"
+    COPY = "copy a stream's messages from a peer"
+
+
+@dataclass(frozen=True)
+class Copy:
+    stream: str
+    source: Report
 
 
 @dataclass(frozen=True)
@@ -34,6 +44,7 @@ class Decision:
     step: Step
     reason: str
     invited: tuple[str, ...] = ()
+    copy: Copy | None = None
 
 
 def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Decision:
@@ -48,33 +59,92 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
         return Decision(Step.START_AFTER_BARRIER, "both peers are running")
     if any(peer.is_running for peer in heard):
         return Decision(Step.WAIT, "one peer is running and the other is not yet")
-    holders = [report for report in (me, *heard) if report.positions]
+    return _compare_disks(me, sorted([me, *heard], key=lambda report: report.index), stream_count)
+
+
+def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> Decision:
+    holders = [report for report in reports if report.positions]
     if len(holders) == 1 and len(holders[0].positions) == stream_count:
         return Decision(
             Step.WAIT,
             f"two disks are empty, so acknowledged writes may be lost; to go on with what node {holders[0].index} "
             "holds, stop all three and copy its data folder to another node",
         )
-    chosen = tuple(report.spell for report in first_to_start([me, *heard], stream_count))
+    warning = ""
+    for group in _groups(reports):
+        if not _able_to_lead(reports, group):
+            target = _newest(reports, group)[0]
+            stream = target.holdings[group].stream
+            lack = f"node {target.index} has the newest log of {stream} but not its older messages"
+            if source := _source_for(target, reports, group):
+                step, copy = (Step.COPY, Copy(stream, source)) if target is me else (Step.WAIT, None)
+                return Decision(step, f"{lack}, which node {source.index} has", copy=copy)
+            warning = f"; {lack}, and no peer has them all: if this repeats, see docs/store.md"
+    chosen = tuple(report.spell for report in first_to_start(reports, stream_count))
     if me.spell in chosen:
-        return Decision(Step.START, "all three are stopped, and this disk is among the newest", chosen)
-    return Decision(Step.WAIT, "all three are stopped, and the peers' disks are the newest")
+        return Decision(Step.START, f"all three are stopped, and this disk is among the newest{warning}", chosen)
+    return Decision(Step.WAIT, f"all three are stopped, and the peers' disks are the newest{warning}")
 
 
 def first_to_start(reports: Sequence[Report], stream_count: int) -> Sequence[Report]:
     """A pair that holds the newest log of every stream: it needs both votes to elect, so the newest must win."""
-    groups = sorted({group for report in reports for group in report.positions})
+    groups = _groups(reports)
     if len(groups) < stream_count:
         return reports  # the first boot is not over, and nothing has been acknowledged
 
     def rank(pair: Sequence[Report]) -> tuple[object, ...]:
         positions = [[report.positions.get(group, NOTHING) for report in pair] for group in groups]
         newest, oldest = [max(both) for both in positions], [min(both) for both in positions]
-        return newest, -oldest.count(NOTHING), oldest
+        led = sum(bool(_able_to_lead(pair, group)) for group in groups)
+        fetching = sum(not holding.is_whole for report in pair for holding in report.holdings.values())
+        return newest, led, -oldest.count(NOTHING), -fetching, oldest
 
-    return max(combinations(sorted(reports, key=lambda report: report.index), 2), key=rank)
+    return max(combinations(reports, 2), key=rank)
 
 
 def must_stop(me: Report, peers: Sequence[Report | None]) -> bool:
     """A running node has no quorum if both peers wait, and they can go on only once it waits with them."""
     return all(peer is not None and not peer.is_running and peer.spell not in me.invited for peer in peers)
+
+
+def holds_a_peer_back(peers: Sequence[Report | None]) -> bool:
+    """A waiting peer needs this node to commit. If it cannot, comparing disks may help, provided that all answer."""
+    heard = [peer for peer in peers if peer is not None]
+    return len(heard) == len(peers) and not all(peer.is_running for peer in heard)
+
+
+def ought_to_serve(stream: str, holdings: Iterable[Holding], peers: Sequence[Report | None]) -> bool:
+    """It has every message of the stream, and if it restarts, its peers can carry on and let it back in."""
+    is_whole = any(holding.stream == stream and holding.is_whole for holding in holdings)
+    return is_whole and all(peer is not None and peer.is_running for peer in peers)
+
+
+def has_stalled(stuck_s: float, stalls_in_a_row: int) -> bool:
+    """Stopping is always safe. The patience doubles, so that a server that is merely slow to start gets there."""
+    return stuck_s > STALL_S * (1 << stalls_in_a_row)
+
+
+def _groups(reports: Sequence[Report]) -> list[str]:
+    return sorted({group for report in reports for group in report.positions})
+
+
+def _newest(reports: Sequence[Report], group: str) -> list[Report]:
+    newest = max(report.positions.get(group, NOTHING) for report in reports)
+    return [report for report in reports if report.positions.get(group, NOTHING) == newest]
+
+
+def _able_to_lead(reports: Sequence[Report], group: str) -> list[Report]:
+    """A node that is still fetching messages never stands for election, yet refuses its vote to any older log."""
+    return [each for each in _newest(reports, group) if group not in each.holdings or each.holdings[group].is_whole]
+
+
+def _source_for(target: Report, reports: Sequence[Report], group: str) -> Report | None:
+    """Message files hold only what was committed. If they reach the target's snapshot, its own log has all the rest.
+
+    The target is then as after an ordinary crash, and no Raft log, term or vote has been touched.
+    """
+    for report in reports:
+        holding = report.holdings.get(group)
+        if holding is not None and holding.is_whole and holding.last >= target.holdings[group].needed:
+            return report
+    return None

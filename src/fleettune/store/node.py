@@ -11,7 +11,7 @@ from typing import IO
 from fleettune.errors import UserError
 from fleettune.store.gate import Gate
 from fleettune.store.provision import provision
-from fleettune.store.server import StoreNode, running_server, wait_for_exit
+from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
 
 __all__ = ["StoreNode", "run_store_node"]
 
@@ -48,10 +48,21 @@ async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
 
 
 async def _wait_for_room(node: StoreNode) -> None:
+    if trouble := _prepare_disk(node):
+        logger.error("%s: %s", node.name, trouble)
+        while _prepare_disk(node):
+            await asyncio.sleep(1)
+
+
+def _prepare_disk(node: StoreNode) -> str | None:
+    """Writes the server's settings, or says why not. A quota or a failing disk refuses writes with space to spare."""
     if shutil.disk_usage(node.folder).free < _LEAST_ROOM:
-        logger.error("%s: the disk is full; free %d MB under %s", node.name, _LEAST_ROOM >> 20, node.folder)
-    while shutil.disk_usage(node.folder).free < _LEAST_ROOM:
-        await asyncio.sleep(1)
+        return f"the disk is full; free {_LEAST_ROOM >> 20} MB under {node.folder}"
+    try:
+        write_configuration(node)
+    except OSError as error:
+        return f"the disk takes no writes ({error.strerror}); mend {node.folder}"
+    return None
 
 
 async def _take(lock: IO[bytes], node: StoreNode) -> None:

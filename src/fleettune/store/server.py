@@ -59,6 +59,10 @@ class StoreNode:
         return self.folder / DATA_FOLDER
 
     @property
+    def server_settings(self) -> Path:
+        return self.folder / "nats.json"
+
+    @property
     def server_log(self) -> Path:
         return self.folder / "nats.log"
 
@@ -101,12 +105,14 @@ def configuration(node: StoreNode) -> dict[str, Any]:
     }
 
 
+def write_configuration(node: StoreNode) -> None:
+    node.server_settings.write_text(json.dumps(configuration(node), indent=2, ensure_ascii=False))
+
+
 @asynccontextmanager
 async def running_server(node: StoreNode, lock: IO[bytes]) -> AsyncIterator[subprocess.Popen[bytes]]:
     """The server inherits `lock`, so the folder stays locked until the server is really gone."""
-    path = node.folder / "nats.json"
-    path.write_text(json.dumps(configuration(node), indent=2, ensure_ascii=False))
-    command, die_with_parent = [_binary(), "-c", str(path)], partial(die_with, os.getpid())
+    command, die_with_parent = [_binary(), "-c", str(node.server_settings)], partial(die_with, os.getpid())
     server = subprocess.Popen(command, stderr=subprocess.PIPE, preexec_fn=die_with_parent, pass_fds=[lock.fileno()])
     threading.Thread(target=_watch_output, args=(server, node.server_log), daemon=True).start()
     try:
