@@ -179,3 +179,11 @@ def test_a_step_of_many_minutes_gets_a_smaller_batch():
     normal, slow = (planner.plan(512 << 20, Pace(1e10 / x, 0.08, 6e5 / x), backlog, 1e5, 4e14) for x in (1, 30))
     assert normal.plan.batch == Recipe().batch > slow.plan.batch
     assert LONGEST_STEP_S / 2 < slow.step_s <= LONGEST_STEP_S
+
+
+def test_a_late_leg_counts_against_its_clusters_cap_unless_its_device_is_slow():
+    script = Script("late", "slow")
+    script.seat("late", at_least_s=40)
+    script.seat("slow", at_least_s=40, is_slow=True)
+    floor = Floor.of(script.state, [Member("split", "s0", "", 1, seats=48)], (), 0)
+    assert (floor.legs, floor.counted["c1"]) == (2, 1)

@@ -26,12 +26,27 @@ class Script:
         self.write(r.Sighting(device, 1, "scanner", 0, total, 0, b"", cluster), at)
 
     def seat(
-        self, device: str, cluster: str = "c1", at: float = 0.0, at_least_s: float = 1.0, duty: float = 0.5
+        self, device: str, cluster: str = "c1", at: float = 0.0, at_least_s: float = 1.0, duty: float = 0.5, **more
     ) -> Leg:
         """In a cycle of 10 s, on server s0."""
         position = self.state.devices[device].positions.get(0, 0)
         seating = r.Seating(
-            device, 1, cluster, 0, position, 0, PLAN, "s0", 1, duty, 10, at_least_s, 15, "k", self.state.sequence
+            device,
+            1,
+            cluster,
+            0,
+            position,
+            0,
+            PLAN,
+            "s0",
+            1,
+            duty,
+            10,
+            at_least_s,
+            15,
+            "k",
+            self.state.sequence,
+            **more,
         )
         leg = self.write(seating, at)
         assert isinstance(leg, Leg)

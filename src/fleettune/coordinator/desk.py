@@ -102,9 +102,9 @@ class Desk:
         work_s = first.steps * first.step_s * (1 if request.pace.flops_per_s else SLOWEST)
         return Candidate(name, self._cluster_of(name, request), request.avoid, work_s, forecast)
 
-    def usual_step_s(self, request: pb.CheckInRequest) -> float:
-        """What this device's step would take at its kind's pace."""
-        return self._forecast(request, request.layers, self._view.usual_pace(request.kind)).step_s
+    def usual_step_s(self, request: pb.CheckInRequest, kind: str) -> float:
+        """What this device's step would take at that kind's pace."""
+        return self._forecast(request, request.layers, self._view.usual_pace(kind)).step_s
 
     @property
     def places(self) -> int:

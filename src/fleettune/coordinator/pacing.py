@@ -53,8 +53,8 @@ class Floor:
 
     tables: dict[str, Table]
     loads: defaultdict[str, float]
-    on_time: Counter[str]
-    """Legs that end with their cycle."""
+    counted: Counter[str]
+    """Legs, less those of slow devices that land late, which train little in a cycle."""
 
     @classmethod
     def of(cls, state: State, servers: Sequence[Member], waiting: Collection[str], now: float) -> "Floor":
@@ -73,14 +73,14 @@ class Floor:
                 and table.server.boot == seating.server_boot
                 and seating.device not in waiting
             ):
-                floor.add(table, seating.cluster, seating.duty, leg.ends == leg.due)
+                floor.add(table, seating.cluster, seating.duty, leg.ends == leg.due or not seating.is_slow)
         return floor
 
-    def add(self, table: Table, cluster: str, duty: float, on_time: bool = True) -> None:
+    def add(self, table: Table, cluster: str, duty: float, counts: bool = True) -> None:
         table.load += duty
         table.taken += 1
         self.loads[cluster] += duty
-        self.on_time[cluster] += on_time
+        self.counted[cluster] += counts
 
     @property
     def legs(self) -> int:
@@ -95,7 +95,7 @@ class Demand(NamedTuple):
     examples: float
     """Left to train."""
     most_legs: int
-    """That end with the cycle. 0 while it waits for its next version."""
+    """0 while it waits for its next version."""
 
 
 def choose(floor: Floor, demands: Mapping[str, Demand], load: float) -> Iterator[Choice]:
@@ -108,7 +108,7 @@ def choose(floor: Floor, demands: Mapping[str, Demand], load: float) -> Iterator
     passed_over: list[tuple[Candidate, Forecast]] = []
 
     def fullness(name: str) -> float:
-        if floor.on_time[name] >= demands[name].most_legs:
+        if floor.counted[name] >= demands[name].most_legs:
             return 1.0
         return floor.loads[name] / max(shared * demands[name].examples / total, 1e-9)
 

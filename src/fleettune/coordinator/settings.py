@@ -9,8 +9,8 @@ from typing import Literal
 class Settings:
     codec: Literal["exact", "half", "int8", "int4"] = "int8"
     """How a step's tensors travel."""
-    load: float = 1.25
-    """Seat legs until together they would ask this share of a server's time. Above 1, so that work is always queued."""
+    load: float = 1.0
+    """Seat legs until together they would ask this share of a server's time. More only lengthens the queue."""
     store_mb_s: float = 50.0
     """What updates may write to the store. Cycles lengthen with the fleet to stay under it."""
     grace_s: float = 30.0

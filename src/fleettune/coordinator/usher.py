@@ -13,7 +13,7 @@ from fleettune.coordinator.desk import Desk
 from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
 from fleettune.coordinator.pacing import Choice, Demand, Floor
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.view import View
+from fleettune.coordinator.view import ANY_KIND, View
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context
@@ -25,6 +25,9 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.tensors import update_codec
 
 AT_ONCE = 128
+SLOW_TIMES = 3
+FIRST_LEG_S = 1.0
+"""Until some device has measured its pace, a cycle's length is a guess, and probably far too short."""
 LEAST_PATIENCE_S = 15.0
 ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 
@@ -91,7 +94,7 @@ class Usher:
         choices = list(islice(pacing.choose(floor, demands, self._settings.load), AT_ONCE))
         traffic = traffic._replace(legs=floor.legs)
         names = {choice.candidate.cluster for choice in choices}
-        lengths = {name: self._cycle_s(name, choices, floor.on_time[name], traffic) for name in names}
+        lengths = {name: self._cycle_s(name, choices, floor.counted[name], traffic) for name in names}
         proposals = []
         for choice in choices:
             caller = self._lobby.callers[choice.candidate.device]
@@ -106,16 +109,20 @@ class Usher:
         forecast_s = median_low(self._believed_s(choice) for choice in choices if choice.candidate.cluster == name)
         # The last cycle is the best guide, unless it held only slow devices.
         step_s = min(state.clusters[name].step_s or self._settings.load * forecast_s, 4 * forecast_s)
+        # Nor may a few quick devices, which take most of the steps, make a cycle too short for the usual one.
+        first = next(choice.candidate.device for choice in choices if choice.candidate.cluster == name)
+        step_s = max(step_s, self._desk.usual_step_s(self._lobby.callers[first].request, ANY_KIND))
         examples = self._view.census.examples.get(name, 0)
         return cycles.cycle_s(examples, legs, step_s, self._recipe, traffic, state.round.window_s)
 
     def _believed_s(self, choice: Choice) -> float:
         """A device may open a cycle alone, and must not stretch it for all by being slow or by claiming to be."""
         request = self._lobby.callers[choice.candidate.device].request
-        return min(choice.forecast.step_s, 2 * self._desk.usual_step_s(request))
+        return min(choice.forecast.step_s, 2 * self._desk.usual_step_s(request, request.kind))
 
     def _seating(self, request: pb.CheckInRequest, choice: Choice, cycle_s: float, traffic: Traffic) -> Seating:
         state, forecast = self._ledger.state, choice.forecast
+        guessing_s = 0.0 if request.pace.flops_per_s or self._view.knows_paces else FIRST_LEG_S
         return Seating(
             device=choice.candidate.device,
             round=request.round,
@@ -128,11 +135,12 @@ class Usher:
             server_boot=choice.server.boot,
             duty=forecast.server_s / forecast.step_s,
             cycle_s=cycle_s,
-            at_least_s=cycles.shortest_leg_s(forecast, cycle_s, self._recipe, traffic),
+            at_least_s=max(guessing_s, cycles.shortest_leg_s(forecast, cycle_s, self._recipe, traffic)),
             patience_s=_patience_s(request, forecast.step_s),
             coordinator=self._context.name,
             seen=state.sequence,
             progress=self._view.census.progress(state, choice.candidate.cluster, self._ledger.now()),
+            is_slow=forecast.step_s > SLOW_TIMES * self._desk.usual_step_s(request, ANY_KIND),
         )
 
     async def _seat(self, caller: Caller, choice: Choice, seating: Seating) -> None:

@@ -72,6 +72,10 @@ class View:
             return Pace(max(pace.flops_per_s, 1e6), min(max(pace.round_trip_s, 1e-5), 60), max(pace.bytes_per_s, 1e3))
         return self.usual_pace(request.kind)
 
+    @property
+    def knows_paces(self) -> bool:
+        return bool(self._usual_paces)
+
     def usual_pace(self, kind: str) -> Pace:
         return self._usual_paces.get(kind) or self._usual_paces.get(ANY_KIND, FIRST_PACE)
 

@@ -129,6 +129,8 @@ class Seating(Record, frozen=True):
     """The last sequence that the coordinator had read when it chose the server."""
     progress: float = 0.0
     """How far the cluster is through this round's examples."""
+    is_slow: bool = False
+    """Beside the fleet's usual device."""
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True):
