@@ -1,8 +1,8 @@
-"""The independent check of the promises: seeded random faults under load, then poisoning.
+"""The independent check of the promises: seeded random faults under load, each role alone, then poisoning.
 
     python -m benchmarks.faults FOLDER
 
-It takes about half an hour on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
+It takes about 40 minutes on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
 A run that is already in FOLDER is checked again, and not run again.
 Real text needs `fleettune workload --text`'s packages.
 """
@@ -18,7 +18,7 @@ import click
 from tests.promises import liveness, poisoning
 from tests.promises.checker import breaches
 from tests.promises.record import Record
-from tests.promises.trials import Trial
+from tests.promises.trials import Trial, fail_each_role_at_peak
 
 LEAST_FAULTS = 200
 TRIALS = {seed: Trial(seed, devices=80, examples=400, faults=44, window_s=600) for seed in (1, 2, 3, 5, 6, 7)}
@@ -31,9 +31,10 @@ TRIALS[15] = Trial(15, 60, 400, 16, window_s=30, nights=4, window_allows=False, 
 @click.command(help=__doc__)
 @click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
 @click.option("--seed", "seeds", type=click.Choice(sorted(TRIALS)), multiple=True, help="Only these runs.")
-@click.option("--at-once", default=4, show_default=True, help="Runs that share the cores.")
+@click.option("--at-once", default=6, show_default=True, help="Runs that share the cores.")
+@click.option("--peak/--no-peak", default=True, help="Then fail each role alone, at peak traffic.")
 @click.option("--poison/--no-poison", default=True)
-def main(folder: Path, seeds: tuple[int, ...], at_once: int, poison: bool) -> None:
+def main(folder: Path, seeds: tuple[int, ...], at_once: int, peak: bool, poison: bool) -> None:
     trials = [TRIALS[seed] for seed in seeds or TRIALS]
     with ThreadPoolExecutor(at_once) as pool:
         outcomes = list(pool.map(lambda trial: run_and_check(trial, folder / f"seed-{trial.seed}"), trials))
@@ -42,6 +43,8 @@ def main(folder: Path, seeds: tuple[int, ...], at_once: int, poison: bool) -> No
     summarise(records)
     if not seeds and sum(len(record.faults) for record in records) < LEAST_FAULTS:
         broken.append(f"fewer than {LEAST_FAULTS} faults fired")
+    if peak:
+        broken += check_peak(folder / "peak")
     for tasks in poisoning.TASKS if poison else ():
         broken += check_poisoning(folder / f"poisoning-{tasks}", tasks)
     print(*broken, f"{len(broken)} breaches", sep="\n")
@@ -80,6 +83,15 @@ def summarise(records: list[Record]) -> None:
     acknowledged = sum(len({line["update"] for line in record.events("acked")}) for record in records)
     carried, examples = (sum(line[field] for line in updates) for field in ("carried", "examples"))
     print(f"{acknowledged} updates acknowledged; {len(updates)} saved, {carried} of them carried; {examples} examples")
+
+
+def check_peak(folder: Path) -> list[str]:
+    if not folder.exists():
+        fail_each_role_at_peak(folder)
+    record = Record(folder / "workload", folder / "run")
+    for role, wait in sorted(liveness.longest_pauses(record).items()):
+        print(f"{role} alone, at peak: {wait.seconds:.1f} s ({wait.what})")
+    return [f"peak: {breach}" for breach in breaches(record)]
 
 
 def check_poisoning(folder: Path, tasks: str) -> list[str]:

@@ -7,7 +7,10 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
+
+from tests.support.emulation import add_faults
 
 BEHAVIOURS = "duplicate=0.05,late=0.04,replay=0.05,nan=0.03,huge=0.03"
 DRIFTS = (
@@ -15,16 +18,6 @@ DRIFTS = (
     ("--drift", 1, "--drift-to", "repair"),  # founds one and empties the others
     ("--drift", 0.5),  # moves devices between those that there are
 )
-COORDINATOR_CRASH = """
-[[faults]]
-night = {night}
-at = 0
-role = "coordinator"
-count = 2
-action = "{action}"
-point = "{point}"
-for_s = 10
-"""
 TROUBLED_SHARE = 0.4
 SLOW_EXAMPLES = 64  # or the slow devices' tail, which is no load, would be most of each night
 
@@ -46,9 +39,9 @@ class Trial:
         sizes = ("--devices", self.devices, "--examples", self.examples, "--nights", self.nights)
         trouble = ("--slow", 0.15, "--silent", 0.1, "--behaviours", BEHAVIOURS, *DRIFTS[self.seed % len(DRIFTS)])
         fleettune("workload", workload, "--seed", self.seed, "--window", self.window_s, *sizes, *trouble)
-        with (workload / "workload.toml").open("a") as file:
-            for night, (action, point) in enumerate(self.coordinator_crashes, 1):
-                file.write(COORDINATOR_CRASH.format(night=night, action=action, point=point))
+        for night, (action, point) in enumerate(self.coordinator_crashes, 1):
+            crash = {"role": "coordinator", "count": 2, "action": action, "point": point, "for_s": 10}
+            add_faults(workload, {"night": night, "at": 0} | crash)
         if self.converges:
             _blend_tasks(workload, random.Random(self.seed))
         _trouble_devices(workload, random.Random(self.seed))
@@ -58,6 +51,17 @@ class Trial:
         self.write(folder / "workload")
         faults = ("--random-faults", self.faults, "--seed", self.seed)
         emulate(folder, "--split-servers", self.split_servers, *faults)
+
+
+def fail_each_role_at_peak(folder: Path) -> None:
+    """One fault at a time in a sound fleet, so that each pause has one cause."""
+    calm = ("--slow", 0, "--silent", 0, "--drift", 0)
+    fleettune("workload", folder / "workload", "--devices", 300, "--examples", 2000, "--window", 1800, *calm)
+    faults = product(("kill", "cut_off"), ("split", "aggregator", "coordinator", "store"))
+    for place, (action, role) in enumerate(faults):
+        fault = {"night": 1, "at": 0.05 + place / 10, "role": role, "action": action, "for_s": 20}
+        add_faults(folder / "workload", fault)
+    emulate(folder, "--split-servers", 5)
 
 
 def emulate(folder: Path, *options: object) -> None:
