@@ -41,6 +41,32 @@ It began as 16 steps of a typical device. A rare task then had four or five vers
 as long as leaves the cluster 16 versions, between 5 and 16 steps, and at most 20 s, since a failed server takes a leg's work
 with it. The store's bandwidth overrides all of these.
 
+## Real links cost learning, until the cycles fitted them
+
+All the tuning of the recipe had been without link delays. The same 240 devices of real text, on a quiet virtual machine, with
+the mean held-out loss of four tasks for each run:
+
+| | Legs at once | Loss |
+| --- | --- | --- |
+| No delays, nobody slow | 18 to 30 | 1.82 to 1.84, in eight runs |
+| Real links, 15% of scanners slow, 5% silent | 97 to 105 | 2.09; 2.03; 2.10 |
+| ... with 28 cycles a night in place of 16 | 108 | 2.05 |
+| ... with the rate decaying to 2% in place of 10% | 97 | 2.04 |
+| ... cycles sized by the usual device, and late legs counted against the cap | 62 | 1.92; 1.93 |
+| ... and very late updates left out of the mean's divisor (not kept) | 63 | 1.95 |
+| **The second-last row, with legs of at least 8 steps in place of 5** | 50 | **1.89** |
+| ... and very late updates left out of the divisor (not kept) | 45 | 1.88; 1.91 |
+
+My first guesses were the two that did nothing. The ledger showed the cause. A box takes several steps to a scanner's one, so the median
+step was a box's, cycles were too short for scanners, and scanners were treated as slow: given long legs, and not counted against the
+cap. A third of the night's examples went in its first 20 s, nearly all of them a version late. The rest of the gap is probably the slow
+devices' tenth of the data, which lands too late to count for much.
+
+The cap has a price: a small fleet cannot keep many servers busy. 60,000 examples get about 30 legs, whatever the machine.
+
+`load` began at 1.5 and is now 1. Against 1.25 it was no slower with links (66,500 and 67,000 tokens a second, against 59,300 to 68,400) or
+without (98,100 to 103,800, against 97,100 to 103,600), with a third fewer legs.
+
 ## Slow devices
 
 At first a slow device got four steps a leg. It spent as long dialling and fetching the version as training, and the first

@@ -15,6 +15,8 @@ from fleettune.store.ledger.state import Cluster
 CYCLES = 16
 """A night should have this many versions or more. With half as many, a cluster learns markedly less."""
 FEWEST_STEPS = 5
+WORTHWHILE_STEPS = 8
+"""A cluster gets no more legs than leave each this many steps. On a real link, shorter ones mostly land late."""
 OVERHEAD_STEPS = 2
 """Dialling, fetching the version and handing in take about as long as this many steps."""
 JOIN_SHARE = 0.25
@@ -48,7 +50,7 @@ def most_legs(cluster: Cluster, examples: float, recipe: Recipe, traffic: Traffi
     between = cluster.cycle_ends and -merging_s < left_s < JOIN_SHARE * cluster.cycle_s
     if between and not traffic.is_staggered:
         return 0
-    return max(2, round(examples / (CYCLES * FEWEST_STEPS * recipe.batch)))
+    return max(2, round(examples / (CYCLES * WORTHWHILE_STEPS * recipe.batch)))
 
 
 def cycle_s(examples: float, legs: int, step_s: float, recipe: Recipe, traffic: Traffic, window_s: float) -> float:
