@@ -48,11 +48,60 @@ the second node and emptied the leader's disk. So one node had the newest entrie
 the old ones and could not win. Nothing was wrong or lost, but nothing moved. Copying one's stream folder to the other
 brought those very disks back, with a clean scrub.
 
-I did not automate that copy. It would be replication of our own, for a moment at which all three nodes are at fault.
-It is in the runbook, with a test that forces the state. The random test was meant to break one disk at a time, so it
-now waits until each replica really serves the newest message. With that wait, on the same seeds: 100 crashes, 83 with an
+At first I did not automate that copy, since all three nodes seemed to be at fault, and made the random test wait until
+each replica really serves the newest message. That hid a real fault: see the next section. With that wait, on the same seeds: 100 crashes, 83 with an
 old or empty disk, **none of 117,673 entries lost or doubled**; 8,312 blobs were put, and the 40 kept at the end of each
 run were right on every replica. The longest pause was 21.5 s, which covers restarting the nodes as well as the election.
+
+## The leader dies during a catch-up
+
+The independent check met the same stall with one bad disk: a node healed from a cut-off was fetching, with a Raft log one
+entry ahead of the whole node's, when the leader died. A plain kill does it too. The two running nodes cannot elect, so the
+empty write never commits and the only node that could lead is never let in. `tests/store/test_gate_stall.py` forces the
+state, by taking a node's message files away. The old gate was still down after 120 s with the same, an old and an empty disk.
+
+| Option | Verdict |
+| --- | --- |
+| Let the waiting node in after a while | No: with an old disk it can elect the laggard. |
+| Keep a fetching node from acknowledging | NATS has no such setting that I know of. |
+| Empty the fetching node | No: its last entries may be acknowledged, and on no other disk. |
+| Stop and compare disks | Needed, but not enough. The fetching node and the leader have equal logs, so the wrong pair could be chosen. |
+| Also read from each disk whether its messages reach its snapshot | Chosen. It mends the plain kill. |
+| Copy a whole peer's message files to the fetching node | Chosen, for when no node with the newest log can lead. |
+
+**Why the copy is safe.** Message files hold only committed writes. If the peer's reach the fetching node's snapshot, then
+that node's own Raft log has everything after it, and it is in the state that any crash leaves: a snapshot, a log, and
+messages somewhere between the two. No log, term or vote is changed, and NATS holds the election. Both nodes are stopped,
+the sender confirms at the end that it stayed so, and the old files go only once the new ones are synced.
+
+**The running nodes decide to stop, not the waiting one**, and only after failing to commit themselves. Otherwise a node
+with a bad link of its own could stop a healthy pair again and again. The patience doubles, so a slow start is not cut short for ever.
+
+| Measured | Result |
+| --- | --- |
+| The disks that the check left behind | up by themselves in 16 s, with a clean scrub |
+| A real fetch of 300 MB, the leader killed in the middle and emptied | writes again after 41 s; the blob that only two nodes had was on all three |
+| The same with a plain kill | the fetch ended first, so this case rests on the forced test |
+| Random crashes with their first wait back, seeds 2 to 5, on a first draft | 100 crashes, none of 104,862 entries lost or doubled, longest pause 19.4 s |
+| Seeds 2 and 3 with the 18 s patience | 50 crashes, none of 65,450 entries lost or doubled, longest pause 20.8 s |
+
+A seed fixes the faults but not their timing, and none of those random runs needed the copy. They show that the change does no
+harm; the forced tests show that it works.
+
+What I got wrong:
+
+- **12 s of patience was too little.** A restarted pair took 13 s to elect, was stopped just as it had, and a damage test
+  failed on the extra election. It is 18 s now. In the last 50 crashes above, servers still stopped twice with no stall,
+  apparently because their tries spanned two crashes. So a node now also asks again whether its peer still waits.
+- **I expected a node to be well once its fetch was done.** If it starts in mid-fetch and finds no leader for 5 s, NATS
+  finishes the fetch later but never serves reads from it. The gate now prefers a pair of whole nodes, and a node that is
+  whole but serves nothing restarts itself while both peers run.
+
+What remains: if the leader's disk is lost and no peer's messages reach the snapshot, nothing can be copied safely. The store
+stays down and says so. Mending that would mean splicing Raft logs.
+
+On starved cores the gate's fixed 2 s polls kept a node out for almost three minutes. They now lengthen to 6 s. I have not
+measured that under starvation.
 
 ## A flipped bit
 
@@ -71,6 +120,9 @@ On a small tmpfs NATS acknowledged nothing false, but switched its storage off a
 space was back. The gate took it for a healthy node. The node now watches the server's output, ends it at a failed
 write, waits for room and goes through the gate again. With the leader's disk full, writes paused for 7 s; with all
 three full, they resumed 7 s after the space was freed.
+
+Under a file size limit the node's own process ended with code 1: the disk showed free space, so it went on to rewrite the
+server's settings, and that write failed. It now writes them before the gate, and waits until it can.
 
 NATS meets a lowered quota by dropping the oldest messages, so a typing error in the settings could have erased the log's
 beginning. Quotas only grow.
