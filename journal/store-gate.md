@@ -84,6 +84,7 @@ with a bad link of its own could stop a healthy pair again and again. The patien
 | The same with a plain kill | the fetch ended first, so this case rests on the forced test |
 | Random crashes with their first wait back, seeds 2 to 5, on a first draft | 100 crashes, none of 104,862 entries lost or doubled, longest pause 19.4 s |
 | Seeds 2 and 3 with the 18 s patience | 50 crashes, none of 65,450 entries lost or doubled, longest pause 20.8 s |
+| Seed 3 on the final code | 25 crashes, none of 41,902 entries lost or doubled, longest pause 14.3 s |
 
 A seed fixes the faults but not their timing, and none of those random runs needed the copy. They show that the change does no
 harm; the forced tests show that it works.
@@ -91,7 +92,7 @@ harm; the forced tests show that it works.
 What I got wrong:
 
 - **12 s of patience was too little.** A restarted pair took 13 s to elect, was stopped just as it had, and a damage test
-  failed on the extra election. It is 18 s now. In the last 50 crashes above, servers still stopped twice with no stall,
+  failed on the extra election. It is 18 s now. In the 50 crashes above, servers still stopped twice with no stall,
   apparently because their tries spanned two crashes. So a node now also asks again whether its peer still waits.
 - **I expected a node to be well once its fetch was done.** If it starts in mid-fetch and finds no leader for 5 s, NATS
   finishes the fetch later but never serves reads from it. The gate now prefers a pair of whole nodes, and a node that is
