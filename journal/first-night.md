@@ -22,6 +22,13 @@ fleettune emulate monday --out run
 | ... for each server core | 1,072 | 1,049 | |
 | ... for each core, devices' included | 905 | 904 | |
 
+Each task's held-out loss was below that of training with the prompts shuffled (in brackets, trained on 3,000 examples):
+
+| | chat | damage | route |
+| --- | --- | --- | --- |
+| Night 1 | 0.118 (0.464) | 0.322 (0.502) | 0.432 (0.656) |
+| Night 2 | 0.233 (0.465) | 0.067 (0.502) | 0.150 (0.648) |
+
 The audit was clean: 2,009 updates acknowledged, and each in exactly one version.
 
 **What it showed.** Nearly every device was seated at once (207 and 242 of 300), so steps took 2.3 s and a cluster had
