@@ -38,3 +38,8 @@ now. `fleettune restart` with nothing running waited two minutes before it compl
 **Left as it is.** The ledger is never trimmed, and its state keeps a position for every file that a device has ever
 trained, because forgetting one could count a returning file twice. At one file a night, 40,000 devices add 15 million
 entries a year to each coordinator's and aggregator's memory (projected). One growing file for each device avoids it.
+
+**A sound store node failed its health check under load**, in up to one reading in twenty. The rolling-restart test found it, on
+two cores. My first guess was right but not the whole: any write puts a follower one entry behind for a moment. The other
+cause is that NATS gives a silence of 0 for a follower that it has only just heard, as for one that it has never heard. A
+reading now looks again, for up to a second. It then failed none of 430 polls, where it had failed 4 of 330 and 12 of 250.

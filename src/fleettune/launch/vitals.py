@@ -5,6 +5,7 @@ import shutil
 import time
 from collections import Counter
 from contextlib import suppress
+from typing import Any
 
 from prometheus_client.core import CounterMetricFamily
 
@@ -21,6 +22,7 @@ from fleettune.wire.refusals import Reason
 
 _PATIENCE_S = 2.0
 _HEARD_WITHIN_NS = 3e9
+_LEVEL_WITHIN_S = 1.0
 
 
 async def examine_server(context: Context) -> Reading:
@@ -54,9 +56,7 @@ async def examine_store_node(node: StoreNode, link: Link) -> Reading:
     used, quota, current = {}, {}, dict.fromkeys(node.streams, 0.0)
     try:
         for name in node.streams:
-            stream = await Stream(name, [link], _PATIENCE_S / 2).call("INFO", {}, _PATIENCE_S)
-            followers = stream["cluster"].get("replicas", [])
-            level = [each["name"] for each in followers if each["current"] and 0 < each["active"] < _HEARD_WITHIN_NS]
+            stream, level = await _level_followers(Stream(name, [link], _PATIENCE_S / 2))
             used[name], quota[name] = stream["state"]["bytes"], stream["config"]["max_bytes"]
             current[name] = 1 + len(level)
             if not any(each.endswith(f"-{node.index}") for each in [stream["cluster"]["leader"], *level]):
@@ -69,6 +69,21 @@ async def examine_store_node(node: StoreNode, link: Link) -> Reading:
     with suppress(OSError):
         reading.gauge("store_disk_free_bytes", "On this node's disk.", shutil.disk_usage(node.folder).free)
     return reading
+
+
+async def _level_followers(stream: Stream) -> tuple[dict[str, Any], set[str]]:
+    """With the stream's state. One look is not enough: any write puts a sound follower behind for a moment, and NATS
+    gives a silence of 0 both for a follower that it has never heard and for one that it has only just heard.
+    """
+    level: set[str] = set()
+    give_up_at = time.monotonic() + _LEVEL_WITHIN_S
+    while True:
+        state = await stream.call("INFO", {}, _PATIENCE_S)
+        heard = [each for each in state["cluster"].get("replicas", []) if each["active"] < _HEARD_WITHIN_NS]
+        level |= {each["name"] for each in heard if each["current"] and each["active"]}
+        if level >= {each["name"] for each in heard} or time.monotonic() > give_up_at:
+            return state, level - {state["cluster"]["leader"]}
+        await asyncio.sleep(_LEVEL_WITHIN_S / 20)
 
 
 def _seats(reading: Reading, member: Member) -> None:
