@@ -7,6 +7,7 @@ import json
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +50,7 @@ def fleettune(*arguments: object) -> None:
 
 def judge(workload: Path, run: Path, devices: dict[str, Any]) -> Iterator[tuple[str, dict[str, Any]]]:
     """An adapter that had learnt only the shape of the answers would do as well on the wrong prompts."""
+    torch.set_num_threads(1)  # its own threads crawl on cores that others use too
     encoder, tokenizer = Encoder(run / "base"), AutoTokenizer.from_pretrained(run / "base")
     truth, base = Truth(workload, encoder), load_model(run / "base")
     for task, placing in truth.placings(1, devices).items():
@@ -56,7 +58,9 @@ def judge(workload: Path, run: Path, devices: dict[str, Any]) -> Iterator[tuple[
         heldout = truth.heldout[task]
         mismatched = [Example(heldout[index - 1].prompt, each.completion) for index, each in enumerate(heldout)]
         cases = {"base": (base, heldout), "tuned": (tuned, heldout), "tuned, wrong prompts": (tuned, mismatched)}
-        scores = {name: quality(model, encoded(encoder, examples)) for name, (model, examples) in cases.items()}
+        with ThreadPoolExecutor() as pool:
+            jobs = {name: pool.submit(quality, model, encoded(encoder, each)) for name, (model, each) in cases.items()}
+        scores = {name: job.result() for name, job in jobs.items()}
         click.echo(f"\n{task}: {placing.in_cluster} of {placing.devices} devices in cluster {placing.cluster}")
         for name, score in scores.items():
             click.echo(f"  {name:22}loss {score.loss:.3f}, exact answers {score.exact_match:.0%}")

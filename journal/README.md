@@ -9,11 +9,13 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [The store's client](store-client.md): reading by number, and when to send again.
 - [The audit](audit.md): where its evidence comes from, and how it was made to fail.
 - [Injecting faults](injecting-faults.md): from outside the product, without root.
+- [Faults](faults.md): an independent check of the promises, and what it found.
 
 ## Learning
 
 - [The recipe](learning.md): how the fleet learns nearly as much as pooled training.
 - [The merge](merging.md): summing thousands of updates exactly, in flat memory.
+- [Cycles](cycles.md): how many legs to seat, and whether they end together.
 - [The fingerprint](fingerprint.md): 1 KB that tells tasks apart, and depots not.
 - [Clustering](clustering.md): how many clusters there are.
 - [Scoring](scoring.md): making the references hard to beat.
@@ -29,14 +31,22 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [Around the step](around-the-step.md): Python, the allocator and handshakes, and a whole night's speed.
 - [Real size](real-size.md): a scanner's memory and bytes at 1B, int4, and why steps do not overlap.
 - [The GPU](gpu.md): many legs in each product; tested on a CPU, and its speed projected.
+- [bfloat16](bfloat16.md): narrower products, for tensors that are rounded anyway.
+- [Around the step](around-the-step.md): the time that was left outside the kernels.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
+- [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
+- [A flood](flood-benchmark.md): twelve thousand devices in one second.
+- [The control plane](control-plane.md): check-ins, heartbeats and merges at the size of a fleet.
+- [Real size](real-size.md): devices under a model of Llama 3.2 1B's shape.
+- [The GPU](gpu.md): many legs in each product. Its speed is a projection.
 
 ## Security and operation
 
 - [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
+- [Hostile devices](hostile-devices.md): what one can do to the servers.
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Operating](operating.md): restarts, restores and monitors.
 - [The console](console.md): one way to draw, for the report and the dashboard.

@@ -1,0 +1,56 @@
+# SmolLM2-135M across a fleet
+
+**The problem.** Every default was tuned on a model of 6 layers and width 128, whose step takes milliseconds. SmolLM2 has 30
+layers of width 576, and a step takes a core 4 s. [The command](../docs/real-model.md) runs 24 devices and 4,546 examples
+on 4 cores. All figures are measured, in single runs with one seed, on cores that other work often shared.
+
+## What broke
+
+**The split server refused to start.** One graph of the largest batch is 0.96 GB, and the budget was 1 GB. It now grows to
+two graphs and four legs. Devices' caps and the calls' timeouts held as they were.
+
+**The rate of 0.01 was too high.** On `route`, where the base model has a loss of 4, legs averaged up to 6.7. The weights'
+scale could be the guide, but I went by the width, which every process knows without reading a weight. On `damage`, after
+five cycles of two legs of four steps, simulated with the real merge:
+
+| peak rate | 0.0005 | 0.001 | 0.002 | 0.004 |
+| --- | --- | --- | --- | --- |
+| held-out loss | 3.71 | 1.54 | 0.67 | 0.44 |
+
+At 0.004 the loss jumped inside legs (3.0 to 7.0 in one step), and yet it ended best in so short a trial. I chose a rate in
+inverse proportion to the width, 0.0022 here, as the safer way to carry on to larger models. A whole night at that rate learns
+the tasks in full. The square root of the width would give 0.0047, and was not tried on a fleet.
+
+**Legs started from an old version.** A cluster seats nobody between a cycle's end and its version, but only for a quarter of
+a cycle, in case the merge has failed. With steps of 10 s the last legs end later than that, and new ones were seated just
+before the version came. I first held a late leg's seat for longer. That only moved the seating to the moment of its hand-in,
+and kept a silent device's seat too long. Now the pause is also at least three steps.
+
+**Not mended:** a first leg takes four steps however long they are, and no longer counts as load once its time is up. When
+steps are much slower than forecast, first legs pile up: 13 at once where 6 were meant.
+
+## The nights
+
+Held-out loss and exact answers, by transformers and PEFT. The base model has 3.80, 9.08 and 4.08, and no exact answer.
+
+| | seconds | versions | chat | damage | route |
+| --- | --- | --- | --- | --- | --- |
+| int8, before the longer pause and a change to the merge | 600 | 35 | 0.009, 97% | 0.001, 100% | 0.003, 99.5% |
+| **int8**, from the GGUF file | 646 | 34 | 0.003, 99% | 0.0003, 100% | 0.0008, 100% |
+| exact, from the converted folder | 546 | 23 | 0.004, 99% | 0.128, 84% | 0.011, 98% |
+
+Five more nights were stopped early: one at the old rate, and four when other work took their cores or the pause was being
+mended. A split server peaked at 1.8 GB and an aggregator at 1.0 GB.
+
+## The codec
+
+The exact night is worse, and that says nothing for rounding: its first legs piled up, and it made two thirds of the versions.
+So the two codecs were also given the very same batches, in a simulation of eight cycles with every tensor and update encoded
+as it travels:
+
+| held-out loss | chat | damage | route |
+| --- | --- | --- | --- |
+| exact | 0.0007 | 0.0006 | 0.0063 |
+| int8 | 0.0010 | 0.0007 | 0.0032 |
+
+The default codec costs nothing that these tasks can show. They are easy for this model, and real text was not tried.
