@@ -104,6 +104,17 @@ where blind and central are only 0.137 apart, and the defaults may well do so on
 The rare task, repair with 4 devices, scores 285, but only because central barely learns from so few examples: ours gets 28% of
 the answers right, central 8%.
 
+At ec5a42b, on quiet virtual machines: 240 devices of real text, on the workload that the [cycles](cycles.md) were tuned on.
+Gain in %, three runs of each:
+
+| | category | define | genus | subject |
+| --- | --- | --- | --- | --- |
+| No link delays, nobody slow | 93, 90, 93 | 86, 85, 88 | 93, 95, 93 | full |
+| Real links, 15% of scanners slow, 5% silent | **66, 55, 50** | 81, 78, 76 | 82, 83, 84 | full |
+
+**With real links `category` misses the bar of 75%.** Its answers are skewed by depot, so it suffers most when a version is made from
+few devices, as the night's last ones are from the slow. That cause is a guess. The second row had 50 legs at once against 20.
+
 ## Limits
 
 - Long nights want a lower rate. With 94 full cycles, dividing it by √(versions / 12) gave 1.698 / 0.461 against 1.771 / 0.519; with 24 cycles a like rule cost
