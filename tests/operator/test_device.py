@@ -52,7 +52,8 @@ def site(tmp_path_factory):
 
 
 def test_a_device_with_only_its_own_dependencies_trains_and_holds_only_its_own_layers(site):
-    site.write("bare/good.jsonl", 300)
+    site.write("bare/good.jsonl", 150)
+    site.write("bare/more.jsonl", 150)  # a leg trains on one file, so there are two legs at least
     (site.folder / "bare/folder.jsonl").mkdir()
     (site.folder / "bare/gone.jsonl").symlink_to("nowhere")
     site.device("bare", "--nights", 1, command=[sys.executable, "-c", BARE])
