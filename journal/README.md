@@ -31,17 +31,14 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [Around the step](around-the-step.md): Python, the allocator and handshakes, and a whole night's speed.
 - [Real size](real-size.md): a scanner's memory and bytes at 1B, int4, and why steps do not overlap.
 - [The GPU](gpu.md): many legs in each product; tested on a CPU, and its speed projected.
-- [bfloat16](bfloat16.md): narrower products, for tensors that are rounded anyway.
-- [Around the step](around-the-step.md): the time that was left outside the kernels.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
 - [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
+- [Predicting a night](plan.md): `fleettune plan` against the measured runs.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
 - [The control plane](control-plane.md): check-ins, heartbeats and merges at the size of a fleet.
-- [Real size](real-size.md): devices under a model of Llama 3.2 1B's shape.
-- [The GPU](gpu.md): many legs in each product. Its speed is a projection.
 
 ## Security and operation
 

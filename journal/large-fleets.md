@@ -50,3 +50,12 @@ The engine now stays on the event loop only up to four legs. The same night then
 
 The first night had the same disease from another cause (see [cycles](cycles.md)), and I had treated only that cause. A
 controller on the servers' own measured idleness would not depend on any device's estimate. It has not been built.
+
+## 4. The store needs cores of its own
+
+With all three cured, 128 machines still failed once. Six store nodes shared two-core machines with coordinators and were allowed
+50 MB/s. Their logs showed stalled catch-ups, merges started again, and the rate fell to half. Some virtual links dropped in that run too.
+With twelve store nodes on machines of their own and 45 MB/s, the same night held 51,000 examples a second until its tail.
+
+`store_mb_s` is a number that the operator states, and nothing lowers it when the store falls behind. That, and a tail in which the last 1% of
+the examples takes a quarter of a short night, are what keep the scaling curve at 72% and 79% against a target of 85%.
