@@ -20,7 +20,7 @@ import nights
 import numpy as np
 from nights import Figures
 
-CORES, DEVICES, EXAMPLES, WINDOW_S = 8, 200, 200, 100
+CORES, DEVICES, EXAMPLES, WINDOW_S = 8, 200, 200, 240
 KILL = '\n[[faults]]\nnight = 1\nat = 0.4\nrole = "{}"\ncount = 1\naction = "kill"\nfor_s = 20\n'
 
 
