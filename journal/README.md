@@ -26,6 +26,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 
 - [The first night](first-night.md): the figures that later versions are measured against.
 - [Flower](flower-baseline.md): the peer at its best.
+- [Against Flower](against-flower.md): 1.7 times its speed, where we wanted two.
 - [The step](the-step.md): from numpy to fused kernels.
 - [bfloat16](bfloat16.md): narrower products, huge pages, and what they cost in quality.
 - [Around the step](around-the-step.md): Python, the allocator and handshakes, and a whole night's speed.
