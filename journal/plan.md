@@ -20,6 +20,9 @@ fleettune plan --scanners 6000 --tablets 1600 --boxes 400 --examples 400 --token
 **Two runs miss the target of 25%.** The full night and the rehearsal are weak evidence, since their windows bounded both figures. For the
 rehearsal it predicted 93% of the examples, and 86% were merged.
 
-Two errors partly cancel. Busy servers are about a quarter faster than assumed. But the model has no tail, which took 50 to 100 s of each short
+[On one machine](../benchmarks/results/one-machine.md#the-planner) it missed in three cases of four, by 52 to over 66%, and was always too
+hopeful. It does not know the cap on a cluster's legs, which is the likely limit of a small fleet.
+
+On many machines two errors partly cancel. Busy servers are about a quarter faster than assumed. But the model has no tail, which took 50 to 100 s of each short
 night, and it assumes that the store and the aggregators keep up. So expect it to be pessimistic about a night of hours and optimistic about one of
 minutes. The projection for a 1B model rests on an assumed rate for the GPU, and has been checked against nothing.
