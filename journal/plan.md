@@ -21,7 +21,17 @@ fleettune plan --scanners 6000 --tablets 1600 --boxes 400 --examples 400 --token
 rehearsal it predicted 93% of the examples, and 86% were merged.
 
 [On one machine](../benchmarks/results/one-machine.md#the-planner) it missed in three cases of four, by 52 to over 66%, and was always too
-hopeful. It does not know the cap on a cluster's legs, which is the likely limit of a small fleet.
+hopeful. It did not know the cap on a cluster's legs, under which a night takes about 160 steps one after another, however many servers
+there are. With that floor added, after seeing those runs, the rows above are unchanged and these become:
+
+| | Predicted, s | Measured, s | Error |
+| --- | --- | --- | --- |
+| 200 devices, 8 cores | 27 | 33 to 34 | -17 to -22% |
+| 200 devices, real links | 87, from 32 | 97 for 91% of the examples | about -20% |
+| 320 devices, 32 cores | 14, from 9.5 | 20 | **-30%** |
+| 3,200 devices of 100 examples, 32 cores | 50 | 133 | **-63%** |
+
+The last is not explained. The model charges nothing for a device's check-in, handshakes or update, which weigh most when it has so few examples.
 
 On many machines two errors partly cancel. Busy servers are about a quarter faster than assumed. But the model has no tail, which took 50 to 100 s of each short
 night, and it assumes that the store and the aggregators keep up. So expect it to be pessimistic about a night of hours and optimistic about one of

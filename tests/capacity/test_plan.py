@@ -42,3 +42,10 @@ def test_a_workload_gives_the_fleet(tmp_path):
     assert CliRunner().invoke(main, ["workload", str(tmp_path / "w"), "--devices", "40"]).exit_code == 0
     kinds = small("--workload", tmp_path / "w", "--servers", 2)["kinds"]
     assert [kinds[kind]["cut"] for kind in ("scanner", "tablet", "box")] == [1, 2, 3]
+
+
+def test_more_servers_do_not_hurry_a_small_fleet_through_its_cycles():
+    fleet = "--scanners", 200, "--tablets", 0, "--boxes", 0, "--slow", 0, "--examples", 200
+    some, many = (small(*fleet, "--servers", servers) for servers in (16, 64))
+    assert many["night_s"] == pytest.approx(some["night_s"])
+    assert many["night_s"] > 10 * some["busy_s"]

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from fleettune.capacity.fleets import Group
-from fleettune.coordinator.cycles import OVERHEAD_STEPS
+from fleettune.coordinator.cycles import CYCLES, OVERHEAD_STEPS, WORTHWHILE_STEPS
 from fleettune.coordinator.planning import Forecast, Planner, step_bytes
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec
@@ -94,7 +94,10 @@ def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
     servers = site.servers or max(1, math.ceil(work_s / (WINDOW_SHARE * site.window_s)))
     served = min(1.0, servers * usable_s / max(work_s, 1e-9))
     busy_s = max(served * work_s / servers, 1e-3)
-    night_s = START_S + min(usable_s, max([busy_s, *(alone_s(forecast) for _, forecast in trained)]))
+    # A cluster's legs are capped to leave it its cycles, so more servers cannot make those any fewer or shorter.
+    usual_step_s = seated_s / max(sum(steps(*each) for each in trained), 1e-9)
+    cycles_s = min(CYCLES * (WORTHWHILE_STEPS + OVERHEAD_STEPS) * usual_step_s, seated_s / 2)  # two legs at least
+    night_s = START_S + min(usable_s, max([busy_s, cycles_s, *(alone_s(forecast) for _, forecast in trained)]))
 
     def merged(forecast: Forecast | None) -> float:
         return served * min(1.0, usable_s / alone_s(forecast)) if forecast else 0.0
