@@ -18,6 +18,20 @@ have a wrong clock. Three seeds have windows that are too short, so that updates
 | 1 | b45fd2e to 23ad5b6 | 349 | 7,341 | 0 | 84 s | 1, 7 |
 | 2 | e138807 | 363 | 5,589 | 0 | 299 s, ended by hand | 2, 3, 7 |
 | 3 | 0d12041 | 363 | 5,807 | 0 | 31 s | none |
+| 4, after the last fixes | 9542236 | 360 | 4,614 | 0 | 28 s | none |
+
+The last pass had 485,423 examples and 133 carried updates. A role's wait is the longest that overlapped one of its faults, whatever
+else was wrong at the time.
+
+| Role | Faults | Of those, at named points | Longest wait |
+| --- | --- | --- | --- |
+| aggregator | clock_skew 15, cut_off 11, empty_disk 21, kill 20, pause 10 | acknowledging 4, deleting 2, merging 5, published 3, publishing 7, saved 3, saving 4 | 26.9 s |
+| coordinator | clock_skew 22, cut_off 12, empty_disk 16, kill 25, pause 24 | closed 1, closing 2, regrouped 1, seated 18, seating 24 | 21.5 s |
+| split | clock_skew 17, cut_off 24, empty_disk 20, kill 23, pause 11 | saved 13, saving 18 | 26.9 s |
+| store | cut_off 14, empty_disk 14, full_disk 15, kill 15, old_disk 15, pause 16 | none | 28.0 s |
+
+- Done to devices: duplicate 225, huge 135, late 70, lost_reply 625, nan 136, replay 2771, restart empty 77, restart old 103, restart same 88, silent 106.
+- Updates refused: cluster_ended 10, not_finite 113. Clusters: ended 4, founded 39. Seats left behind: freed 146.
 
 Two things did not happen by chance, and have seeds of their own. Coordinators never crashed at `regrouped`, `closing` or
 `closed`. And no cluster ended, even when every device left it: clusters end only when their work becomes the same.
@@ -106,3 +120,5 @@ cores cost more than either poison.
 | The audit's arithmetic without momentum (893e025) | **Weaker.** A lost or doubled update is still caught. But the excess is the aggregator's own word and bounded only in size, so a reversed step would pass. This checker requires the step to point along the sum (the cosine was at least 0.68 in 112 merges), and since 9d22a2f so does the audit. |
 | The wording of the refusal to restore under running servers | As strict; the exit code is still asserted. |
 | The stale-activation sabotage, the carried update that a backup lacks, and five batches for lost replies (c43c0ea) | As strict: the same assertions, and the second no longer races. |
+| The memory cap's test: three sizes of device, one BLAS thread, an orderly end (3df8bd3, fb83b75, d126524) | Stricter. The same shares of the cap, now for scanners and tablets too. |
+| The fuzzer: several lanes, shorter bursts, and `Open` attacked after the leg (edf9c82, b17dcc9, ce41210) | As many messages, and only `malformed` and `forged` may answer `Open`, so a spent ticket hides nothing. Slightly weaker: it no longer shows that a bad `Open` leaves an unused ticket good. |
