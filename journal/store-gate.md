@@ -128,6 +128,16 @@ server's settings, and that write failed. It now writes them before the gate, an
 NATS meets a lowered quota by dropping the oldest messages, so a typing error in the settings could have erased the log's
 beginning. Quotas only grow.
 
+## Two late findings, one still open
+
+The property test found that when two nodes tie for the newest log and both lack messages, the gate asked only whether the first could be
+helped. It now takes the one that needs least.
+
+**Not fixed:** `test_a_disk_lost_while_no_other_is_whole_loses_nothing` failed once on a loaded machine, and will again. The replaced node had
+received nothing of the blobs' log when the leader's disk was lost too. The gate started the right pair, which never elected a leader for that
+stream, probably because NATS does not count the vote of an empty log unless all three vote. Both disks still held all 40 entries. The gate now says so in its
+log. The likely cure is to copy the stream's Raft log as well as its messages, which needs more care than it has had. The test is unchanged.
+
 ## A wrong guess about routes
 
 I took `no_advertise` to mean that nodes dial only the addresses that they are given. They also pass each other's route

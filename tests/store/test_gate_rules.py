@@ -69,6 +69,19 @@ def test_of_two_equal_logs_the_one_that_can_lead_is_started():
     assert starters([fetching, behind, leader]) == [behind, leader]
 
 
+def test_of_two_newest_logs_that_lack_messages_the_one_that_a_peer_can_complete_copies():
+    whole = stopped(0, blobs=(1, 1, 0), log=(1, 0, 0))
+    beyond_help = stopped(1, blobs=(2, 0, 2), log=(1, 0, 0))
+    within_reach = stopped(2, blobs=(2, 0, 1), log=(1, 0, 0))
+    assert decide(within_reach, [whole, beyond_help], 2).step is Step.COPY
+
+
+def test_the_operator_is_warned_when_only_one_disk_has_a_log_of_a_stream():
+    whole = stopped(1, blobs=(6, 0, 0), log=(79, 40, 40))
+    just_replaced = stopped(2, blobs=(0, 0, 0), log=(79, 40, 40))
+    assert "see docs/store.md" in decide(whole, [stopped(0), just_replaced], 2).reason
+
+
 replicas = st.tuples(st.integers(1, 3), st.integers(0, 3), st.integers(0, 3))
 
 

@@ -72,8 +72,10 @@ def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> 
         )
     warning = ""
     for group in _groups(reports):
+        if sum(report.positions.get(group, NOTHING)[1] > 0 for report in reports) == 1:
+            warning = "; only one disk has any log of one stream: if this repeats, see docs/store.md"
         if not _able_to_lead(reports, group):
-            target = _newest(reports, group)[0]
+            target = min(_newest(reports, group), key=lambda report: report.holdings[group].needed)
             stream = target.holdings[group].stream
             lack = f"node {target.index} has the newest log of {stream} but not its older messages"
             if source := _source_for(target, reports, group):
