@@ -133,10 +133,13 @@ beginning. Quotas only grow.
 The property test found that when two nodes tie for the newest log and both lack messages, the gate asked only whether the first could be
 helped. It now takes the one that needs least.
 
-**Not fixed:** `test_a_disk_lost_while_no_other_is_whole_loses_nothing` failed once on a loaded machine, and will again. The replaced node had
+**Not fixed:** `test_a_disk_lost_while_no_other_is_whole_loses_nothing` failed in both of its last two runs, on a loaded machine, and passed in those before. The replaced node had
 received nothing of the blobs' log when the leader's disk was lost too. The gate started the right pair, which never elected a leader for that
 stream, probably because NATS does not count the vote of an empty log unless all three vote. Both disks still held all 40 entries. The gate now says so in its
 log. The likely cure is to copy the stream's Raft log as well as its messages, which needs more care than it has had. The test is unchanged.
+
+**Not explained:** in one of those runs, with twelve tests side by side, `test_everything_goes_on_without_the_leader[paused]` failed too. The store
+went on without its paused leader, but that node logged nothing after it was resumed, and was not level within 120 s.
 
 ## A wrong guess about routes
 
