@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -15,7 +16,7 @@ from fleettune.store.gate_rules import (
     must_stop,
     ought_to_serve,
 )
-from fleettune.store.positions import Holding
+from fleettune.store.positions import NOTHING, Holding, raft_path, stream_path
 
 positions = st.tuples(st.integers(1, 3), st.integers(1, 4))
 disks = st.one_of(st.just({}), st.fixed_dictionaries({"log": positions, "blobs": positions}))
@@ -76,10 +77,25 @@ def test_of_two_newest_logs_that_lack_messages_the_one_that_a_peer_can_complete_
     assert decide(within_reach, [whole, beyond_help], 2).step is Step.COPY
 
 
-def test_the_operator_is_warned_when_only_one_disk_has_a_log_of_a_stream():
-    whole = stopped(1, blobs=(6, 0, 0), log=(79, 40, 40))
-    just_replaced = stopped(2, blobs=(0, 0, 0), log=(79, 40, 40))
-    assert "see docs/store.md" in decide(whole, [stopped(0), just_replaced], 2).reason
+@pytest.mark.parametrize("third", [stopped(0), stopped(0, blobs=(2, 0, 0), log=(2, 0, 0))], ids=["empty", "old"])
+def test_a_node_with_no_log_of_a_stream_takes_its_partners_before_the_two_start(third):
+    whole = stopped(1, blobs=(6, 0, 0), log=(50, 20, 20))
+    just_replaced = stopped(2, log=(79, 40, 40))
+    copy = decide(just_replaced, [third, whole], 2).copy
+    assert copy and (copy.source, copy.paths) == (whole, (stream_path("blobs"), raft_path("blobs")))
+    assert decide(whole, [third, just_replaced], 2).step is decide(third, [whole, just_replaced], 2).step is Step.WAIT
+    copied = stopped(2, blobs=(6, 0, 0), log=(79, 40, 40))
+    assert starters([third, whole, copied]) == [whole, copied]
+
+
+def test_all_three_start_while_a_stream_has_no_log_on_any_disk():
+    reports = [Report(index, f"spell{index}", positions={"log": (1, index), "blobs": NOTHING}) for index in range(3)]
+    assert starters(reports) == reports
+
+
+def test_the_operator_is_warned_when_no_peer_has_the_messages_that_the_newest_log_lacks():
+    behind, fetching = stopped(1, blobs=(6, 3, 0), log=(1, 0, 0)), stopped(2, blobs=(9, 1, 4), log=(1, 0, 0))
+    assert "see docs/store.md" in decide(behind, [stopped(0), fetching], 2).reason
 
 
 replicas = st.tuples(st.integers(1, 3), st.integers(0, 3), st.integers(0, 3))
@@ -95,10 +111,11 @@ def test_copies_leave_no_gap_and_end_with_a_pair_that_can_lead_whenever_there_ca
             break
         assert sorted(decision.step.name for decision in decisions) == ["COPY", "WAIT", "WAIT"]
         [(me, copy)] = copies
-        mine, theirs = me.holdings[copy.stream], copy.source.holdings[copy.stream]
+        [stream] = [name for name in me.holdings if copy.paths == (stream_path(name),)]
+        mine, theirs = me.holdings[stream], copy.source.holdings[stream]
         assert mine.last < mine.needed <= theirs.last and theirs.is_whole
-        assert me.positions[copy.stream] > copy.source.positions[copy.stream]
-        reports[me.index] = replace(me, holdings=me.holdings | {copy.stream: mine._replace(last=theirs.last)})
+        assert me.positions[stream] > copy.source.positions[stream]
+        reports[me.index] = replace(me, holdings=me.holdings | {stream: mine._replace(last=theirs.last)})
     chosen = starters(reports)
     for stream in ("log", "blobs"):
         newest = max(each.positions[stream] for each in reports)
@@ -122,3 +139,17 @@ def test_a_node_that_serves_no_reads_restarts_only_once_it_is_whole_and_can_be_s
     assert ought_to_serve("LOG", [whole], [running, running])
     assert not ought_to_serve("LOG", [fetching, Holding("BLOBS", 5, 5)], [running, running])
     assert not any(ought_to_serve("LOG", [whole], [running, peer]) for peer in (None, Report(2, "c")))
+
+
+maybe_replicas = st.fixed_dictionaries({}, optional={"log": replicas, "blobs": replicas})
+
+
+@given(st.lists(maybe_replicas, min_size=3, max_size=3))
+def test_only_an_empty_log_is_ever_replaced_and_only_by_the_newest(three):
+    reports = [stopped(index, **disk) for index, disk in enumerate(three)]
+    for me in reports:
+        copy = decide(me, [peer for peer in reports if peer is not me], 2).copy
+        for stream in ("log", "blobs"):
+            if copy and raft_path(stream) in copy.paths:
+                assert me.position(stream) == NOTHING and copy.source.holdings[stream].is_whole
+                assert copy.source.position(stream) == max(each.position(stream) for each in reports)

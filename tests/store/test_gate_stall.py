@@ -3,13 +3,14 @@
 import asyncio
 import os
 import resource
+import shutil
 
 import pytest
 
 from fleettune.store.gate import vouch_for_disk
-from fleettune.store.positions import messages_folder
+from fleettune.store.positions import messages_folder, raft_path, read_holdings, stream_path
 from fleettune.store.server import StoreNode
-from tests.support.store import running_trio
+from tests.support.store import Trio, running_trio
 from tests.support.store_traffic import read_log
 
 LEADER, BEHIND, FETCHING = 0, 1, 2
@@ -20,6 +21,25 @@ def lose_messages(node: StoreNode) -> None:
     for stream in node.streams:
         for path in list(messages_folder(node.data_folder, stream).iterdir()):
             path.unlink()
+
+
+def lose_stream(node: StoreNode, stream: str, keep_folders: bool) -> None:
+    """As if the node had joined with an empty disk, and had yet to hear from this stream's leader."""
+    [group] = [group for group, holding in read_holdings(node.data_folder).items() if holding.stream == stream]
+    for folder in (node.data_folder / stream_path(stream), node.data_folder / raft_path(group)):
+        for part in [folder / "msgs", *folder.glob("snapshots")] if keep_folders else [folder]:
+            shutil.rmtree(part)
+
+
+async def check_recovery(trio: Trio, entries: list[bytes], blobs: dict[str, bytes]) -> None:
+    store = await asyncio.wait_for(trio.connect(), 120)
+    await store.log.append(b"last")
+    await trio.wait_until_level()
+    for index in range(3):
+        alone = await trio.connect(only=index)
+        assert [entry.data for entry in await read_log(alone, len(entries) + 1)] == [*entries, b"last"]
+        assert {key: await alone.blobs.get(key) for key in blobs} == blobs
+    assert sorted(await store.blobs.keys()) == sorted(blobs)
 
 
 @pytest.mark.parametrize("disk", ["same", "old", "empty", "vouched for"])
@@ -66,13 +86,42 @@ async def test_the_store_recovers_by_itself_with_all_that_was_acknowledged(tmp_p
             trio.swap_disk(LEADER, old if disk == "old" else None)
         trio.start(LEADER)
 
-        await (await asyncio.wait_for(trio.connect(), 120)).log.append(b"last")
+        await check_recovery(trio, entries, blobs)
+
+
+@pytest.mark.parametrize("stream", ["LOG", "BLOBS"])
+@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("got", ["folders", "nothing"])
+async def test_the_leaders_disk_is_lost_before_a_new_node_has_any_log_of_one_stream(tmp_path, got, disk, stream):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        entries, blobs = [], {}
+
+        async def write(name: str) -> None:
+            for _ in range(10):
+                data = os.urandom(50)
+                if name == "LOG":
+                    entries.append(data)
+                    await store.log.append(data)
+                else:
+                    blobs[await store.blobs.put("half.1", data * 1000)] = data * 1000
+
         await trio.wait_until_level()
-        for index in range(3):
-            alone = await trio.connect(only=index)
-            assert [entry.data for entry in await read_log(alone, len(entries) + 1)] == [*entries, b"last"]
-            assert {key: await alone.blobs.get(key) for key in blobs} == blobs
-        assert sorted(await store.blobs.keys()) == sorted(blobs)
+        trio.pause(LEADER)
+        old = trio.copy_disk(LEADER, tmp_path / "old")
+        trio.resume(LEADER)
+        await write("LOG")
+        await write("BLOBS")
+        await trio.make_leader(LEADER)
+        await trio.wait_until_level()
+        trio.kill(BEHIND)
+        await write("BLOBS" if stream == "LOG" else "LOG")  # so the new node is needed for the other stream
+        trio.kill(LEADER, FETCHING)
+
+        lose_stream(trio.nodes[FETCHING], stream, keep_folders=got == "folders")
+        trio.swap_disk(LEADER, old if disk == "old" else None)
+        trio.start(LEADER, BEHIND, FETCHING)
+        await check_recovery(trio, entries, blobs)
 
 
 async def test_a_node_waits_out_a_disk_that_has_space_but_takes_no_writes(tmp_path):

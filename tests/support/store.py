@@ -91,6 +91,7 @@ class Trio:
         self._signal(self._tree(index), signal.SIGSTOP)
 
     def resume(self, index: int) -> None:
+        assert (code := self.processes[index].poll()) is None, f"node {index} ended with code {code} while paused"
         self._signal(self._tree(index), signal.SIGCONT)
 
     def cut_off(self, index: int, from_clients: bool = True) -> None:

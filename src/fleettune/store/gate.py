@@ -1,6 +1,6 @@
 """The start gate: it tells its peers where this node stands, and holds the server back until it is safe to start.
 
-It elects nobody, and never touches a Raft log. The reasoning is in `gate_rules`.
+It elects nobody, and never changes a Raft log that holds anything. The reasoning is in `gate_rules`.
 """
 
 import asyncio
@@ -28,11 +28,11 @@ from fleettune.store.gate_rules import (
 )
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer
-from fleettune.store.positions import Holding, read_holdings, read_positions
+from fleettune.store.positions import Holding, raft_path, read_holdings, read_positions, stream_path
 from fleettune.store.server import DATA_FOLDER, StoreNode
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
-from fleettune.store.transfer import receive_messages, send_messages
+from fleettune.store.transfer import receive_folder, send_folder
 
 logger = logging.getLogger(__name__)
 
@@ -77,7 +77,8 @@ class Gate:
                 self._report = replace(me, is_running=True, invited=decision.invited)
                 self._vouched.unlink(missing_ok=True)
                 return
-            if decision.copy is not None and await self._copy(decision.copy):
+            if decision.copy is not None:
+                await self._copy(decision.copy)
                 self._report = me = await asyncio.to_thread(self._read_disk)
             await asyncio.sleep(pause)
             pause = min(1.2 * pause, _SLOWEST_POLL_S)
@@ -161,17 +162,17 @@ class Gate:
             await asyncio.gather(*(link.close() for link in links))
         return True
 
-    async def _copy(self, copy: Copy) -> bool:
+    async def _copy(self, copy: Copy) -> None:
+        source, data_folder = Address.parse(self._node.addresses[copy.source.index]), self._node.data_folder
         try:
-            async with self._call(Address.parse(self._node.addresses[copy.source.index])) as (report, reader, writer):
-                if report != copy.source:
-                    return False
-                writer.write(copy.stream.encode() + b"\n")
-                await receive_messages(reader, self._node.data_folder, copy.stream)
+            for path in copy.paths:
+                async with self._call(source) as (report, reader, writer):
+                    if report != copy.source:
+                        return
+                    writer.write(path.encode() + b"\n")
+                    await receive_folder(reader, data_folder / path, scratch=data_folder / "transfer")
         except (OSError, ValueError, EOFError) as error:
-            logger.error("%s: copying %s failed, and will be tried again: %r", self._node.name, copy.stream, error)
-            return False
-        return True
+            logger.error("%s: the copy failed, and will be tried again: %r", self._node.name, error)
 
     async def _ask_peers(self) -> Sequence[Report | None]:
         return await asyncio.gather(*map(self._ask, self._node.peers))
@@ -202,13 +203,14 @@ class Gate:
                 writer.transport.abort()
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """With this node's report. The caller may then name a stream whose messages it wants."""
+        """With this node's report. The caller may then name a folder that it wants."""
         with closing(writer), suppress(OSError, RuntimeError, ValueError):  # the peer has hung up, or is no gate
             if (report := self._report) is not None:
                 writer.write(json.dumps(asdict(report)).encode() + b"\n")
-                stream = (await asyncio.wait_for(reader.readline(), _REQUEST_S)).decode().strip()
-                if stream in self._node.streams and not report.is_running:
-                    await send_messages(writer, self._node.data_folder, stream, lambda: self._report is report)
+                path = (await asyncio.wait_for(reader.readline(), _REQUEST_S)).decode().strip()
+                offered = [*map(stream_path, self._node.streams), *map(raft_path, report.positions)]
+                if path in offered and not report.is_running:
+                    await send_folder(writer, self._node.data_folder / path, lambda: self._report is report)
 
 
 def _parse(line: bytes) -> Report:

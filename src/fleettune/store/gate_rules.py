@@ -7,9 +7,9 @@ has, and could vote a lagging peer into the lead. So no node trusts its disk, on
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
-from itertools import combinations
+from itertools import combinations, permutations
 
-from fleettune.store.positions import NOTHING, Holding, Position
+from fleettune.store.positions import NOTHING, Holding, Position, raft_path, stream_path
 
 STALL_S = 18.0  # an election takes up to 9 s, and may have to be held twice
 
@@ -25,18 +25,23 @@ class Report:
     holdings: dict[str, Holding] = field(default_factory=dict)  # likewise
     invited: tuple[str, ...] = ()  # while it runs: the spells that were chosen to start with it
 
+    def position(self, group: str) -> Position:
+        return self.positions.get(group, NOTHING)
+
 
 class Step(Enum):
     WAIT = "wait"
     START = "start"
     START_AFTER_BARRIER = "start once the other two have committed a write without this node"
-    COPY = "copy a stream's messages from a peer"
+    COPY = "copy a stream from a peer"
 
 
 @dataclass(frozen=True)
 class Copy:
-    stream: str
+    target: Report
     source: Report
+    paths: tuple[str, ...]  # in this order
+    reason: str
 
 
 @dataclass(frozen=True)
@@ -70,32 +75,27 @@ def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> 
             f"two disks are empty, so acknowledged writes may be lost; to go on with what node {holders[0].index} "
             "holds, stop all three and copy its data folder to another node",
         )
+    if len(_groups(reports)) < stream_count:
+        everyone = tuple(report.spell for report in reports)
+        return Decision(Step.START, "the first boot is not over, so nothing has been acknowledged", everyone)
+    pair = _first_to_start(reports)
+    if copy := _missing_messages(reports) or _missing_log(pair):
+        return Decision(Step.COPY, copy.reason, copy=copy) if copy.target is me else Decision(Step.WAIT, copy.reason)
     warning = ""
-    for group in _groups(reports):
-        if sum(report.positions.get(group, NOTHING)[1] > 0 for report in reports) == 1:
-            warning = "; only one disk has any log of one stream: if this repeats, see docs/store.md"
-        if not _able_to_lead(reports, group):
-            target = min(_newest(reports, group), key=lambda report: report.holdings[group].needed)
-            stream = target.holdings[group].stream
-            lack = f"node {target.index} has the newest log of {stream} but not its older messages"
-            if source := _source_for(target, reports, group):
-                step, copy = (Step.COPY, Copy(stream, source)) if target is me else (Step.WAIT, None)
-                return Decision(step, f"{lack}, which node {source.index} has", copy=copy)
-            warning = f"; {lack}, and no peer has them all: if this repeats, see docs/store.md"
-    chosen = tuple(report.spell for report in first_to_start(reports, stream_count))
+    if not all(_able_to_lead(reports, group) for group in _groups(reports)):
+        warning = "; the newest log lacks older messages, and no peer has them all: if this repeats, see docs/store.md"
+    chosen = tuple(report.spell for report in pair)
     if me.spell in chosen:
         return Decision(Step.START, f"all three are stopped, and this disk is among the newest{warning}", chosen)
     return Decision(Step.WAIT, f"all three are stopped, and the peers' disks are the newest{warning}")
 
 
-def first_to_start(reports: Sequence[Report], stream_count: int) -> Sequence[Report]:
+def _first_to_start(reports: Sequence[Report]) -> Sequence[Report]:
     """A pair that holds the newest log of every stream: it needs both votes to elect, so the newest must win."""
     groups = _groups(reports)
-    if len(groups) < stream_count:
-        return reports  # the first boot is not over, and nothing has been acknowledged
 
     def rank(pair: Sequence[Report]) -> tuple[object, ...]:
-        positions = [[report.positions.get(group, NOTHING) for report in pair] for group in groups]
+        positions = [[report.position(group) for report in pair] for group in groups]
         newest, oldest = [max(both) for both in positions], [min(both) for both in positions]
         led = sum(bool(_able_to_lead(pair, group)) for group in groups)
         fetching = sum(not holding.is_whole for report in pair for holding in report.holdings.values())
@@ -127,12 +127,12 @@ def has_stalled(stuck_s: float, stalls_in_a_row: int) -> bool:
 
 
 def _groups(reports: Sequence[Report]) -> list[str]:
-    return sorted({group for report in reports for group in report.positions})
+    return sorted({group for report in reports for group, position in report.positions.items() if position > NOTHING})
 
 
 def _newest(reports: Sequence[Report], group: str) -> list[Report]:
-    newest = max(report.positions.get(group, NOTHING) for report in reports)
-    return [report for report in reports if report.positions.get(group, NOTHING) == newest]
+    newest = max(report.position(group) for report in reports)
+    return [report for report in reports if report.position(group) == newest]
 
 
 def _able_to_lead(reports: Sequence[Report], group: str) -> list[Report]:
@@ -140,13 +140,35 @@ def _able_to_lead(reports: Sequence[Report], group: str) -> list[Report]:
     return [each for each in _newest(reports, group) if group not in each.holdings or each.holdings[group].is_whole]
 
 
-def _source_for(target: Report, reports: Sequence[Report], group: str) -> Report | None:
+def _missing_messages(reports: Sequence[Report]) -> Copy | None:
     """Message files hold only what was committed. If they reach the target's snapshot, its own log has all the rest.
 
     The target is then as after an ordinary crash, and no Raft log, term or vote has been touched.
     """
-    for report in reports:
-        holding = report.holdings.get(group)
-        if holding is not None and holding.is_whole and holding.last >= target.holdings[group].needed:
-            return report
+    for group in _groups(reports):
+        if _able_to_lead(reports, group):
+            continue
+        target = min(_newest(reports, group), key=lambda report: report.holdings[group].needed)
+        stream, _, needed = target.holdings[group]
+        for source in reports:
+            holding = source.holdings.get(group)
+            if holding is not None and holding.is_whole and holding.last >= needed:
+                reason = f"node {target.index} has the newest log of {stream}, node {source.index} its older messages"
+                return Copy(target, source, (stream_path(stream),), reason)
+    return None
+
+
+def _missing_log(pair: Sequence[Report]) -> Copy | None:
+    """NATS counts the vote of an empty log only if all three vote, so a pair with one would never elect.
+
+    An empty log holds nothing to lose, and the partner's is the newest: the copy is what its leader would have sent.
+    The log comes last, so that it is never there without its messages.
+    """
+    for target, source in permutations(pair):
+        for group, holding in sorted(source.holdings.items()):
+            if target.position(group) == NOTHING < source.position(group) and holding.is_whole:
+                reason = (
+                    f"node {target.index} has no log of {holding.stream} yet, and node {source.index} has the newest"
+                )
+                return Copy(target, source, (stream_path(holding.stream), raft_path(group)), reason)
     return None

@@ -49,11 +49,21 @@ def read_holdings(data_folder: Path) -> dict[str, Holding]:
 
 
 def messages_folder(data_folder: Path, stream: str) -> Path:
-    return data_folder / "jetstream/$G/streams" / stream / "msgs"
+    return data_folder / stream_path(stream) / "msgs"
+
+
+def stream_path(stream: str) -> str:
+    """Within a data folder: the stream's settings and messages."""
+    return f"jetstream/$G/streams/{stream}"
+
+
+def raft_path(group: str) -> str:
+    """Likewise: its Raft log, snapshot, term and vote."""
+    return f"jetstream/$SYS/_js_/{group}"
 
 
 def _groups(data_folder: Path) -> Iterator[Path]:
-    return data_folder.glob("jetstream/*/_js_/S-*")
+    return data_folder.glob(raft_path("S-*"))
 
 
 def _position(group: Path) -> Position:
