@@ -128,18 +128,43 @@ server's settings, and that write failed. It now writes them before the gate, an
 NATS meets a lowered quota by dropping the oldest messages, so a typing error in the settings could have erased the log's
 beginning. Quotas only grow.
 
-## Two late findings, one still open
+## A second disk is lost before the first has any log
 
-The property test found that when two nodes tie for the newest log and both lack messages, the gate asked only whether the first could be
-helped. It now takes the one that needs least.
+`test_a_disk_lost_while_no_other_is_whole_loses_nothing` passed on a quiet machine and failed on a loaded one. The replaced node
+had the ledger's log, but had received nothing of the blobs' when the leader's disk was lost too. The gate started the right
+pair, which never elected a leader for that stream: NATS counts the vote of an empty log only if all three vote. Both
+disks still held all 40 entries.
 
-**Not fixed:** `test_a_disk_lost_while_no_other_is_whole_loses_nothing` failed in both of its last two runs, on a loaded machine, and passed in those before. The replaced node had
-received nothing of the blobs' log when the leader's disk was lost too. The gate started the right pair, which never elected a leader for that
-stream, probably because NATS does not count the vote of an empty log unless all three vote. Both disks still held all 40 entries. The gate now says so in its
-log. The likely cure is to copy the stream's Raft log as well as its messages, which needs more care than it has had. The test is unchanged.
+| Option | Verdict |
+| --- | --- |
+| Start all three | No. The node that has just lost its disk may vote as if the streams were new, which is the loss at the top of this page. |
+| Warn, and leave it to the operator | Tried first (cf5b7c0). The only manual step, copying a whole folder, loses what the new node alone holds of the other stream. |
+| Copy the one stream from the partner, with its Raft log | Chosen. |
 
-**Not explained:** in one of those runs, with twelve tests side by side, `test_everything_goes_on_without_the_leader[paused]` failed too. The store
-went on without its paused leader, but that node logged nothing after it was resumed, and was not level within 120 s.
+**Why this copy is safe too.** The log that is replaced is empty, and the pair was chosen for holding the newest, so the node gets
+what that log's leader would have sent it. It also takes its partner's term and vote, and so may forget a later vote of its own.
+But no disk has an entry of that later term, and all three servers are stopped, so nothing of that election is left. The messages
+are copied before the log: after a crash between the two the log is still empty, and the copy is made again.
+
+| Measured | Before | After |
+| --- | --- | --- |
+| The state forced, the leader's disk empty (either stream, with and without its folders) | all 4 still down after 120 s | all 4 pass, in 20 to 26 s from first boot |
+| The same, the leader's disk old | all 4 pass, after one stall | all 4 pass, with no stall |
+| The test that found it, unchanged, 12 at a time on 6 cores | failed in 3 of the last 4 loaded runs | 36 of 36 pass; 11 needed the copy |
+
+I expected the old disk to stop the store for good as well. It did not: during the stall the other stream elected a leader and
+caught up, and the next comparison could choose another pair.
+
+The property test found one more fault. When two nodes tie for the newest log and both lack messages, the gate
+asked only whether the first could be helped. It now takes the one that needs least.
+
+## A paused node that never came back
+
+`test_everything_goes_on_without_the_leader[paused]` failed once: the resumed node logged nothing, and was never level. I first read
+that as a node that had hung. Its peers' logs show otherwise. All its sockets closed in the same millisecond, two seconds
+before the test could have resumed it, and only SIGKILL ends a stopped process. The test sends none there, and I did not find
+who did. The test's nodes have no supervisor, so this one stayed dead. Resuming now fails at once, with the exit code, if the node has
+ended. In 48 more runs, 12 at a time on four cores, it did not happen again.
 
 ## A wrong guess about routes
 
