@@ -54,7 +54,7 @@ commit, and makes that copy itself (28da909). The stall has not come up by chanc
 **The store crawled on starved cores** (second pass, seeds 3 and 7). Acknowledgements took up to 170 and 154 s. One store node had been
 killed, and I had started four more emulations on the same cores, 1,280 devices in all. The gate's polls and the
 clients' reads timed out again and again, and both runs recovered within seconds of the load's end. The gate's timeouts now
-lengthen; the clients' do not. The later passes had no such added load, so **this is not shown to be cured**.
+lengthen, and so do [the clients'](store-client.md). The later passes had no such added load.
 
 **The audit crashed** on a capture file that a power cut had emptied. It now reports that file as not checked.
 

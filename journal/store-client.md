@@ -45,6 +45,20 @@ The leader still holds whatever all clients have in flight, so a client keeps at
 The same 300 clients read one 2 MB blob at 86 to 148 MB/s. Each took 0.5 MB of memory, and together, idle, a fifth of a
 core on the nodes.
 
+## A slow store looked like a dead one
+
+On starved cores, acknowledgements once took 170 s while the clients' calls timed out again and again ([faults](faults.md)). I first
+tried to reproduce that with busy loops on the one core that the three nodes and the client shared, and the leader killed. The
+store only slowed: the longest pause was 7 s beside 20 loops, 14 s beside 100 and 33 s beside 200.
+
+The cliff was in the client. It waited 1 s for an entry and 3 s for a chunk, and then asked again under a new name. If *every* answer
+takes longer, none is ever heard. With 1.2 s added to the round trip, an append failed after its 30 s against three sound nodes.
+
+Doubling the wait at each try would also slow every failover, since a dead node is silent too. So a link learns from the answers
+that came too late: it waits twice as long as answers have lately taken. A silent node teaches it nothing, and is left as soon as
+before. `test_a_store_that_always_answers_after_the_clients_timeout_is_slow_and_not_down` fails without this. It explains the 170 s,
+but I have not shown that it was the only cause.
+
 ## A deposed leader answers
 
 Cut off from its peers, a leader went on saying that it led after the others had replaced it, and a test believed it. So

@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from tests.support.store import running_trio
-from tests.support.store_traffic import crash_at_random, traffic_on
+from tests.support.store_traffic import crash_at_random, read_log, traffic_on
 
 
 @pytest.mark.parametrize("fault", ["killed", "paused", "cut off", "cut from its peers"])
@@ -49,6 +49,18 @@ async def test_a_disk_that_refuses_writes_acknowledges_nothing_false_and_its_nod
             await trio.wait_until_level()
             assert not any(server.is_running() for server in servers)
         await traffic.check(trio)
+
+
+async def test_a_store_that_always_answers_after_the_clients_timeout_is_slow_and_not_down(tmp_path):
+    async with running_trio(tmp_path, relayed=True) as trio:
+        writer, reader = await trio.connect(), await trio.connect()
+        await trio.wait_until_level()
+        trio.delay_clients(0.6)
+        writes = [b"first", b"second", b"third"]
+        for data in writes:
+            await writer.log.append(data)
+        assert [entry.data for entry in await read_log(reader, len(writes))] == writes
+        assert await writer.log.last_sequence() == len(writes)
 
 
 async def test_random_crashes_with_old_and_empty_disks_lose_nothing(tmp_path):

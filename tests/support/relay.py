@@ -9,6 +9,7 @@ class Relay:
 
     def __init__(self, port: int, target_port: int) -> None:
         self._port, self._target_port = port, target_port
+        self.delay_s = 0.0  # each way, and up to twice that behind other data
         self._is_whole = asyncio.Event()
         self._is_whole.set()
         self._connections: set[asyncio.Task] = set()
@@ -49,6 +50,8 @@ class Relay:
         try:
             with suppress(OSError):
                 while data := await reader.read(1 << 18):
+                    if self.delay_s:
+                        await asyncio.sleep(self.delay_s)
                     await self._is_whole.wait()
                     writer.write(data)
                     await writer.drain()

@@ -101,6 +101,11 @@ class Trio:
                 for relay in relays:
                     relay.cut()
 
+    def delay_clients(self, delay_s: float) -> None:
+        """Needs `relayed=True`."""
+        for target in NODES:
+            self.relays[CLIENTS, target][0].delay_s = delay_s
+
     def heal(self, dropping: bool = False) -> None:
         for relay in itertools.chain(*self.relays.values()):
             relay.heal(dropping)

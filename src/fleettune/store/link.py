@@ -5,6 +5,7 @@ import itertools
 import logging
 import secrets
 import ssl
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 
@@ -27,6 +28,8 @@ _CONNECT_S = 5
 _REDIAL_S = (0.05, 0.1, 0.1, 0.2, 0.2, 0.3, 0.3, 0.5, 0.5, 1.0)
 _WATCH_S = 0.25
 _NO_RESPONDER = "503"
+_LONGEST_LAG_S = 8.0
+_LAG_KEPT = 0.9  # after each quicker reply
 
 
 class NoAnswer(Exception):
@@ -47,8 +50,9 @@ class Link:
         self._listeners: list[tuple[str, Listener]] = []
         self._inbox = f"_INBOX.{secrets.token_hex(8)}"
         self._tokens = itertools.count()
+        self._lag_s = 0.0  # how long replies have lately taken, those that came too late included
         self._waiting: dict[str, asyncio.Queue[Msg | None]] = {}
-        self._listeners.append((f"{self._inbox}.*", self._on_reply))
+        self._listeners.append((f"{self._inbox}.*.*", self._on_reply))
         self._keeper = asyncio.create_task(self._stay_connected())
 
     @property
@@ -95,7 +99,7 @@ class Link:
 
     @contextmanager
     def _replies(self) -> Iterator[tuple[str, asyncio.Queue[Msg | None]]]:
-        subject = f"{self._inbox}.{next(self._tokens)}"
+        subject = f"{self._inbox}.{next(self._tokens)}.{time.monotonic_ns()}"
         self._waiting[subject] = asyncio.Queue()
         try:
             yield subject, self._waiting[subject]
@@ -103,7 +107,8 @@ class Link:
             del self._waiting[subject]
 
     async def _next_reply(self, replies: asyncio.Queue[Msg | None], timeout: float) -> Msg:
-        timer = asyncio.get_running_loop().call_later(timeout, replies.put_nowait, None)
+        """A node that is slow gets more time, or every answer would come too late. One that is silent gets none."""
+        timer = asyncio.get_running_loop().call_later(max(timeout, 2 * self._lag_s), replies.put_nowait, None)
         try:
             reply = await replies.get()
         finally:
@@ -115,6 +120,8 @@ class Link:
         return reply
 
     def _on_reply(self, message: Msg) -> None:
+        took_s = (time.monotonic_ns() - int(message.subject.rpartition(".")[2])) / 1e9
+        self._lag_s = max(min(took_s, _LONGEST_LAG_S), _LAG_KEPT * self._lag_s)
         if (replies := self._waiting.get(message.subject)) is not None:
             replies.put_nowait(message)
 
