@@ -142,6 +142,19 @@ async def test_only_servers_get_in(tmp_path, port_offset):
         assert await greeting("device") == await greeting(None) == b""
 
 
+async def test_a_disk_is_refused_in_another_place_and_still_good_in_its_own(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        await store.log.append(b"kept")
+        await trio.wait_until_level()
+        trio.kill(0, 1, 2)
+        for moved in ({"index": 1}, {"group": 1, "groups": 2}, {"groups": 2}):
+            with pytest.raises(UserError, match="is that of store node 1 of group 1 of 1"):
+                await asyncio.wait_for(run_store_node(replace(trio.nodes[0], **moved)), 30)
+        trio.start(0, 1, 2)
+        assert [entry.data for entry in await read_log(await trio.connect())] == [b"kept"]
+
+
 async def test_the_server_dies_with_its_node_and_a_folder_or_port_has_one_user(tmp_path):
     async with running_trio(tmp_path) as trio:
         await trio.wait_until_level()

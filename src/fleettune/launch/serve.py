@@ -97,12 +97,12 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monito
 
 def _store_node(cluster: Cluster, server: Server, wiring: Wiring, keys: Path) -> StoreNode:
     group, index = divmod(cluster.of_role("store").index(server), len(wiring.store[0]))
-    addresses = list(wiring.store[group])
-    addresses[index] = f"{server.host}:{wiring.port}"
-    first, second, third = addresses
+    dialled = list(wiring.store[group])
+    dialled[index] = f"{server.host}:{wiring.port}"
+    addresses, groups = (dialled[0], dialled[1], dialled[2]), len(wiring.store)
     max_bytes = int(cluster.store.max_gb * 2**30)
     folder = cluster.folder(server)
-    return StoreNode(server.name, folder, keys, group, index, (first, second, third), server.listen_host, max_bytes)
+    return StoreNode(server.name, folder, keys, group, index, addresses, server.listen_host, max_bytes, groups)
 
 
 if __name__ == "__main__":

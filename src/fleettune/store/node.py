@@ -12,6 +12,7 @@ from fleettune.errors import UserError
 from fleettune.store.gate import Gate
 from fleettune.store.provision import provision
 from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
+from fleettune.wire.files import replace_file
 
 __all__ = ["StoreNode", "run_store_node"]
 
@@ -19,6 +20,7 @@ logger = logging.getLogger(__name__)
 
 _LOCK_WAIT_S = 10.0
 _LEAST_ROOM = 64 << 20
+_PLACE_FILE = "place"
 
 
 async def run_store_node(node: StoreNode) -> None:
@@ -27,6 +29,7 @@ async def run_store_node(node: StoreNode) -> None:
     with (node.folder / "lock").open("ab") as lock:
         await _take(lock, node)
         _check_ports(node)
+        _check_place(node)
         gate = Gate(node)
         with closing(await gate.listen()):
             while True:
@@ -60,6 +63,7 @@ def _prepare_disk(node: StoreNode) -> str | None:
         return f"the disk is full; free {_LEAST_ROOM >> 20} MB under {node.folder}"
     try:
         write_configuration(node)
+        replace_file(node.folder / _PLACE_FILE, _place(node).encode())
     except OSError as error:
         return f"the disk takes no writes ({error.strerror}); mend {node.folder}"
     return None
@@ -73,6 +77,20 @@ async def _take(lock: IO[bytes], node: StoreNode) -> None:
         except BlockingIOError:
             await asyncio.sleep(0.05)
     raise UserError(f"Another store node is using {node.folder}: stop it, or give this one a folder of its own.")
+
+
+def _place(node: StoreNode) -> str:
+    return f"node {node.index + 1} of group {node.group + 1} of {node.groups}"
+
+
+def _check_place(node: StoreNode) -> None:
+    """In another place a disk would vote under another's name, or begin a second ledger, or miss its blobs."""
+    path = node.folder / _PLACE_FILE
+    if node.data_folder.exists() and path.exists() and (place := path.read_text()) != _place(node):
+        raise UserError(
+            f"The disk of {node.name} is that of store {place}, and the cluster file makes it {_place(node)}: "
+            "put the store's machines back in their old order and number. To change those, see docs/runbook.md."
+        )
 
 
 def _check_ports(node: StoreNode) -> None:

@@ -37,6 +37,7 @@ class StoreNode:
     addresses: tuple[str, str, str]  # as this node dials them; its own entry gives only the ports to listen on
     listen_host: str
     max_bytes: int
+    groups: int = 1  # in the whole store
 
     @property
     def address(self) -> Address:
