@@ -19,9 +19,8 @@ class StackedSum:
         self._stack: list[Factors] = []
 
     def add(self, factors: Factors, weight: float) -> None:
-        # Half of the weight goes on each factor, in float64: a clipped outlier's weight can underflow float32.
-        root = np.float64(weight) ** 0.5
-        self._stack.append(Factors((factors.a_RI * root).astype(np.float32), (factors.b_RO * root).astype(np.float32)))
+        root = np.float32(weight**0.5)  # on each factor: a clipped outlier's whole weight can underflow float32
+        self._stack.append(Factors(*(np.multiply(factor, root, dtype=np.float32) for factor in factors)))
         if sum(len(stacked.a_RI) for stacked in self._stack) >= self._block_rank:
             self._fold()
 
