@@ -73,7 +73,10 @@ class Kernels(Protocol):
         """Blends the gradient's square into its running mean, and steps by the gradient over that mean's root."""
 
     def encode_blocks(self, blocks: Floats, rotation: Floats, bits: int) -> bytes:
-        """Each rotated block's scale as a bfloat16, and then the levels. At 4 bits, a block's halves share bytes."""
+        """Each rotated block's scale as a bfloat16, and then the levels. At 4 bits, a block's halves share bytes.
+
+        The rotation must be Hadamard's matrix over 8, with some rows negated.
+        """
 
     def decode_blocks(self, data: bytes, rotation: Floats, bits: int) -> Floats:
-        """The blocks, scaled back and then rotated."""
+        """The blocks, scaled back and then multiplied by the transpose of such a rotation."""

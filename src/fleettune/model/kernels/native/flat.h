@@ -3,10 +3,10 @@
 
 #include <math.h>
 
-#include "multiply.h"
+#include "matrix.h"
 
-#define CODED 64   /* values under one scale */
-#define AT_ONCE 32 /* blocks, rotated into a buffer that stays in the first cache */
+#define CODED 64 /* values under one scale */
+#define CODED_VECTORS (CODED / LANES)
 
 static void adam_step(Index count, float *parameters, const float *gradient, float *mean_square, float blend,
                       float rate, float epsilon) {
@@ -33,38 +33,51 @@ INLINE uint16_t quantize(const float *restrict block, float top_level, int8_t *r
     return scale;
 }
 
-static void encode_blocks(Matrix blocks, Matrix rotation, int bits, char *data) {
-    float turned[AT_ONCE * CODED] ALIGNED;
-    int8_t *next = (int8_t *)data + 2 * blocks.rows, levels[CODED];
-    for (Index first = 0; first < blocks.rows; first += AT_ONCE) {
-        Index count = LESSER(AT_ONCE, blocks.rows - first);
-        multiply(rows_of(blocks, first, count), rotation, NONE, dense(turned, count, CODED), NULL);
-        for (Index i = 0; i < count; i++) {
-            uint16_t scale = quantize(turned + i * CODED, (1 << (bits - 1)) - 1, levels);
-            if (bits == 8) memcpy(next, levels, CODED);
-            for (int j = 0; j < CODED / 2 && bits == 4; j++) next[j] = (levels[j] & 15) | levels[CODED / 2 + j] * 16;
-            next += CODED * bits / 8;
-            memcpy(data + 2 * (first + i), &scale, 2);
+/* Times Hadamard's matrix. Every round sets the sums of the two halves between their differences. */
+INLINE void hadamard(Vector block[CODED_VECTORS]) {
+    Vector next[CODED_VECTORS];
+    UNROLLED(round, __builtin_ctz(CODED)) {
+        UNROLLED(i, CODED_VECTORS / 2) {
+            const Vector first = block[i], second = block[i + CODED_VECTORS / 2];
+            next[2 * i] = SHUFFLE(first + second, first - second, ZIP(0));
+            next[2 * i + 1] = SHUFFLE(first + second, first - second, ZIP(LANES / 2));
         }
+        UNROLLED(i, CODED_VECTORS) block[i] = next[i];
+    }
+}
+
+/* Hadamard's first column is all ones, so the rotation's gives its signs and its scale. */
+static void encode_blocks(Matrix blocks, Matrix rotation, int bits, char *data) {
+    Vector signs[CODED_VECTORS];
+    for (int j = 0; j < CODED; j++) signs[j / LANES][j % LANES] = *row(rotation, j);
+    int8_t *next = (int8_t *)data + 2 * blocks.rows, levels[CODED];
+    for (Index i = 0; i < blocks.rows; i++, next += CODED * bits / 8) {
+        Vector block[CODED_VECTORS];
+        UNROLLED(v, CODED_VECTORS) block[v] = ((const Vector *)row(blocks, i))[v] * signs[v];
+        hadamard(block);
+        const uint16_t scale = quantize((const float *)block, (1 << (bits - 1)) - 1, levels);
+        if (bits == 8) memcpy(next, levels, CODED);
+        for (int j = 0; j < CODED / 2 && bits == 4; j++) next[j] = (levels[j] & 15) | levels[CODED / 2 + j] * 16;
+        memcpy(data + 2 * i, &scale, 2);
     }
 }
 
 static void decode_blocks(const char *data, Matrix rotation, int bits, Matrix blocks) {
-    float turned[AT_ONCE * CODED] ALIGNED;
     const int8_t *next = (const int8_t *)data + 2 * blocks.rows;
+    const Vector *signs = (const Vector *)rotation.values;
     int8_t halves[CODED];
-    for (Index first = 0; first < blocks.rows; first += AT_ONCE) {
-        Index count = LESSER(AT_ONCE, blocks.rows - first);
-        for (Index i = 0; i < count; i++) {
-            uint16_t scale;
-            memcpy(&scale, data + 2 * (first + i), 2);
-            for (int j = 0; j < CODED / 2 && bits == 4; j++)
-                halves[j] = (int8_t)(next[j] * 16) >> 4, halves[CODED / 2 + j] = next[j] >> 4;
-            const int8_t *levels = bits == 8 ? next : halves;
-            next += CODED * bits / 8;
+    for (Index i = 0; i < blocks.rows; i++, next += CODED * bits / 8) {
+        uint16_t scale;
+        memcpy(&scale, data + 2 * i, 2);
+        for (int j = 0; j < CODED / 2 && bits == 4; j++)
+            halves[j] = (int8_t)(next[j] * 16) >> 4, halves[CODED / 2 + j] = next[j] >> 4;
+        const int8_t *levels = bits == 8 ? next : halves;
+        Vector block[CODED_VECTORS];
 #pragma omp simd
-            for (int j = 0; j < CODED; j++) turned[i * CODED + j] = levels[j] * float_of((uint32_t)scale << 16);
+        for (int j = 0; j < CODED; j++) ((float *)block)[j] = levels[j] * float_of((uint32_t)scale << 16);
+        hadamard(block);
+        UNROLLED(v, CODED_VECTORS) {
+            ((Vector *)row(blocks, i))[v] = block[v] * signs[v];
         }
-        multiply(dense(turned, count, CODED), rotation, NONE, rows_of(blocks, first, count), NULL);
     }
 }
