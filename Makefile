@@ -31,7 +31,7 @@ lint: .venv/installed-dev
 test: lint
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --dist loadfile
 
-bench: install .venv-flower/installed
+bench: .venv/installed-dev .venv-flower/installed
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/python benchmarks/table.py $(BENCH)
 
 proto: .venv/installed-dev

@@ -2,9 +2,9 @@
 
     OMP_NUM_THREADS=1 taskset -c 0-7 python benchmarks/night.py [EMULATE'S OPTIONS]
 
-It runs once in bfloat16, if the processor gains by that, and once in float32, and prints one JSON line last. Useful
+It runs once in 16 bits, if the processor gains by that, and once in float32, and prints one JSON line last. Useful
 arithmetic is `footprint`'s count for the merged updates. It is set against all the split servers' processor time, and
-always against the float32 rate: in bfloat16 the share compares with that limit, and is not a utilization.
+always against the float32 rate: in 16 bits the share compares with that limit, and is not a utilization.
 """
 
 import json
@@ -84,12 +84,12 @@ def measure(workload: Path, run: Path, options: tuple[str, ...], float32: bool) 
 @click.command(help=__doc__, context_settings={"ignore_unknown_options": True})
 @click.option("--devices", default=200)
 @click.option("--examples", default=250)
-@click.option("--only", type=click.Choice(["bfloat16", "float32"]))
+@click.option("--only", type=click.Choice(["narrow", "float32"]))
 @click.argument("options", nargs=-1, type=click.UNPROCESSED)
 def main(devices: int, examples: int, only: str | None, options: tuple[str, ...]) -> None:
-    if only == "bfloat16" and not kernels.narrow:
-        raise click.ClickException("this processor gains nothing by bfloat16")
-    precisions = [only] if only else ["bfloat16", "float32"] if kernels.narrow else ["float32"]
+    if only == "narrow" and not kernels.narrow:
+        raise click.ClickException("this processor gains nothing by narrow products")
+    precisions = [only] if only else ["narrow", "float32"] if kernels.narrow else ["float32"]
     with TemporaryDirectory() as scratch:
         workload = Path(scratch, "workload")
         size = f"--devices={devices}", f"--examples={examples}"

@@ -89,7 +89,7 @@ def main(examples: Path, steps: int) -> None:
             ours = gradients(version, held_out, cut, codecs, link := Link(), not narrow)
             server, device = np.reshape([x @ y for x, y in zip(ours, exact, strict=True)], (-1, 2)).mean(axis=0)
             click.echo(
-                f"cut {cut}, {name}{', bfloat16' * narrow}: "
+                f"cut {cut}, {name}{', narrow' * narrow}: "
                 f"{link.bytes / sum(x.layout.tokens for x in held_out):.0f} bytes a token, "
                 f"{1e3 * link.seconds / len(held_out):.2f} ms a step, cosine {device:.4f} below, {server:.4f} above"
             )

@@ -54,12 +54,22 @@ def ours(workload: Path, run: Path, float32: bool) -> Figures:
     return {
         RATE: measured["tokens_per_s"],
         f"{RATE} for each server core": measured["tokens_per_s_per_server_core"],
-        "in bfloat16": int(bool(kernels.narrow) and not float32),
+        "in 16 bits": int(bool(kernels.narrow) and not float32),
         **{f"% of the cores, {role}": 100 * share for role, share in measured["share_of_cores"].items()},
         "split server's useful GFLOP/s": measured["split_useful_gflops"],
         **{f"fp32 GFLOP/s, {which}": rate for which, rate in rates.items()},
         **{f"useful % of the {which} fp32 rate": 100 * share for which, share in shares.items()},
         **nights.checks(workload, run, measured["cores"]),
+    }
+
+
+def gains(run: Path) -> Figures:
+    """The first call on a workload trains its references, which takes minutes."""
+    [scores] = nights.last_json(*nights.fleettune("score", run, "--json"))["nights"]
+    return {
+        name: value
+        for task, row in scores["tasks"].items()
+        for name, value in ((f"gain %, {task}", 100 * row["gain"]), (f"held-out loss, {task}", row["ours"]["loss"]))
     }
 
 
@@ -89,7 +99,8 @@ def measure(case: str, folder: Path, seed: int, old: Path) -> dict[str, Figures]
             return {case: earlier(workload, scratch / "run", cores, old)}
         if case in ("flower", "eager"):
             return {case: flower(workload, *["--eager"] * (case == "eager"))}
-        return {case: ours(workload, scratch / "run", case == "float32")}
+        figures = ours(workload, scratch / "run", case == "float32")
+    return {case: figures | gains(scratch / "run")}
 
 
 def table(samples: Samples) -> Iterator[str]:
