@@ -13,9 +13,9 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, Codec, decode, encode
 from fleettune.model.kernels import portable
-from fleettune.model.kernels.interface import Heads
+from fleettune.model.kernels.interface import Group, Heads
 from fleettune.model.layer import LastLayer, Layer
-from fleettune.model.projection import Start
+from fleettune.model.projection import Projection, Start
 from fleettune.model.rope import rope_angles
 from tests.support.models import random_adapter
 
@@ -100,6 +100,20 @@ def test_a_narrow_head_keeps_the_gradient_of_a_sure_prediction(run, scale):
         np.linalg.norm(ours_AD - theirs_AD, axis=1) < 0.05 * np.linalg.norm(theirs_AD - sure_AD, axis=1) + 1e-5
     )
     assert np.all(abs(our_A - their_A) < 0.05 * (their_A - np.vecdot(hidden_AD, sure_AD)) + 1e-5)
+
+
+@narrow
+def test_a_narrow_product_holds_the_largest_sums_beside_the_smallest(run):
+    """Each position is one of the matrix's own rows, which is the worst case for a sum of whole numbers."""
+    matrix_OI, start = BASE.matrix(1, "down").values, Start(BASE, VERSION, 40)
+    sizes_T1 = np.logspace(-12, 12, len(matrix_OI), dtype=np.float32)[:, None]
+
+    def product(run):
+        down = Projection((1, "down"), start.frozen(1, "down", run.fold), None, start.top(1, "down"))
+        return run.project(Group(None, (down,)), matrix_OI * sizes_T1, None)[0][0] / sizes_T1
+
+    errors_T, norms_T = np.linalg.norm([product(run) - product(portable), product(portable)], axis=2)
+    assert np.all(errors_T < 0.01 * norms_T)
 
 
 @narrow

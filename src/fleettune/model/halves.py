@@ -1,6 +1,6 @@
 """The two halves of a leg. Together they are LoRA training of the whole model, and only the device sees a label.
 
-A half that need not be `exact` multiplies in bfloat16, if its processor gains by that. Each half decides for itself.
+A half that need not be `exact` multiplies in 16 bits, if its processor gains by that. Each half decides for itself.
 """
 
 from typing import NamedTuple

@@ -20,7 +20,7 @@ def folds(config: ModelConfig) -> bool:
 class Folded(NamedTuple):
     """A small matrix with the version's frozen directions added in, so that they cost a step nothing.
 
-    Narrow kernels keep two bfloat16 values in each float's place, and only they can read that.
+    Narrow kernels keep two 16-bit values in each float's place, and only they can read that.
     """
 
     matrix_OI: Floats

@@ -2,7 +2,7 @@
 
 `interface.py` says what the kernels compute, and `portable.py` computes it in numpy for any model. A small model
 spends more time between its matrix products than in them, so `fused.py` does the same in C (`native/`), where that
-was compiled at install. Its narrow builds multiply in bfloat16, for legs whose tensors are rounded on the wire anyway,
+was compiled at install. Its narrow builds multiply in 16 bits, for legs whose tensors are rounded on the wire anyway,
 unless FLEETTUNE_FLOAT32 is set.
 """
 

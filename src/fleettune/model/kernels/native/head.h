@@ -7,7 +7,7 @@
 
 typedef struct {
     Matrix rows;
-    Matrix to_logits, from_logits; /* in a narrow build: the rows as left operands, and each run of WORDS turned over */
+    Matrix to_logits, from_logits; /* the rows as a left operand; in bfloat16 also each run of WORDS turned over */
 } Head;
 
 INLINE Index head_scratch(Head head) { return 2 * (2 * head.rows.columns + WORDS) * BLOCK; }
@@ -36,10 +36,10 @@ static void predict(Head head, Matrix hidden, Matrix mean_rows, float *log_sum_e
             float *rest = spare;
             Matrix logits = rows_of(take_block(&rest, WORDS, x.columns), 0, LESSER(WORDS, head.rows.rows - word));
             Matrix to = rows_of(head.to_logits, word, logits.rows);
-            Matrix from = NARROW ? part(head.from_logits, word / WORDS * width, width, 0, operand_depth(logits.rows))
-                                 : transposed(to);
+            Matrix from = BFLOAT16 ? part(head.from_logits, word / WORDS * width, width, 0, operand_depth(logits.rows))
+                                   : transposed(rows_of(head.rows, word, logits.rows));
             Errands errands = {0};
-            if (NARROW) fetch_rows_soon(&errands, from, 0, width);
+            if (NARROW) fetch_rows_soon(&errands, BFLOAT16 ? from : transposed(from), 0, BFLOAT16 ? width : WORDS);
             fetch_rows_soon(&errands, head.to_logits, word + WORDS, WORDS);
             multiply_operands(&(Product){to, x, &errands}, 1, NONE, logits);
             EACH_POSITION(t) last_peak[t] = peak[t];
@@ -53,7 +53,7 @@ static void predict(Head head, Matrix hidden, Matrix mean_rows, float *log_sum_e
                 EACH_POSITION(t) total[t] += row(logits, i)[t] = exponential(row(logits, i)[t] - peak[t]);
             for (Index i = 0; i < sum.rows; i++)
                 EACH_POSITION(t) row(sum, i)[t] *= shrink[t];
-            multiply_operands(&(Product){from, as_right(&rest, logits), &errands}, 1, sum, sum);
+            add_unscaled((Product){from, as_unscaled_right(&rest, logits), &errands}, sum);
         }
         store_block(sum, mean_rows, first);
         for (Index t = 0; t < x.columns; t++) {

@@ -48,7 +48,7 @@ static Index group_saves(const Group *group, Matrix x, bool is_mlp) {
 /* The first projection's product starts at once, so fetching begins a little way in, to stay ahead of it. */
 static void fetch_weight_soon(const Projection *p, bool is_first) {
     const Index head_start = is_first * 2048;
-    fetch_soon(p->errands, p->weight.values + head_start, p->weight.rows * p->weight.columns - head_start);
+    fetch_soon(p->errands, p->weight.values + head_start, p->weight.rows * p->weight.down - head_start);
 }
 
 static void ready_factors(Group *group, bool backward, float **scratch) {
@@ -71,12 +71,12 @@ static void project_block(const Projection *p, Matrix x, float **saved, Matrix s
         EACH_POSITION(t) row(y, i)[t] += p->bias.values[i];
 }
 
-/* sum += wide @ thin.T, where wide is a left operand. */
+/* sum += wide @ thin.T, where wide is an unscaled left operand. */
 static void add_outer(Matrix wide, Matrix thin, Matrix sum, float *scratch) {
-    thin = as_left(&scratch, thin);
+    thin = as_unscaled_left(&scratch, thin);
     Matrix turned = dense(scratch, thin.columns, sum.down);
     transpose(thin, turned.values, turned.down);
-    multiply_operands(&(Product){wide, turned}, 1, sum, sum);
+    add_unscaled((Product){wide, turned}, sum);
 }
 
 /* Adds to b's gradient and, unless x_gradient is NONE, gives the input's. Returns what `add_outer` needs for a's. */
@@ -88,7 +88,7 @@ static Matrix unproject_block(const Projection *p, Matrix gradient, float **save
     Matrix operand = as_right(&spare, gradient);
     through(p, operand, thin_gradient, start, x_gradient, spare);
     spare = *scratch;
-    operand = as_left(&spare, gradient);
+    operand = as_unscaled_left(&spare, gradient);
     add_outer(operand, thin, p->b_sum, spare);
     return thin_gradient;
 }
@@ -141,7 +141,8 @@ static void project_gradient(Group *group, Matrix input, const Matrix *gradients
         fetch_rows_soon(errands, out, first, BLOCK);
         fetch_rows_soon(errands, input, first + BLOCK, BLOCK);
         for (Index i = 0; i < group->count; i++) fetch_rows_soon(errands, gradients[i], first + BLOCK, BLOCK);
-        Matrix x = load_block(&spare, input, first), normed = as_left(&spare, normalize(&spare, x, group->norm));
+        Matrix x = load_block(&spare, input, first), normed = normalize(&spare, x, group->norm);
+        normed = as_unscaled_left(&spare, normed);
         Matrix sum = out.values ? take_block(&spare, x.rows, x.columns) : NONE;
         for (Index i = 0; i < group->count; i++) {
             const Projection *p = &group->projections[i];
@@ -224,10 +225,11 @@ static void mlp_gradient(Group *group, Matrix input, Matrix gradients, Matrix ou
             product.values[j] = silu * up;
         }
         float *rest = spare;
-        product = as_left(&rest, product);
+        product = as_unscaled_left(&rest, product);
         add_outer(product, thin, p[2].a_sum, rest);
 
-        Matrix x = load_block(&spare, input, first), normed = as_left(&spare, normalize(&spare, x, group->norm));
+        Matrix x = load_block(&spare, input, first), normed = normalize(&spare, x, group->norm);
+        normed = as_unscaled_left(&spare, normed);
         Matrix sum = take_block(&spare, x.rows, positions);
         for (int i = 0; i < 2; i++) {
             thin = unproject_block(&p[i], slopes[i], &saved_thin, i ? sum : NONE, sum, &spare);

@@ -19,10 +19,16 @@
 #endif
 
 #ifdef __AVX512BF16__ /* see operands.h */
-#include <immintrin.h>
-#define NARROW 1
+#define BFLOAT16 1
 #else
-#define NARROW 0
+#define BFLOAT16 0
+#endif
+#ifndef INT16
+#define INT16 0
+#endif
+#define NARROW (BFLOAT16 || INT16)
+#if NARROW
+#include <immintrin.h>
 #endif
 #ifdef __AMX_BF16__
 #define TILED 1
@@ -74,6 +80,20 @@ INLINE void transpose_square(const float *from, Index from_down, Index rows, flo
         square[i] = (Vector){0};
         if (i < rows) square[i] = *(const Vector *)(from + i * from_down);
     }
+#if LANES == 8 /* a zip across a vector's halves would take two shuffles, so halves are swapped first */
+    UNROLLED(i, 4) {
+        zipped[i] = SHUFFLE(square[i], square[i + 4], 0, 1, 2, 3, 8, 9, 10, 11);
+        zipped[i + 4] = SHUFFLE(square[i], square[i + 4], 4, 5, 6, 7, 12, 13, 14, 15);
+    }
+    UNROLLED(round, 2) {
+        UNROLLED(i, 4) {
+            const Vector first = zipped[i + i / 2 * 2], second = zipped[i + i / 2 * 2 + 2];
+            square[2 * i] = SHUFFLE(first, second, 0, 8, 1, 9, 4, 12, 5, 13);
+            square[2 * i + 1] = SHUFFLE(first, second, 2, 10, 3, 11, 6, 14, 7, 15);
+        }
+        UNROLLED(i, LANES) zipped[i] = square[i];
+    }
+#else
     UNROLLED(round, __builtin_ctz(LANES)) {
         UNROLLED(i, LANES / 2) {
             zipped[2 * i] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(0));
@@ -81,6 +101,7 @@ INLINE void transpose_square(const float *from, Index from_down, Index rows, flo
         }
         UNROLLED(i, LANES) square[i] = zipped[i];
     }
+#endif
     UNROLLED(i, LANES)
         if (i < columns) *(Vector *)(to + i * to_down) = square[i];
 }

@@ -111,7 +111,7 @@ KERNEL(predict) {
           readable, &hidden, writable, &mean_rows, writable, &log_sum_exp);
     const Index words = head.rows.rows, width = hidden.columns;
     REQUIRE(head.rows.columns == width && width % LANES == 0 && is_operand(head.to_logits, words, width));
-    REQUIRE(!NARROW || is_operand(head.from_logits, (words + WORDS - 1) / WORDS * width, WORDS));
+    REQUIRE(!BFLOAT16 || is_operand(head.from_logits, (words + WORDS - 1) / WORDS * width, WORDS));
     REQUIRE(alike(mean_rows, hidden) && has_shape(log_sum_exp, 1, hidden.rows));
     head.to_logits.columns = operand_depth(width);
     RUN(NOTHING, head_scratch(head), predict(head, hidden, mean_rows, log_sum_exp.values, scratch));
@@ -125,9 +125,11 @@ KERNEL(operand_shape) {
 }
 
 static void write_operand(Matrix m, Matrix out, float *scratch) {
-    if (NARROW && m.across != 1)
+    if (INT16)
+        memcpy(out.values, as_left(&scratch, m).values, out.rows * out.columns * sizeof(float));
+    else if (BFLOAT16 && m.across != 1)
         transpose(as_right(&scratch, transposed(m)), out.values, out.down);
-    else if (NARROW)
+    else if (BFLOAT16)
         as_left(&out.values, m);
     else if (m.across != 1)
         transpose(transposed(m), out.values, out.down);
@@ -143,7 +145,7 @@ KERNEL(operand) {
     REQUIRE(m.columns % LANES == 0 && out.down == out.columns);
     if (turned) m = transposed(m);
     REQUIRE(is_operand(out, m.rows, m.columns));
-    RUN(NOTHING, out.rows * out.columns, write_operand(m, out, scratch));
+    RUN(NOTHING, (out.rows + 3 * LANES) * out.columns, write_operand(m, out, scratch));
 }
 
 KERNEL(adam_step) {
@@ -194,15 +196,19 @@ KERNEL(runnable) {
     return Py_BuildValue("(s)", "baseline");
 }
 
-/* The narrow builds that it can run, each with whether it gains by it. Without AMX, Intel's multiply a pair no faster
-   than two floats. Linux lends the tiles only to a process that asks, and may refuse. */
+/* The narrow builds that it can run, fastest first, each with whether it gains by it. Without AMX, Intel's multiply a
+   pair of bfloat16 no faster than two floats, and so do AMD's before Zen 3 a pair of whole numbers. Linux lends the
+   tiles only to a process that asks, and may refuse. */
 KERNEL(runnable_narrow) {
 #if defined(__x86_64__) && defined(__linux__) && __GNUC__ >= 11
     enum { REQUEST_PERMISSION = 0x1023, TILE_DATA = 18 };
-    if (!__builtin_cpu_supports("avx512bf16")) return PyDict_New();
+    if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return PyDict_New();
+    const bool amd = __builtin_cpu_is("amd"), since_zen_3 = __builtin_cpu_supports("vpclmulqdq");
+    const bool int16_gains = !__builtin_cpu_supports("avx512bw") && (!amd || since_zen_3);
+    if (!__builtin_cpu_supports("avx512bf16")) return Py_BuildValue("{si}", "int16", int16_gains);
     if (__builtin_cpu_supports("amx-bf16") && syscall(SYS_arch_prctl, REQUEST_PERMISSION, TILE_DATA) == 0)
-        return Py_BuildValue("{sisi}", "amx", true, "bf16", false);
-    return Py_BuildValue("{si}", "bf16", !!__builtin_cpu_is("amd"));
+        return Py_BuildValue("{sisisi}", "amx", true, "bf16", false, "int16", false);
+    return Py_BuildValue("{sisi}", "bf16", amd, "int16", false);
 #endif
     return PyDict_New();
 }

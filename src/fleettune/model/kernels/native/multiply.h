@@ -19,7 +19,7 @@ typedef struct {
 } Product;
 
 INLINE Vector add_product(Vector sum, float a, Vector b, bool pairs) {
-#if NARROW
+#if BFLOAT16
     if (pairs) return _mm512_dpbf16_ps(sum, (__m512bh)b, (__m512bh)_mm512_set1_ps(a));
 #endif
     return sum + a * b;
@@ -64,7 +64,7 @@ INLINE Index multiply_tiles(const Product *products, int count, const Matrix *st
 #define TILES(height, vectors)                                                                                      \
     static __attribute__((noinline)) Index tiles_##height##x##vectors(                                              \
         const Product *products, int count, const Matrix *start, const Matrix *out, Index i, Index j, bool pairs) { \
-        if (NARROW && pairs) return multiply_tiles(products, count, start, out, i, j, height, vectors, true);       \
+        if (BFLOAT16 && pairs) return multiply_tiles(products, count, start, out, i, j, height, vectors, true);     \
         return multiply_tiles(products, count, start, out, i, j, height, vectors, false);                           \
     }
 #define WIDTHS(height) TILES(height, 1) TILES(height, 2) TILES(height, 3)

@@ -1,15 +1,17 @@
 /* The operands of a layer's and the head's products. An exact build takes them as they are.
 
-   A narrow build rounds them to bfloat16, and still sums in float32. Two neighbours along the summed dimension then
-   share one float's place, which is how the processor wants them, so a matrix of such pairs is viewed, turned over
-   and fetched like any other. */
+   A narrow build rounds them to 16 bits, as bfloat16 or as whole numbers, and still sums in 32. Two neighbours along
+   the summed dimension then share one float's place, which is how the processor wants them, so a matrix of such pairs
+   is viewed, turned over and fetched like any other. */
 #pragma once
 
 #include "multiply.h"
 
 INLINE float *take(float **memory, Index floats) { return (*memory += floats) - floats; }
 
-#if !NARROW
+#if INT16
+#include "int16.h"
+#elif !BFLOAT16
 
 INLINE Index operand_rows(Index rows) { return rows; }
 INLINE Index operand_depth(Index summed) { return summed; }
@@ -58,13 +60,25 @@ static Matrix as_left(float **memory, Matrix m) {
 
 #endif
 
-/* The nearest bfloat16, as a float. */
-INLINE float rounded(float x) { return float_of((bits_of(x) + 0x7FFF + (bits_of(x) >> 16 & 1)) & 0xFFFF0000); }
-
 #if TILED
 #include "amx.h"
-#else
+#elif !INT16
 INLINE void multiply_operands(const Product *products, int count, Matrix start, Matrix out) {
-    multiply_all(products, count, &start, &out, NARROW);
+    multiply_all(products, count, &start, &out, BFLOAT16);
 }
 #endif
+
+/* For products whose terms differ too much in size to share a scale: a whole-number build leaves them in float32. */
+INLINE Matrix as_unscaled_left(float **memory, Matrix m) { return BFLOAT16 ? as_left(memory, m) : m; }
+INLINE Matrix as_unscaled_right(float **memory, Matrix m) { return BFLOAT16 ? as_right(memory, m) : m; }
+INLINE void add_unscaled(Product product, Matrix sum) {
+    if (BFLOAT16)
+        multiply_operands(&product, 1, sum, sum);
+    else
+        multiply_all(&product, 1, &sum, &sum, false);
+}
+
+/* A value as such a product sees it. */
+INLINE float rounded(float x) {
+    return BFLOAT16 ? float_of((bits_of(x) + 0x7FFF + (bits_of(x) >> 16 & 1)) & 0xFFFF0000) : x;
+}
