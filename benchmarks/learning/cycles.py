@@ -9,7 +9,7 @@ from typing import Protocol
 import numpy as np
 
 from benchmarks.learning.fleet import Device, Example
-from fleettune.aggregator.merge import Work
+from fleettune.aggregator.clipping import Work, clipped
 from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
@@ -64,10 +64,11 @@ def run_night(
             taken[index] += len(examples)
             free_from[index] = cycle + missed + 1
             batches = [Batch.of(examples[first:][: pace.batch]) for first in range(0, len(examples), pace.batch)]
-            lower, upper = _leg(base, merger.version, devices[index], batches, pace, rate(merged / sizes.sum()))
+            leg_rate = rate(merged / sizes.sum())
+            lower, upper = _leg(base, merger.version, devices[index], batches, pace, leg_rate)
             if rng.random() < pace.huge:
-                lower = {key: Factors(pair.a_RI * 1000, pair.b_RO * 1000) for key, pair in lower.items()}
-            work = Work(sum(answer for _, answer in examples), missed)
+                lower = clipped({key: Factors(a_RI * 1000, b_RO * 1000) for key, (a_RI, b_RO) in lower.items()}, upper)
+            work = Work(str(index), sum(answer for _, answer in examples), missed, leg_rate)
             landing[cycle + missed].append((len(examples), lower, upper, work))
         if updates := landing.pop(cycle, None):
             for trained, lower, upper, work in updates:

@@ -1,6 +1,6 @@
 """The usual alternative to stacking: pad the factors to one rank, and average each by itself."""
 
-from fleettune.aggregator.merge import Work
+from fleettune.aggregator.clipping import Work
 from fleettune.model.adapter import Adapter, Factors
 
 

@@ -5,8 +5,9 @@ import tracemalloc
 import numpy as np
 import pytest
 
+from fleettune.aggregator.clipping import MOST_OVER_PEERS, Work, clipped
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
-from fleettune.aggregator.merge import LEAST_STRIDE, LEVELLED, LOWEST_LEVEL, Merge, Work
+from fleettune.aggregator.merge import LEAST_STRIDE, LEVELLED, LOWEST_LEVEL, Merge
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, unpack
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.probe import probe
@@ -14,7 +15,10 @@ from fleettune.model.recipe import Recipe
 
 CONFIG = ModelConfig(layers=4, width=64, mlp_width=96, heads=4, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
 RECIPE = Recipe(version_rank=48, server_rank=4)
-FULL_LEG = Work(answer_tokens=1000, missed=0)
+
+
+def leg(device, answer_tokens=1000, missed=0, rate=0.01):
+    return Work(str(device), answer_tokens, missed, rate)
 
 
 def random_half(rng, layers, rank):
@@ -36,7 +40,7 @@ def new_merge(recipe=RECIPE):
 
 
 def merge_cycle(merge, updates, works=None):
-    for update, work in zip(updates, works or [FULL_LEG] * len(updates), strict=True):
+    for update, work in zip(updates, works or map(leg, range(len(updates))), strict=True):
         merge.add(*update, work)
     return merge.finish()
 
@@ -57,7 +61,7 @@ def sum_error(merged, updates, weights):
 def test_mixed_ranks_and_cuts_merge_to_the_exact_weighted_sum(monkeypatch):
     rng = np.random.default_rng(0)
     updates = [random_update(rng, cut, rank) for cut, rank in [(1, 2), (1, 4), (2, 8), (3, 16)]]
-    works = [Work(60 * steps, 0) for steps in (16, 4, 20, 9)]
+    works = [leg(steps, 60 * steps) for steps in (16, 4, 20, 9)]
     monkeypatch.setattr("fleettune.aggregator.merge.LOWEST_LEVEL", 1.0)  # so nothing is levelled
     merged = merge_cycle(new_merge(), updates, works)
     for key, factors in served(merged).items():
@@ -130,21 +134,68 @@ def cancelling(half):
 def test_a_huge_device_half_alone_in_its_cycle_is_clipped(times, disguise):
     device, server = random_update(np.random.default_rng(4))
     honest = merge_cycle(new_merge(), [(device, server)])
-    attack = [(disguise(enlarged(device, times)), server)]
+    attack = [(clipped(disguise(enlarged(device, times)), server), server)]
     attacked = merge_cycle(new_merge(), attack)
     assert norm(served(attacked)) < 2 * norm(served(honest))
     assert sum_error(attacked, attack, attacked.weights) <= attacked.arithmetic.sum_tolerance
 
 
+def test_an_honest_device_half_is_not_clipped():
+    device, server = random_update(np.random.default_rng(4), rank=8)
+    assert clipped(device, server) is device
+
+
+PADDINGS = {
+    "long answers": (1, 24, 1),
+    "many steps": (1, 64, 90),
+    "many steps of one token": (1, 1, 90),
+    "many legs": (50, 3, 1),
+}
+
+
+@pytest.mark.parametrize("padding", PADDINGS)
+@pytest.mark.parametrize("place", [0, 5, 20])
+def test_a_device_that_pads_its_work_counts_as_a_few_devices(padding, place):
+    legs, longer, larger = PADDINGS[padding]
+    update, merge = random_update(np.random.default_rng(9)), new_merge()
+    if legs > 1:  # enough to be all that a new merge has seen
+        merge_cycle(merge, [update] * 3)
+    updates, works = [update] * 20, list(map(leg, range(20)))
+    updates[place:place] = [tuple(enlarged(half, larger**0.5) for half in update)] * legs
+    works[place:place] = [leg("eve", 1000 * longer)] * legs
+    merged = merge_cycle(merge, updates, works)
+    assert sum_error(merged, updates, merged.weights) <= merged.arithmetic.sum_tolerance and min(merged.weights) > 0
+    padded = sum(merged.weights[place : place + legs])
+    honest = (sum(merged.weights) - padded) / 20
+    assert padded < 1.02 * MOST_OVER_PEERS * honest
+    assert padded * larger < 1.02 * MOST_OVER_PEERS**2 * honest
+    assert honest > 0.7 * RECIPE.stride(20) / 20
+
+
+def test_a_huge_update_that_is_alone_is_judged_by_earlier_cycles_and_by_its_rate():
+    update, merge = random_update(np.random.default_rng(10)), new_merge()
+    large = tuple(enlarged(half, 10**0.5) for half in update)
+    merge_cycle(merge, [update] * 5)
+    [faster] = merge_cycle(merge, [large], [leg("ann", rate=0.1)]).weights
+    [lying] = merge_cycle(merge, [large], [leg("eve")]).weights
+    assert faster == pytest.approx(RECIPE.stride(1)) and lying == pytest.approx(faster * MOST_OVER_PEERS / 10)
+
+
+def test_a_backlog_of_many_legs_from_each_device_counts_in_full():
+    update = random_update(np.random.default_rng(11))
+    weights = merge_cycle(new_merge(), [update] * 60, [leg(index % 6) for index in range(60)]).weights
+    assert len(set(weights)) == 1
+
+
 def test_a_late_update_counts_for_less():
     update = random_update(np.random.default_rng(5))
-    fresh, late = merge_cycle(new_merge(), [update] * 2, [FULL_LEG, Work(1000, 2)]).weights
+    fresh, late = merge_cycle(new_merge(), [update] * 2, [leg("fresh"), leg("late", missed=2)]).weights
     assert 0 < late < fresh / 2
 
 
 def test_a_slow_device_alone_pulls_less_than_a_full_cycle():
     update = random_update(np.random.default_rng(6))
-    alone = merge_cycle(new_merge(), [update], [Work(120, 0)])
+    alone = merge_cycle(new_merge(), [update], [leg("slow", 120)])
     assert sum(alone.weights) < sum(merge_cycle(new_merge(), [update] * 8).weights) / 2
 
 

@@ -5,13 +5,20 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
+import numpy as np
+
+from fleettune.aggregator.clipping import clipped
 from fleettune.model.adapter import Adapter, unpack
+from fleettune.model.codec import BadTensor
 from fleettune.store.context import Context
 from fleettune.store.ledger.records import Plan
 from fleettune.store.ledger.state import Saved
 from fleettune.wire.tensors import update_codec
 
 T = TypeVar("T")
+
+LARGEST_FACTOR = 1e6
+"""Far above any that training makes, and low enough that no product or square of products overflows."""
 
 _bench = ThreadPoolExecutor(1, "halves")
 
@@ -27,12 +34,16 @@ class Halves(NamedTuple):
 
 
 def unpack_halves(context: Context, plan: Plan, device_half: bytes, server_half: bytes) -> Halves:
-    """Raises `BadTensor` unless both have the plan's shape and are finite."""
+    """Raises `BadTensor` unless both have the plan's shape and are finite.
+
+    The device's half is clipped here, so that the probe in the ledger is of what is merged.
+    """
     config, codec = context.base.config, update_codec(plan.codec)
-    return Halves(
-        unpack(device_half, config, range(plan.cut), 2 * plan.rank, codec),
-        unpack(server_half, config, range(plan.cut, config.layers), 2 * context.recipe.server_rank, codec),
-    )
+    device = unpack(device_half, config, range(plan.cut), 2 * plan.rank, codec)
+    server = unpack(server_half, config, range(plan.cut, config.layers), 2 * context.recipe.server_rank, codec)
+    if any(np.abs(factor).max() > LARGEST_FACTOR for factors in (device | server).values() for factor in factors):
+        raise BadTensor("a factor is too large for a sum to stay finite")
+    return Halves(clipped(device, server), server)
 
 
 class Shelf:

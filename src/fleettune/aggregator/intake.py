@@ -8,8 +8,6 @@ import math
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
-import numpy as np
-
 from fleettune.aggregator.halves import Halves, Shelf, in_turn, unpack_halves
 from fleettune.model.probe import probe
 from fleettune.store.context import Context
@@ -27,8 +25,6 @@ MAX_WAITING = 96
 """About two seconds of work. Any more go on to the next aggregator, which is how intake spreads."""
 READERS_A_SLOT = 8
 """Uploads are read apart from the slots, so that slow or silent ones do not hold up those that have arrived."""
-LARGEST_FACTOR = 1e6
-"""Far above any that training makes, and low enough that no product or square of products overflows."""
 
 
 class Intake:
@@ -93,7 +89,4 @@ class Intake:
     def _check(self, leg: Leg, device_half: bytes, server_half: bytes) -> tuple[Halves, bytes]:
         with refusing_bad_tensors():
             halves = unpack_halves(self._context, leg.seating.plan, device_half, server_half)
-        change = halves.device | halves.server
-        if any(np.abs(factor).max() > LARGEST_FACTOR for factors in change.values() for factor in factors):
-            raise Refused(Reason.NOT_FINITE, "a factor is too large to be summed")
-        return halves, probe(change).astype("<f4").tobytes()
+        return halves, probe(halves.device | halves.server).astype("<f4").tobytes()

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fleettune.aggregator.clipping import Peers, Work, size_of
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
 from fleettune.model.adapter import ROW_NORM, VERSION_CODEC, Adapter, Factors, pack, unpack
 from fleettune.model.config import ModelConfig
@@ -19,13 +20,8 @@ LEAST_STRIDE = 0.6
 """No direction is levelled below this many times its mean, or a cluster with few cycles would never settle it."""
 ROUNDING = 1e-5
 """A generous bound on a probe's float32 rounding, relative to the size of all that was summed."""
-
-
-@dataclass(frozen=True)
-class Work:
-    answer_tokens: int
-    missed: int
-    """Versions published since the one that the leg started from."""
+FIRST_HELD = 8
+"""A new merge has no peers to weigh an update against, so its first ones wait for each other."""
 
 
 @dataclass(frozen=True)
@@ -56,29 +52,32 @@ class Merged:
 
 
 class Merge:
-    """One cluster's merges, cycle after cycle. Between cycles its whole state is the last version."""
+    """One cluster's merges, cycle after cycle. It can begin again from any version, and needs nothing else."""
 
     def __init__(self, config: ModelConfig, recipe: Recipe, version: Adapter) -> None:
         self.version = version
         self._config = config
         self._recipe = recipe
         self._sums = {key: StackedSum(*config.shape(key[1])) for key in version}
-        self._added: list[tuple[Work, float, float]] = []  # with its weight before scaling, and its size
+        self._peers = Peers()
+        self._seen = 0
+        self._held: list[tuple[Adapter, Work, float]] = []  # with its size
+        self._added: list[tuple[int, float, float]] = []  # the tokens counted, the weight before scaling, and the size
 
     def add(self, device_half: Adapter, server_half: Adapter, work: Work) -> None:
-        """A trusted server made the server half, so it is the yardstick even when an update is alone in its cycle."""
-        device_size, server_size = _size(device_half), _size(server_half)
-        allowed = self._recipe.clip * max(server_size, 1e-9) * math.sqrt(len(device_half) / len(server_half))
-        clipping = allowed / device_size if device_size > allowed else 1.0
-        weight = clipping * work.answer_tokens / (1 + work.missed)
-        for key, factors in (device_half | server_half).items():
-            self._sums[key].add(factors, weight)
-        self._added.append((work, weight, device_size + server_size))
+        update = device_half | server_half
+        self._peers.note(work, size := size_of(update))
+        self._held.append((update, work, size))
+        self._seen += 1
+        if self._seen >= FIRST_HELD:
+            self._sum_held()
 
     def finish(self) -> Merged:
         """Close the cycle, and begin the next."""
+        self._sum_held()
+        self._peers.end_cycle()
         added, self._added = self._added, []
-        answer_tokens = [work.answer_tokens for work, _, _ in added]
+        answer_tokens = [tokens for tokens, _, _ in added]
         stride = self._recipe.stride(_worth_in_equal_legs(answer_tokens))
         scale = stride / max(sum(answer_tokens), 1)
         sum_probe, target_probe = np.zeros((2, SIZE))
@@ -115,6 +114,15 @@ class Merge:
         dropped = math.sqrt(max(0.0, 1 - kept_energy / target_energy)) if target_energy else 0.0
         return Merged(packed, [scale * weight for _, weight, _ in added], arithmetic, dropped)
 
+    def _sum_held(self) -> None:
+        held, self._held = self._held, []
+        for update, work, size in held:
+            tokens = self._peers.count_tokens(work)
+            weight = self._peers.clipping(work, size) * tokens / (1 + work.missed)
+            for key, factors in update.items():
+                self._sums[key].add(factors, weight)
+            self._added.append((tokens, weight, size))
+
 
 def _worth_in_equal_legs(answer_tokens: list[int]) -> float:
     squares = sum(tokens**2 for tokens in answer_tokens)
@@ -128,14 +136,3 @@ def _excess(sum_OI: np.ndarray, guess_RI: np.ndarray, stride: float) -> Factors:
     level = max(float(strengths_R1[-1, 0]), LOWEST_LEVEL * float(np.linalg.norm(sum_OI)), 1e-30)
     kept_R1 = np.maximum(level / np.maximum(strengths_R1, level), min(LEAST_STRIDE / stride, 1.0))
     return Factors(a_RI, b_RO * (1 - kept_R1))
-
-
-def _size(half: Adapter) -> float:
-    return math.sqrt(sum(_energy(factors) for factors in half.values()))
-
-
-def _energy(factors: Factors) -> float:
-    """The product's squared norm. Huge rows that cancel would still flood the sum with rounding, so they count too."""
-    a_RI, b_RO = factors.a_RI.astype(np.float64), factors.b_RO.astype(np.float64)
-    overlaps_RR = (a_RI @ a_RI.T) * (b_RO @ b_RO.T)
-    return max(float(overlaps_RR.sum()), 1e-3 * float(overlaps_RR.trace()))

@@ -11,9 +11,10 @@ from typing import NoReturn
 
 import numpy as np
 
+from fleettune.aggregator.clipping import Work
 from fleettune.aggregator.cycle import Cut, end_of_cycle
 from fleettune.aggregator.halves import Shelf, in_turn
-from fleettune.aggregator.merge import Merge, Merged, Work
+from fleettune.aggregator.merge import Merge, Merged
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.labels import VERSION, Label
@@ -102,8 +103,9 @@ class Owner:
                 continue
             if isinstance(halves, BaseException):
                 raise halves
-            missed = max(generation - saved.leg.version.generation, 0)
-            readable.append((saved, halves, Work(saved.update.work.answer_tokens, missed)))
+            seating, missed = saved.leg.seating, max(generation - saved.leg.version.generation, 0)
+            rate = self._context.recipe.rate(seating.progress, night=1)
+            readable.append((saved, halves, Work(seating.device, saved.update.work.answer_tokens, missed, rate)))
 
         def add_all() -> None:
             for _, halves, work in readable:

@@ -23,8 +23,6 @@ class Recipe:
     """The share of the peak rate that is left when the round's examples run out."""
     most_stride: float = 12.0
     """How many times the mean of its updates a version moves, when they are very many."""
-    clip: float = 3.0
-    """How many times larger than its server half, layer for layer, a device's half may be."""
 
     def rate(self, progress: float, night: int, width: int = TUNED_WIDTH) -> float:
         """The local learning rate, `progress` of the way through a cluster's examples on its `night`th night."""
