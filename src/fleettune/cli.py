@@ -16,7 +16,7 @@ COMMANDS = {
     "emulate": "fleettune.emulator.commands",
     "status": "fleettune.console.commands",
     "device": "fleettune.device.commands",
-    **dict.fromkeys(("init", "keys", "up", "reload", "restart"), "fleettune.operator.commands.servers"),
+    **dict.fromkeys(("init", "keys", "rekey", "up", "reload", "restart"), "fleettune.operator.commands.servers"),
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.operator.commands.adapters"),
     **dict.fromkeys(("backup", "restore", "scrub", "vouch"), "fleettune.operator.commands.store"),

@@ -1,17 +1,31 @@
-"""Going back: to an older version, and to a backup."""
+"""Going back: to an older version, to a backup, and from a theft."""
 
+import asyncio
 import json
 import os
 import shutil
 import signal
+from dataclasses import replace
+
+import pytest
 
 from fleettune.device.trainer import Trainer
+from fleettune.errors import UserError
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.enrolment import read_token, write_token
+from fleettune.wire.identity import SERVERS_CA_FILE, Credentials, load_seal_key
+from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import TryAgain
+from tests.support.rig import store_answers
 from tests.support.servers import sums
 from tests.support.site import Site, running_site, until
 
 
-def restore(site: Site, backup: str) -> dict:
+def restore(site: Site, backup: str, rekey: bool = False) -> dict:
     site.stop("up")
+    if rekey:
+        site.run("rekey", "--yes")
     shutil.rmtree(site.folder / "servers")
     site.up("--only", "store")
     report = site.json("restore", backup)
@@ -74,6 +88,40 @@ def test_a_device_that_trained_after_the_backup_goes_on_and_a_revoked_one_stays_
         handed = [line["version"] for line in site.history("a", "handed")]
         assert epochs[0] < epochs[1] and handed == sorted(handed) and handed[-1] > epochs[1] * 10**10
         assert site.history("a", "refused") == []
+
+
+def test_after_a_rekey_the_stolen_keys_open_nothing_and_devices_keep_their_place(tmp_path):
+    with running_site(tmp_path) as site:
+        site.write("a/1.jsonl", 40)
+        site.start("a", "device", "--join", site.run("enroll", "dock", "--depot", 1), "--data", "a", "--nights", 1)
+        site.wait_for("a", "Waiting for a round")
+        site.run("open", "--wait")
+        assert site.processes["a"].wait(300) == 0
+        planted, cluster = site.run("enroll", "thief"), site.cluster
+        coordinator = cluster.servers["coordinator-1"]
+        stolen = shutil.copytree(cluster.keys_of(coordinator), tmp_path / "stolen")
+        site.run("backup", "monday")
+        restore(site, "monday", rekey=True)
+
+        keys, old_device = cluster.keys_of(coordinator), Credentials.load(tmp_path / "a/.fleettune/keys")
+        authority = Credentials.load(keys).servers_ca_pem
+        assert load_seal_key(stolen) != load_seal_key(keys)
+        (stolen / SERVERS_CA_FILE).write_bytes(authority)  # which is public
+        assert asyncio.run(store_answers(cluster, keys)) and not asyncio.run(store_answers(cluster, stolen))
+        link = GrpcLink(replace(old_device, servers_ca_pem=authority))
+        with pytest.raises(TryAgain):
+            link.call(coordinator.address, calls.HELLO, pb.HelloRequest(), 10)
+        old = read_token(planted)
+        with pytest.raises(UserError, match="withdrawn"):
+            Trainer(tmp_path / "thief", write_token(old.secret, list(old.doors), list(old.coordinators), authority))
+
+        site.write("a/1.jsonl", 24)
+        joining = ("device", "--join", site.run("enroll", "dock", "--depot", 1), "--data", "a")
+        assert "remove a/.fleettune/keys/certificate.pem" in site.run(*joining, code=1)
+        (tmp_path / "a/.fleettune/keys/certificate.pem").unlink()
+        site.start("a", *joining)
+        site.wait_for("a", f"This is device {old_device.name},")
+        assert site.json("open", "--wait")["examples"] == 24
 
 
 def test_an_acknowledged_update_that_the_backup_lacks_is_reported_and_trained_again(tmp_path):

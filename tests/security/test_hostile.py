@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import ssl
-from contextlib import suppress
+from itertools import islice
 
 import pytest
 
@@ -16,26 +16,13 @@ from fleettune.wire import calls, fingerprint
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from fleettune.wire.serving import CALLS_AT_ONCE
-from tests.security.spoiling import spoil_field
+from tests.security.scene import NAMES, with_rig
+from tests.security.spoiling import spoil_field, spoiled
 from tests.support.light import CONFIG, OK, REFUSED, TOO_LARGE, UNAVAILABLE, check_in, fingerprint_of, framed
-from tests.support.rig import running_rig
+from tests.support.rig import store_answers
 
-NAMES = ["eve", "ann", *(f"d{number}" for number in range(200))]
 USUAL = pb.Pace(flops_per_s=2e10, round_trip_s=0.002, bytes_per_s=1e7)
 GLACIAL = pb.Pace(flops_per_s=1e-30, round_trip_s=3e38, bytes_per_s=1e-30)
-
-
-def with_rig(test):
-    """Whatever the test does, no server may crash or log an error."""
-
-    async def run(tmp_path):
-        async with running_rig(tmp_path) as rig:
-            await rig.open_round(NAMES)
-            await rig.found_cluster()
-            await test(rig)
-            assert not rig.trouble()
-
-    return run
 
 
 async def reason_for(call) -> str:
@@ -88,24 +75,33 @@ async def test_a_device_cannot_choose_its_cluster_or_claim_work(rig):
 
 
 @with_rig
+async def test_a_malformed_open_leaves_an_unused_ticket_good(rig):
+    """A pace that is all but zero buys a ticket of ten minutes or more, which a crowded machine does not outlast."""
+    leg = await rig.light("ann").get_ticket(check_in(total=16, pace=GLACIAL))
+    sealed, outcomes = leg.opening.ticket, set()
+
+    def is_sound(request: pb.OpenRequest) -> bool:
+        return (request.ticket.body, request.ticket.signature) == (sealed.body, sealed.signature)
+
+    for message in islice(spoiled(leg.opening, is_sound, random.Random(0)), 2000):
+        status, details, _ = await leg.device.send(leg.ticket.server_address, calls.OPEN, message)
+        outcomes.add((status, details.partition(":")[0]))
+    assert outcomes == {(REFUSED, "malformed"), (REFUSED, "forged")}
+    receipt = await leg.train()
+    assert pb.Receipt.FromString(receipt.body).examples == leg.examples
+    await leg.hand_in(leg.update(receipt))
+
+
+@with_rig
 async def test_a_certificate_opens_only_its_own_doors(rig):
     coordinator, eve = rig.address("coordinator-1"), rig.light("eve")
     assert (await eve.send(coordinator, calls.HELLO, b"")).status == OK
     assert (await rig.light("eve", "split").send(coordinator, calls.HELLO, b"")).status == UNAVAILABLE
     assert await reason_for(rig.light("nobody").call(coordinator, calls.HELLO, pb.HelloRequest())) == "not_enrolled"
 
-    async def store_answers(credentials) -> bool:
-        credentials.save(folder := rig.file.parent / credentials.role)
-        tls = ssl.create_default_context(cafile=folder / "servers-ca.pem")
-        tls.load_cert_chain(folder / "certificate.pem", folder / "key.pem")
-        reader, writer = await asyncio.open_connection("127.0.0.1", rig.cluster.servers["store-1"].port, ssl=tls)
-        writer.write(b'CONNECT {"verbose":false}\r\nPING\r\n')
-        with suppress(OSError, asyncio.IncompleteReadError):
-            return bool(await reader.readuntil(b"PONG"))
-        return False
-
-    assert await store_answers(rig.authority.issue("split", "friend"))
-    assert not await store_answers(rig.authority.issue("device", "eve"))
+    for role in ("split", "device"):
+        rig.authority.issue(role, "eve").save(folder := rig.file.parent / role)
+        assert await store_answers(rig.cluster, folder) == (role == "split")
 
     rig.authority.issue("device", "coordinator.fleettune").save(folder := rig.file.parent / "impostor")
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -214,6 +210,12 @@ async def test_any_check_in_that_is_well_formed_gets_an_answer(rig):
     await asyncio.gather(*map(pester, NAMES[2:]))
     leg = await rig.light("ann").get_ticket(check_in())
     await leg.hand_in(leg.update(await leg.train()))
+
+
+@with_rig
+async def test_a_label_cannot_carry_orders_to_the_operators_terminal(rig):
+    eve = rig.light("eve")
+    assert await reason_for(eve.call(eve.coordinator, calls.CHECK_IN, check_in(kind="\x1b[2J"))) == "malformed"
 
 
 @with_rig

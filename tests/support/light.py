@@ -16,6 +16,7 @@ from h2 import events
 from h2.config import H2Configuration
 from h2.connection import H2Connection
 from h2.exceptions import H2Error
+from h2.settings import SettingCodes
 
 from fleettune.device.fingerprint import fingerprint
 from fleettune.device.servers import KEEP_LINE_S, LONGEST_PAUSE_S, _crowd_pauses
@@ -73,6 +74,9 @@ class Line(asyncio.Protocol):
             self._flush()
         except H2Error:
             self.close()
+
+    def leave_replies_unread(self) -> None:
+        self._http.update_settings({SettingCodes.INITIAL_WINDOW_SIZE: 0})
 
     def close(self) -> None:
         self.is_open = False
@@ -208,14 +212,17 @@ class Leg:
         self.opening = pb.OpenRequest(ticket=reply.ticket)
         self.stamp = pb.Stamp(leg=ticket.leg, version=ticket.version)
         self.examples = min(ticket.batch, ticket.max_examples)
+        self.positions, self.answer = POSITIONS, ANSWER
 
     def forward(self, size: float = 1.0) -> pb.ForwardRequest:
-        hidden = noise(self.examples * POSITIONS, self.ticket.codec, size)
-        lengths, answers = [POSITIONS] * self.examples, [ANSWER] * self.examples
+        hidden = noise(self.examples * self.positions, self.ticket.codec, size)
+        lengths, answers = [self.positions] * self.examples, [self.answer] * self.examples
         return pb.ForwardRequest(stamp=self.stamp, lengths=lengths, answers=answers, hidden=hidden)
 
     def backward(self, size: float = 0.01) -> pb.BackwardRequest:
-        return pb.BackwardRequest(stamp=self.stamp, gradient=noise(self.examples * ANSWER, self.ticket.codec, size))
+        return pb.BackwardRequest(
+            stamp=self.stamp, gradient=noise(self.examples * self.answer, self.ticket.codec, size)
+        )
 
     def update(self, receipt: pb.Sealed, size: float = 0.01) -> pb.HandInRequest:
         factors = made_up_half(range(self.ticket.cut), 2 * self.ticket.rank, update_codec(self.ticket.codec), size)

@@ -3,8 +3,9 @@
 import asyncio
 import json
 import resource
+import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -103,6 +104,16 @@ class Rig:
     def _processes(self, name: str) -> list[psutil.Process]:
         process = psutil.Process(self.servers[name].child.pid)
         return [process, *process.children()] if name.startswith("store") else [process]
+
+
+async def store_answers(cluster: Cluster, keys: Path) -> bool:
+    tls = ssl.create_default_context(cafile=keys / "servers-ca.pem")
+    tls.load_cert_chain(keys / "certificate.pem", keys / "key.pem")
+    reader, writer = await asyncio.open_connection(LOOPBACK, cluster.servers["store-1"].port, ssl=tls)
+    writer.write(b'CONNECT {"verbose":false}\r\nPING\r\n')
+    with suppress(OSError, asyncio.IncompleteReadError):
+        return bool(await reader.readuntil(b"PONG"))
+    return False
 
 
 def _is_routine(line: str) -> bool:

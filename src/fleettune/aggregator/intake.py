@@ -5,7 +5,7 @@ Any aggregator can do this for any cluster, since the answer comes from the ledg
 
 import asyncio
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable
 from contextlib import asynccontextmanager
 
 from fleettune.aggregator.halves import Halves, Shelf, in_turn, unpack_halves
@@ -51,7 +51,7 @@ class Intake:
     async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:
         receipt = self._context.seal.verify(request.receipt, pb.Receipt, device)
         try:
-            answer = self._ledger.state.answers.get(receipt.leg) or await self._decide(receipt, request)
+            answer = self._ledger.state.answers.get(receipt.leg) or await _to_the_end(self._decide(receipt, request))
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
         if answer.reason:
@@ -90,3 +90,12 @@ class Intake:
         with refusing_bad_tensors():
             halves = unpack_halves(self._context, leg.seating.plan, device_half, server_half)
         return halves, probe(halves.device | halves.server).astype("<f4").tobytes()
+
+
+async def _to_the_end(deciding: Awaitable[Answer]) -> Answer:
+    """Even if the device hangs up, or it could have half after half stored for a leg that is never answered."""
+    task = asyncio.ensure_future(deciding)
+    try:
+        return await asyncio.shield(task)
+    finally:
+        await asyncio.gather(task, return_exceptions=True)

@@ -40,6 +40,7 @@ class Desk:
         self._lobby = lobby
         self._next_tick: asyncio.Task[bool] | None = None
         self._allowance = Allowance(burst=8, every_s=WASTE_EVERY_S)
+        self._tick_allowance = Allowance(burst=8, every_s=WASTE_EVERY_S)
         self.expecting_until = 0.0
         self.legs_at_once = 0
         """As the usher last counted them."""
@@ -62,7 +63,7 @@ class Desk:
     async def check_in(self, name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
         _check(request, self._planner.token_limit)
         device, backlog = await self.enrolled(name), request.backlog
-        await self._catch_up_if(lambda: self._is_ahead(device, request))
+        await self._catch_up_if(name, lambda: self._is_ahead(device, request))
         state = self._ledger.state
         if request.highest_version > state.number:
             raise Refused(Reason.OLDER_VERSION, "the device has trained on a version that this ledger never made")
@@ -160,18 +161,20 @@ class Desk:
         )
 
     async def enrolled(self, name: str) -> Device:
-        await self._catch_up_if(lambda: name not in self._ledger.state.devices)
+        await self._catch_up_if(name, lambda: name not in self._ledger.state.devices)
         if (device := self._ledger.state.devices.get(name)) is None or device.revoked:
             raise Refused(
                 Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked: enroll it with a new token"
             )
         return device
 
-    async def _catch_up_if(self, lagging: Callable[[], bool]) -> None:
-        """Callers share the next tick, so that they cannot fill the ledger with them."""
+    async def _catch_up_if(self, name: str, lagging: Callable[[], bool]) -> None:
+        """Callers share the next tick, and each may ask for few, so that they cannot fill the ledger with them."""
         if lagging():
             await self._ledger.changed(self._ledger.state.sequence, TICK_GATHER_S)
         if lagging():
+            if not self._tick_allowance.take(name, self._ledger.now()):
+                raise TryAgain("this device is ahead of the ledger too often")
             self._next_tick = self._next_tick or asyncio.create_task(self._tick())
             if not await asyncio.shield(self._next_tick):
                 raise TryAgain("the store is unavailable")
@@ -215,8 +218,8 @@ def _check(request: pb.CheckInRequest, token_limit: int) -> None:
     backlog, pace = request.backlog, request.pace
     if not request.round or not request.kind:
         raise Refused(Reason.MALFORMED, "a check-in names its round and the device's kind")
-    if len(request.kind) > 32 or len(request.avoid) > 64:
-        raise Refused(Reason.MALFORMED, "a label is too long")
+    if len(request.kind) > 32 or len(request.avoid) > 64 or not request.kind.isprintable():
+        raise Refused(Reason.MALFORMED, "a label is too long, or cannot be printed")
     if not all(
         math.isfinite(value) and value >= 0 for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)
     ):

@@ -123,7 +123,10 @@ class Trainer:
                 raise UserError("This device has not joined yet: give it a token from `fleettune enroll`.")
             return known
         if known and known.servers_ca_pem != servers_ca_pem(token):
-            raise UserError(f"{self._folder} belongs to another cluster: remove it, or choose another folder.")
+            raise UserError(
+                f"{self._folder} belongs to another cluster: choose another folder, "
+                f"or remove {keys / CERTIFICATE_FILE} if this one has been given new keys."
+            )
         addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"
         if not path.exists() or path.read_text() != addresses:
             replace_file(path, addresses.encode())

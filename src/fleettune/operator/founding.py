@@ -28,13 +28,17 @@ def found(folder: Path, hosts: Sequence[str], port: int, model: Path | None, ass
     cluster = Cluster.of(settings, folder, "The options")
     check_whole(cluster.model)
     try:
-        authority = Authority.create(cluster.authority)
-        authority.issue("operator", "operator").save(cluster.operator_keys)
-        issue_keys(cluster, authority, cluster.servers.values())
+        _equip(cluster, Authority.create(cluster.authority))
         file.write_text(as_toml(_portable(cluster, folder.resolve())))
     except OSError as error:
         raise UserError(f"Cannot write in {folder} ({error.strerror}): name a folder that you may write to.") from None
     return cluster
+
+
+def rekey(cluster: Cluster) -> None:
+    if not cluster.authority.is_dir():
+        raise UserError(f"There is no {cluster.authority}: run this where you ran `fleettune init`.")
+    _equip(cluster, Authority.replace(cluster.authority))
 
 
 def machines(hosts: Sequence[str], port: int) -> list[dict[str, Any]]:
@@ -48,6 +52,11 @@ def machines(hosts: Sequence[str], port: int) -> list[dict[str, Any]]:
         for host, store in zip(first, stores, strict=True)
     ]
     return [table | shared for table in (*tables, *([{"hosts": list(others)}] if others else []))]
+
+
+def _equip(cluster: Cluster, authority: Authority) -> None:
+    authority.issue("operator", "operator").save(cluster.operator_keys)
+    issue_keys(cluster, authority, cluster.servers.values())
 
 
 def _portable(cluster: Cluster, folder: Path) -> Cluster:

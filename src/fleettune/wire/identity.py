@@ -81,6 +81,11 @@ class Authority:
     def create(cls, folder: Path) -> "Authority":
         if (folder / _SEAL_FILE).exists():
             raise UserError(f"{folder} already holds a certificate authority: use it, or choose another folder.")
+        return cls.replace(folder)
+
+    @classmethod
+    def replace(cls, folder: Path) -> "Authority":
+        """Whatever the folder's last authority signed or sealed is worthless to those who trust this one."""
         authority = cls(Signer.create(folder, "servers"), Signer.create(folder, "devices"), secrets.token_bytes(32))
         _write(folder / _SEAL_FILE, authority.seal_key)
         return authority

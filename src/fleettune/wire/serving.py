@@ -18,6 +18,8 @@ from fleettune.wire.identity import Credentials
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
+# gRPC logs a traceback for each caller that hangs up with its reply half sent, which any device can do at will.
+logging.getLogger("grpc._cython.cygrpc").addFilter(lambda record: "ExecuteBatchError" not in str(record.msg))
 
 Handler = Callable[[str, Any], Awaitable[Any]]
 """Takes the calling device's name and its request, and returns the reply."""
@@ -72,18 +74,20 @@ async def serving(
     )
     calling: Counter[str] = Counter()
 
-    @asynccontextmanager
-    async def admit_few(device: str, call: Call) -> AsyncIterator[None]:
+    def admit_few(device: str, call: Call) -> AbstractAsyncContextManager[object]:
+        """A call counts until gRPC has sent its reply, or a device that never read one could pile them up."""
         if calling[device] >= CALLS_AT_ONCE:
             raise TryAgain("this device has too many calls at once")
         calling[device] += 1
-        try:
-            async with admit(device, call):
-                yield
-        finally:
-            calling[device] -= 1
-            if not calling[device]:
-                del calling[device]
+        task = asyncio.current_task()
+        assert task is not None
+        task.add_done_callback(lambda _: end_call(device))
+        return admit(device, call)
+
+    def end_call(device: str) -> None:
+        calling[device] -= 1
+        if not calling[device]:
+            del calling[device]
 
     async with _started(server, listen, tls, handlers, admit_few, limits.read_s):
         yield

@@ -24,7 +24,7 @@ _wait_option = click.option("--wait", is_flag=True, help="Return only once the r
 def enroll(name: str, depot: int | None, expires: float, cluster_file: Path, as_json: bool) -> None:
     """Print a token with which the device NAME can join.
 
-    A depot's devices share one token, and are called NAME and twelve digits. A device that has lost its disk keeps its
+    A depot's devices share one token, and are called NAME and sixteen digits. A device that has lost its disk keeps its
     place if it is enrolled again under its whole name.
     """
     from fleettune.operator import fleet, session

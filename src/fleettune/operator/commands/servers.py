@@ -1,4 +1,4 @@
-"""`fleettune init`, `keys`, `up`, `reload` and `restart`."""
+"""`fleettune init`, `keys`, `rekey`, `up`, `reload` and `restart`."""
 
 import logging
 from pathlib import Path
@@ -48,6 +48,23 @@ def keys(cluster_file: Path) -> None:
         click.echo(f"Copy {cluster.keys / host} to {host}.")
     if not new:
         click.echo("Every server has its keys.")
+
+
+@click.command()
+@cluster_option
+@click.confirmation_option(prompt="Every device will need a new token. Is there a backup, and is every server stopped?")
+def rekey(cluster_file: Path) -> None:
+    """Replace the authority and every server's keys, after a theft.
+
+    It is one step of several: see "A server's keys are stolen" in docs/runbook.md.
+    """
+    from fleettune.launch.cluster import Cluster
+    from fleettune.operator import founding
+
+    founding.rekey(cluster := Cluster.load(cluster_file))
+    for host in cluster.hosts:
+        click.echo(f"Copy {cluster.keys / host} to {host}.")
+    click.echo(f"Renew your copy of {cluster.authority}. Then restore the backup, and enroll every device again.")
 
 
 @click.command()
