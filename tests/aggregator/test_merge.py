@@ -5,7 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from fleettune.aggregator.clipping import MOST_OVER_PEERS, Work, clipped
+from fleettune.aggregator.clipping import MOST_OVER_PEERS, MOST_OVER_SERVER, Work, clipped
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
 from fleettune.aggregator.merge import LEAST_STRIDE, LEVELLED, LOWEST_LEVEL, Merge
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, unpack
@@ -140,9 +140,10 @@ def test_a_huge_device_half_alone_in_its_cycle_is_clipped(times, disguise):
     assert sum_error(attacked, attack, attacked.weights) <= attacked.arithmetic.sum_tolerance
 
 
-def test_an_honest_device_half_is_not_clipped():
+def test_only_a_device_half_that_is_too_large_is_clipped_and_only_to_the_limit():
     device, server = random_update(np.random.default_rng(4), rank=8)
     assert clipped(device, server) is device
+    assert norm(clipped(enlarged(device, 2), server)) == pytest.approx(MOST_OVER_SERVER * norm(server) / 3**0.5)
 
 
 PADDINGS = {

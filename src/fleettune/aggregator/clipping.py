@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from dataclasses import dataclass
+from itertools import accumulate
 from statistics import median_high
 
 import numpy as np
@@ -14,7 +15,7 @@ MOST_OVER_SERVER = 1.5
 MOST_OVER_PEERS = 4
 PEERS = 32
 LEAST_SIZE = 1e-9
-"""Of a yardstick, so that no update's weight is zero."""
+"""Of the usual update, so that no update's weight is zero."""
 
 
 @dataclass(frozen=True)
@@ -29,10 +30,11 @@ class Work:
 
 def clipped(device_half: Adapter, server_half: Adapter) -> Adapter:
     """The server took as many steps at the same rate, so its half is a yardstick even for an update that is alone."""
-    yardstick = max(size_of(server_half), LEAST_SIZE) * math.sqrt(len(device_half) / len(server_half))
-    if (size := size_of(device_half)) <= (allowed := MOST_OVER_SERVER * yardstick):
-        return device_half
-    root = np.sqrt(allowed / size)
+    needed = (size_of(device_half) / MOST_OVER_SERVER) ** 2 * len(server_half) / len(device_half)
+    for energy in accumulate(map(_energy, server_half.values())):
+        if energy >= needed:  # as a rule after a few matrices
+            return device_half
+    root = np.float64(energy / needed) ** 0.25
     return {key: Factors(*((factor * root).astype(np.float32) for factor in pair)) for key, pair in device_half.items()}
 
 
