@@ -23,6 +23,12 @@ Two holes appeared only when the runbook was written. A stolen device holds its 
 join again under a new name: so revoking a device withdraws that token. And a backup from before the revocation would let
 it back in: so the names are also kept beside the authority, and the record that ends a restore revokes them again.
 
+**A stolen server.** A revoked name does not carry over to servers. The store would have to check it, devices would have to
+learn of it over links that the thief can pose on, and the thief has the shared seal key anyway. The runbook used to say
+"begin a new cluster", which lost every adapter and trained every example again. `fleettune rekey` replaces all keys in
+place, and a restore does the rest: it withdraws the tokens and voids the legs. A depot's device keeps its key, and so its
+name. The cost that remains is a new token on every device. A test walks through the runbook's steps and tries the old keys.
+
 **Tokens.** A token carries the servers' whole authority certificate, which makes it about 740 characters. A fingerprint
 would make it short, but gRPC for Python cannot pin one, and trusting the first answer would hand the secret to whoever
 intercepts it. A depot's device is named by its key's hash, so it cannot choose a name, and a repeat after a lost reply

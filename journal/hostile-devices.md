@@ -38,16 +38,34 @@ The second, third and last two were found by reading, as was the number 16. The 
 The first floor on the clip was on the ratio, and let a half of 1e37 through. The merge's own tests caught it. The floor
 is now on the yardstick.
 
-## What is still open
+## A second reading found four more
 
-- **Connections are bounded for each server, not for each device.** grpcio has no hook between the handshake and the
-  first call, and cannot close one caller's connection. So the cap that protects memory lets one device lock others out.
-  The cure is a server of our own on asyncio, or a firewall rule.
-- **Weight follows counted answer tokens.** A device cannot claim work, but it can do padded work: 96 answer positions an
-  example where its peers have 4. A cap at some multiple of the cycle's median needs the median before the sum, which a
-  streaming merge does not have.
+The first reading asked what a device can send. This one asked what it can leave undone. Each attack was run before and after.
+
+| A device that | Before | Now |
+| --- | --- | --- |
+| asks for pieces of the model on 1,536 connections, and reads no reply | The coordinator grew from 98 to **4,077 MB**. A call stopped counting when its handler returned, and gRPC held the reply. | It counts until the reply is sent: 333 MB, which is the connections' own cost. Nor does hanging up then put a traceback in the log. |
+| hangs up while its update is being stored, and sends another | 250 blind tries left 7 halves for one leg. None is swept while the leg lives, so good timing would fill the store. | The decision is finished without it, and is final: 1 half. |
+| claims a version that the ledger has not reached | The coordinator wrote a tick to catch up, 85 times in 10 s, and would all day. | 12, and then one every 2 s. |
+| puts escape codes in its kind | They went into the ledger, for `fleettune status` to print. | Refused. |
+
+My first measurement of the first row said 341 MB before and 332 after, and nearly dismissed it. It had asked for the model's
+first part, which is tiny.
+
+## One device can still take every connection
+
+grpcio has no hook between the handshake and the first call, and cannot close one caller's connection. One certificate filled a
+coordinator's 1,536 in 27 s, on one shared core, and an honest device was then turned away. A limit for each certificate would not
+cure that even in a server of our own, since a connection takes its place before it shows one. Only the address is known by
+then, and the kernel counts those better than we could. With `deploy/connections.nft`, tried by hand over IPv4 in a network
+namespace, the same attack got 64 connections and the honest device was answered. It is not built in, because the right
+number depends on how many devices share an address.
+
+A device that pads its work has [a page of its own](padding.md).
 
 ## The harness's own mistakes
 
 Two long runs died because the ticket expired while the fuzzer was still attacking `Open` on starved cores. The server was
 right. `Open` is now attacked after the leg; the messages and the assertions are the same.
+That no longer showed that a malformed `Open` leaves an unused ticket good, so a test of its own does, on a ticket of ten minutes.
+It fails on a server that is changed to spend the ticket named in a forged request.

@@ -51,3 +51,24 @@ With 5% of legs sending 1,000-fold factors (batch 8, mean of three seeds; the ma
 
 The worst mean is 0.034 against a bar of 0.04, which is close: an update has one weight, so the attacker's honest server half
 is lost with it. An attacker who stays under the clip is not stopped.
+
+### The clip leaked
+
+Real nights with 1,000-fold devices came out up to 0.047 worse than clean ones, while clean ones differed by up to 0.063, so they
+could not tell a leak from noise. Simulated nights can: the same seed gives the same legs with and without the poison. Rise in
+held-out loss over the clean night of the same seed, with 5% of legs poisoned, as the mean (and the worst) of five seeds:
+
+| | genus | category | define | subject |
+| --- | --- | --- | --- | --- |
+| The whole update scaled down, as above | +0.021 (+0.038) | +0.006 (+0.018) | +0.011 (+0.020) | +0.023 (+0.033) |
+| The update left out, as one with NaN is | +0.004 (+0.021) | +0.002 (+0.016) | +0.010 (+0.018) | +0.011 (+0.021) |
+| Only the device's half scaled, to 3 times the server's | +0.010 (+0.025) | +0.004 (+0.012) | +0.006 (+0.012) | +0.020 (+0.031) |
+| **The same, to 1.5 times** | -0.009 (+0.002) | 0.000 (+0.005) | +0.003 (+0.008) | +0.004 (+0.007) |
+| Clean nights of different seeds differ by up to | 0.016 | 0.028 | 0.004 | 0.054 |
+
+So it was both: a real leak of up to 0.02, under noise of twice that. Clipping was worse than refusing. It threw the server's half
+away and kept the device's at three times the yardstick, where an honest one is about half of it and at most 1.05.
+
+An update must have one weight, or the audit could not redo the sum. So the half is now clipped as it is unpacked, before
+its probe is taken, which costs intake 0.3 ms. The limit stopped being a setting, since two aggregators that disagreed on it would
+disagree on the probe. Keeping a known liar's server half gives it nothing that it could not have by staying under the limit.
