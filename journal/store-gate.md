@@ -155,6 +155,10 @@ are copied before the log: after a crash between the two the log is still empty,
 I expected the old disk to stop the store for good as well. It did not: during the stall the other stream elected a leader and
 caught up, and the next comparison could choose another pair.
 
+The independent review broke the first version. If the new node had no log of *either* stream, it tied with the emptied disk, and the gate could
+give the copies to that one, which also lacks the servers' own Raft log: three trials of three stayed down. A disk with any folders now
+ranks first. The review also crashed a node 17 times inside the copy, and nothing was lost.
+
 The property test found one more fault. When two nodes tie for the newest log and both lack messages, the gate
 asked only whether the first could be helped. It now takes the one that needs least.
 

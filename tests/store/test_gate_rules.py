@@ -88,6 +88,14 @@ def test_a_node_with_no_log_of_a_stream_takes_its_partners_before_the_two_start(
     assert starters([third, whole, copied]) == [whole, copied]
 
 
+@given(st.permutations(range(3)))
+def test_a_disk_with_empty_logs_is_chosen_over_an_empty_disk(order):
+    empty, whole = stopped(order[0]), stopped(order[1], blobs=(6, 0, 0), log=(50, 20, 20))
+    just_replaced = Report(order[2], "new", positions={"log": NOTHING, "blobs": NOTHING})
+    assert decide(empty, [whole, just_replaced], 2).step is Step.WAIT
+    assert decide(just_replaced, [whole, empty], 2).step is Step.COPY
+
+
 def test_all_three_start_while_a_stream_has_no_log_on_any_disk():
     reports = [Report(index, f"spell{index}", positions={"log": (1, index), "blobs": NOTHING}) for index in range(3)]
     assert starters(reports) == reports

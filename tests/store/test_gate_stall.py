@@ -124,6 +124,20 @@ async def test_the_leaders_disk_is_lost_before_a_new_node_has_any_log_of_one_str
         await check_recovery(trio, entries, blobs)
 
 
+async def test_the_leaders_disk_is_lost_before_a_new_node_has_any_log_at_all(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        await store.log.append(b"first")
+        blobs = {await store.blobs.put("half.1", b"blob"): b"blob"}
+        await trio.wait_until_level()
+        trio.kill(LEADER, BEHIND, FETCHING)
+        for stream in trio.nodes[FETCHING].streams:
+            lose_stream(trio.nodes[FETCHING], stream, keep_folders=True)
+        trio.swap_disk(LEADER, None)
+        trio.start(LEADER, BEHIND, FETCHING)
+        await check_recovery(trio, [b"first"], blobs)
+
+
 async def test_a_node_waits_out_a_disk_that_has_space_but_takes_no_writes(tmp_path):
     async with running_trio(tmp_path) as trio:
         await trio.wait_until_level()

@@ -97,9 +97,10 @@ def _first_to_start(reports: Sequence[Report]) -> Sequence[Report]:
     def rank(pair: Sequence[Report]) -> tuple[object, ...]:
         positions = [[report.position(group) for report in pair] for group in groups]
         newest, oldest = [max(both) for both in positions], [min(both) for both in positions]
+        members = sum(bool(report.positions) for report in pair)  # an empty disk lacks the servers' own Raft log too
         led = sum(bool(_able_to_lead(pair, group)) for group in groups)
         fetching = sum(not holding.is_whole for report in pair for holding in report.holdings.values())
-        return newest, led, -oldest.count(NOTHING), -fetching, oldest
+        return newest, members, led, -oldest.count(NOTHING), -fetching, oldest
 
     return max(combinations(reports, 2), key=rank)
 

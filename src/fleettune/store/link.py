@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 import secrets
 import ssl
 import time
@@ -29,7 +30,7 @@ _REDIAL_S = (0.05, 0.1, 0.1, 0.2, 0.2, 0.3, 0.3, 0.5, 0.5, 1.0)
 _WATCH_S = 0.25
 _NO_RESPONDER = "503"
 _LONGEST_LAG_S = 8.0
-_LAG_KEPT = 0.9  # after each quicker reply
+_LAG_HALF_LIFE_S = 5.0
 
 
 class NoAnswer(Exception):
@@ -50,7 +51,7 @@ class Link:
         self._listeners: list[tuple[str, Listener]] = []
         self._inbox = f"_INBOX.{secrets.token_hex(8)}"
         self._tokens = itertools.count()
-        self._lag_s = 0.0  # how long replies have lately taken, those that came too late included
+        self._slowest_s = self._slowest_at = 0.0
         self._waiting: dict[str, asyncio.Queue[Msg | None]] = {}
         self._listeners.append((f"{self._inbox}.*.*", self._on_reply))
         self._keeper = asyncio.create_task(self._stay_connected())
@@ -97,6 +98,11 @@ class Link:
         for replies in self._waiting.values():
             replies.put_nowait(None)
 
+    @property
+    def _lag_s(self) -> float:
+        """How long replies have lately taken, those that came too late included."""
+        return self._slowest_s * math.pow(0.5, (time.monotonic() - self._slowest_at) / _LAG_HALF_LIFE_S)
+
     @contextmanager
     def _replies(self) -> Iterator[tuple[str, asyncio.Queue[Msg | None]]]:
         subject = f"{self._inbox}.{next(self._tokens)}.{time.monotonic_ns()}"
@@ -121,7 +127,8 @@ class Link:
 
     def _on_reply(self, message: Msg) -> None:
         took_s = (time.monotonic_ns() - int(message.subject.rpartition(".")[2])) / 1e9
-        self._lag_s = max(min(took_s, _LONGEST_LAG_S), _LAG_KEPT * self._lag_s)
+        if took_s > self._lag_s:
+            self._slowest_s, self._slowest_at = min(took_s, _LONGEST_LAG_S), time.monotonic()
         if (replies := self._waiting.get(message.subject)) is not None:
             replies.put_nowait(message)
 
