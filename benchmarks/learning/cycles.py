@@ -25,7 +25,7 @@ class Merger(Protocol):
 
     def add(self, device_half: Adapter, server_half: Adapter, work: Work) -> None: ...
 
-    def finish(self) -> object: ...
+    def finish(self, share: float) -> object: ...
 
 
 @dataclass(frozen=True)
@@ -74,7 +74,7 @@ def run_night(
             for trained, lower, upper, work in updates:
                 merger.add(lower, upper, work)
                 merged += trained
-            merger.finish()
+            merger.finish(sum(trained for trained, *_ in updates) / merged)
 
 
 def heldout_loss(base: BaseModel, version: Adapter, examples: Sequence[Example]) -> float:

@@ -19,7 +19,7 @@ class PadAndAverage:
     def add(self, device_half: Adapter, server_half: Adapter, work: Work) -> None:
         self._updates.append((device_half | server_half, work))
 
-    def finish(self) -> None:
+    def finish(self, share: float) -> None:
         updates, self._updates = self._updates, []
         total = sum(work.answer_tokens for _, work in updates)
         self.version = {key: Factors(a_RI.copy(), b_RO.copy()) for key, (a_RI, b_RO) in self.version.items()}

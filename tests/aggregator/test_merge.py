@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from fleettune.aggregator.clipping import MOST_OVER_PEERS, MOST_OVER_SERVER, Work, clipped
+from fleettune.aggregator.levelling import LEVELLED, LOWEST_LEVEL, Leveller
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
-from fleettune.aggregator.merge import LEAST_STRIDE, LEVELLED, LOWEST_LEVEL, Merge
+from fleettune.aggregator.merge import Merge
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, unpack
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.probe import probe
@@ -62,7 +63,7 @@ def test_mixed_ranks_and_cuts_merge_to_the_exact_weighted_sum(monkeypatch):
     rng = np.random.default_rng(0)
     updates = [random_update(rng, cut, rank) for cut, rank in [(1, 2), (1, 4), (2, 8), (3, 16)]]
     works = [leg(steps, 60 * steps) for steps in (16, 4, 20, 9)]
-    monkeypatch.setattr("fleettune.aggregator.merge.LOWEST_LEVEL", 1.0)  # so nothing is levelled
+    monkeypatch.setattr("fleettune.aggregator.levelling.LOWEST_LEVEL", 1.0)  # so nothing is levelled
     merged = merge_cycle(new_merge(), updates, works)
     for key, factors in served(merged).items():
         exact = sum(w * product((d | s)[key]) for w, (d, s) in zip(merged.weights, updates, strict=True))
@@ -117,8 +118,23 @@ def test_levelling_evens_out_the_strongest_directions_and_erases_none(rank):
     summed = np.linalg.svd(sum(merged.weights) * product(update[0][0, "up"]), compute_uv=False)
     level = max(summed[LEVELLED - 1], LOWEST_LEVEL * np.linalg.norm(summed))
     strengths = np.linalg.svd(product(served(merged)[0, "up"]), compute_uv=False)
-    least = summed * LEAST_STRIDE / RECIPE.stride(10)
+    least = summed / RECIPE.stride(10)
     np.testing.assert_allclose(strengths, np.maximum(np.minimum(summed, level), least), atol=0.15 * level)
+
+
+def test_levelling_shortens_a_weak_direction_whose_inputs_are_loud():
+    rng = np.random.default_rng(12)
+    outputs_KO, inputs_KI = (np.linalg.qr(rng.standard_normal((width, 40), np.float32)).Q.T for width in (96, 64))
+    sum_OI = (outputs_KO.T * np.linspace(1, 0.5, 40, dtype=np.float32)) @ inputs_KI
+    parent, leveller = initial_adapter(CONFIG, 32)[0, "up"], Leveller(64)
+
+    def taken_from_the_weakest():
+        return outputs_KO[-1] @ product(leveller.excess(sum_OI, parent, stride=10)) @ inputs_KI[-1]
+
+    assert abs(taken_from_the_weakest()) < 0.01
+    moved_RI = inputs_KI[-1] + rng.standard_normal((16, 64), np.float32) / 20
+    leveller.sample(Factors(np.vstack([parent.a_RI[:16], moved_RI]), np.ones((32, 96), np.float32)))
+    assert 0.35 < taken_from_the_weakest() < 0.5
 
 
 def enlarged(half, times):
@@ -198,6 +214,17 @@ def test_a_slow_device_alone_pulls_less_than_a_full_cycle():
     update = random_update(np.random.default_rng(6))
     alone = merge_cycle(new_merge(), [update], [leg("slow", 120)])
     assert sum(alone.weights) < sum(merge_cycle(new_merge(), [update] * 8).weights) / 2
+
+
+def test_a_cycle_that_is_a_sliver_of_the_night_moves_the_version_little():
+    update, moved = random_update(np.random.default_rng(6)), {}
+    for share in (1, 0.1, 0.002):
+        merge = new_merge()
+        merge.add(*update, leg("slow"))
+        merged = merge.finish(share)
+        assert sum_error(merged, [update], merged.weights) <= merged.arithmetic.sum_tolerance
+        moved[share] = norm(served(merged))
+    assert moved[0.002] < moved[0.1] / 5 and moved[0.1] == moved[1]
 
 
 def test_memory_is_flat_in_the_number_of_updates():

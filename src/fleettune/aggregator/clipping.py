@@ -1,7 +1,7 @@
 """Bounds on one device's say in a version: its half against the server's, and its update against its peers'."""
 
 import math
-from collections import Counter
+from collections import defaultdict
 from dataclasses import dataclass
 from itertools import accumulate
 from statistics import median_high
@@ -14,8 +14,9 @@ MOST_OVER_SERVER = 1.5
 """Layer for layer. An honest half is at most about as large as the server's."""
 MOST_OVER_PEERS = 4
 PEERS = 32
+LEAST_SAY = 0.01
 LEAST_SIZE = 1e-9
-"""Of the usual update, so that no update's weight is zero."""
+"""So that no update's weight is zero."""
 
 
 @dataclass(frozen=True)
@@ -26,6 +27,11 @@ class Work:
     """Versions published since the one that the leg started from."""
     rate: float
     """The leg's learning rate, or any fixed multiple of it."""
+
+    @property
+    def say(self) -> float:
+        """A longer leg has already moved further, so weighing it by all its tokens would count its length twice."""
+        return math.sqrt(self.answer_tokens)
 
 
 def clipped(device_half: Adapter, server_half: Adapter) -> Adapter:
@@ -42,21 +48,21 @@ class Peers:
     """The median of what a cluster's latest devices did. Each has one vote, however many updates it hands in."""
 
     def __init__(self) -> None:
-        self._votes: dict[str, tuple[int, float]] = {}
-        self._done: Counter[str] = Counter()
-        self._counted: Counter[str] = Counter()
+        self._votes: dict[str, tuple[float, float]] = {}
+        self._done: defaultdict[str, float] = defaultdict(float)
+        self._counted: defaultdict[str, float] = defaultdict(float)
 
     def note(self, work: Work, size: float) -> None:
-        self._done[work.device] += work.answer_tokens
+        self._done[work.device] += work.say
         self._votes.pop(work.device, None)
         self._votes[work.device] = self._done[work.device], size / work.rate
         if len(self._votes) > PEERS:
             del self._votes[next(iter(self._votes))]
 
-    def count_tokens(self, work: Work) -> int:
+    def count_say(self, work: Work) -> float:
         """All of a device's updates in one cycle share one allowance, or many short legs would get round it."""
-        allowed = MOST_OVER_PEERS * median_high(tokens for tokens, _ in self._votes.values())
-        counted = max(1, min(work.answer_tokens, allowed - self._counted[work.device]))
+        allowed = MOST_OVER_PEERS * median_high(say for say, _ in self._votes.values())
+        counted = max(LEAST_SAY, min(work.say, allowed - self._counted[work.device]))
         self._counted[work.device] += counted
         return counted
 

@@ -6,18 +6,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from fleettune.aggregator.clipping import Peers, Work, size_of
+from fleettune.aggregator.levelling import Leveller
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
 from fleettune.model.adapter import ROW_NORM, VERSION_CODEC, Adapter, Factors, pack, unpack
 from fleettune.model.config import ModelConfig
 from fleettune.model.probe import SIZE, probe, probe_matrix
 from fleettune.model.recipe import Recipe
 
-LEVELLED = 16
-"""How many of a sum's strongest directions are brought down to the strength of the last of them."""
-LOWEST_LEVEL = 0.07
-"""As a share of the sum's norm. Without it, a sum of few directions would be levelled to nothing."""
-LEAST_STRIDE = 0.6
-"""No direction is levelled below this many times its mean, or a cluster with few cycles would never settle it."""
 ROUNDING = 1e-5
 """A generous bound on a probe's float32 rounding, relative to the size of all that was summed."""
 FIRST_HELD = 8
@@ -59,12 +54,15 @@ class Merge:
         self._config = config
         self._recipe = recipe
         self._sums = {key: StackedSum(*config.shape(key[1])) for key in version}
+        self._levellers = self._new_levellers()
         self._peers = Peers()
         self._seen = 0
         self._held: list[tuple[Adapter, Work, float]] = []  # with its size
-        self._added: list[tuple[int, float, float]] = []  # the tokens counted, the weight before scaling, and the size
+        self._added: list[tuple[float, float, float]] = []  # the say counted, the weight before scaling, and the size
 
     def add(self, device_half: Adapter, server_half: Adapter, work: Work) -> None:
+        for key, change in server_half.items():  # a device's half could be anything
+            self._levellers[key].sample(change)
         update = device_half | server_half
         self._peers.note(work, size := size_of(update))
         self._held.append((update, work, size))
@@ -72,14 +70,15 @@ class Merge:
         if self._seen >= FIRST_HELD:
             self._sum_held()
 
-    def finish(self) -> Merged:
-        """Close the cycle, and begin the next."""
+    def finish(self, share: float = 1.0) -> Merged:
+        """Close the cycle, which holds this share of all that the cluster has trained tonight, and begin the next."""
         self._sum_held()
         self._peers.end_cycle()
         added, self._added = self._added, []
-        answer_tokens = [tokens for tokens, _, _ in added]
-        stride = self._recipe.stride(_worth_in_equal_legs(answer_tokens))
-        scale = stride / max(sum(answer_tokens), 1)
+        levellers, self._levellers = self._levellers, self._new_levellers()
+        says = [say for say, _, _ in added]
+        stride = self._recipe.stride(_worth_in_equal_legs(says))
+        scale = stride * self._recipe.trust(share) / (sum(says) or 1)
         sum_probe, target_probe = np.zeros((2, SIZE))
         excess: Adapter = {}
         version: Adapter = {}
@@ -89,7 +88,7 @@ class Merge:
             matrix_OI = stacked.take()
             matrix_OI *= np.float32(scale)
             sum_probe += probe_matrix(key, matrix_OI)
-            excess[key] = _excess(matrix_OI, parent.a_RI[:LEVELLED], stride)
+            excess[key] = levellers[key].excess(matrix_OI, parent, stride)
             matrix_OI += product(parent)
             matrix_OI -= product(excess[key])
             target_probe += probe_matrix(key, matrix_OI)
@@ -117,22 +116,16 @@ class Merge:
     def _sum_held(self) -> None:
         held, self._held = self._held, []
         for update, work, size in held:
-            tokens = self._peers.count_tokens(work)
-            weight = self._peers.clipping(work, size) * tokens / (1 + work.missed)
+            say = self._peers.count_say(work)
+            weight = self._peers.clipping(work, size) * say / (1 + work.missed)
             for key, factors in update.items():
                 self._sums[key].add(factors, weight)
-            self._added.append((tokens, weight, size))
+            self._added.append((say, weight, size))
+
+    def _new_levellers(self) -> dict[tuple[int, str], Leveller]:
+        return {key: Leveller(factors.a_RI.shape[1]) for key, factors in self.version.items()}
 
 
-def _worth_in_equal_legs(answer_tokens: list[int]) -> float:
-    squares = sum(tokens**2 for tokens in answer_tokens)
-    return sum(answer_tokens) ** 2 / squares if squares else 1.0
-
-
-def _excess(sum_OI: np.ndarray, guess_RI: np.ndarray, stride: float) -> Factors:
-    """Each leg settles the strongest directions by itself, so a stride above 1 would overshoot there."""
-    a_RI, b_RO = truncate(sum_OI, guess_RI)
-    strengths_R1 = np.linalg.norm(b_RO, axis=1, keepdims=True)
-    level = max(float(strengths_R1[-1, 0]), LOWEST_LEVEL * float(np.linalg.norm(sum_OI)), 1e-30)
-    kept_R1 = np.maximum(level / np.maximum(strengths_R1, level), min(LEAST_STRIDE / stride, 1.0))
-    return Factors(a_RI, b_RO * (1 - kept_R1))
+def _worth_in_equal_legs(says: list[float]) -> float:
+    squares = sum(say**2 for say in says)
+    return sum(says) ** 2 / squares if squares else 1.0

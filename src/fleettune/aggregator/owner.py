@@ -115,7 +115,8 @@ class Owner:
         summed.update((saved.leg.number, saved) for saved, _, _ in readable)
 
     async def _publish(self, merge: Merge, summed: dict[int, Saved], parent: int, cut: Cut) -> bool:
-        merged = await asyncio.to_thread(merge.finish)
+        examples = sum(saved.update.work.examples for saved in summed.values())
+        merged = await asyncio.to_thread(merge.finish, examples / max(self._cluster.trained, examples))
         blobs, label = self._context.store.blobs, str(Label(VERSION + self._name, parent + 1))
         weights = await blobs.put(label, merged.version)
         updates = dict(zip(summed, map(float, merged.weights), strict=True))

@@ -4,7 +4,9 @@ from dataclasses import dataclass
 
 TUNED_WIDTH = 128
 """Adam moves every value of a row alike, so the same rate moves a wider model's outputs further."""
-LEGS_FOR_HALF_STRIDE = 10
+LEGS_FOR_HALF_STRIDE = 7
+TRUSTED_SHARE = 1 / 16
+"""A cycle that holds this much of the night so far moves its version in full."""
 SETTLED_AFTER_NIGHTS = 9
 """The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
 
@@ -17,11 +19,11 @@ class Recipe:
     """Examples in a step, on a device that has the memory for them."""
     leg_steps: int = 16
     """The most steps that a normal device should get in one cycle."""
-    peak_rate: float = 0.01
+    peak_rate: float = 0.0075
     """At a width of 128. A model n times as wide gets an nth of it."""
     final_share: float = 0.1
     """The share of the peak rate that is left when the round's examples run out."""
-    most_stride: float = 12.0
+    most_stride: float = 13.0
     """How many times the mean of its updates a version moves, when they are very many."""
 
     def rate(self, progress: float, night: int, width: int = TUNED_WIDTH) -> float:
@@ -34,3 +36,7 @@ class Recipe:
     def stride(self, legs: float) -> float:
         """The mean of more legs holds less noise, so it can be followed further."""
         return self.most_stride * legs / (legs + LEGS_FOR_HALF_STRIDE)
+
+    def trust(self, share: float) -> float:
+        """Or the last few slow devices, with cycles to themselves, would pull the version to their own habits."""
+        return min(share / TRUSTED_SHARE, 1.0) ** 0.5
