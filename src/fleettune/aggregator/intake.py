@@ -5,8 +5,8 @@ Any aggregator can do this for any cluster, since the answer comes from the ledg
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Awaitable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 
 from fleettune.aggregator.halves import Halves, Shelf, in_turn, unpack_halves
 from fleettune.model.probe import probe
@@ -36,10 +36,20 @@ class Intake:
         self._readers = asyncio.Semaphore(READERS_A_SLOT * slots)
         self.arriving: set[str] = set()
         """The devices whose update is being read or is waiting to be."""
+        self._unsummed = 0
+
+    @contextmanager
+    def giving_way(self, unsummed: int) -> Iterator[None]:
+        """Only a cluster's owner can sum its updates, and any aggregator can take one in. So the sums come first."""
+        self._unsummed += unsummed
+        try:
+            yield
+        finally:
+            self._unsummed -= unsummed
 
     @asynccontextmanager
     async def admit(self, device: str, call: Call) -> AsyncIterator[None]:
-        if device in self.arriving or len(self.arriving) >= MAX_WAITING:
+        if device in self.arriving or len(self.arriving) + self._unsummed >= MAX_WAITING:
             raise Crowded("the aggregator is busy")
         self.arriving.add(device)
         try:

@@ -14,6 +14,7 @@ import numpy as np
 from fleettune.aggregator.clipping import Work
 from fleettune.aggregator.cycle import Cut, end_of_cycle
 from fleettune.aggregator.halves import Shelf, in_turn
+from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.merge import Merge, Merged
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
@@ -30,13 +31,11 @@ MISSING_RETRY_S = 10
 
 
 class Owner:
-    def __init__(
-        self, context: Context, ledger: Ledger, shelf: Shelf, arriving: Collection[str], name: str, term: int
-    ) -> None:
+    def __init__(self, context: Context, ledger: Ledger, shelf: Shelf, intake: Intake, name: str, term: int) -> None:
         self._context = context
         self._ledger = ledger
         self._shelf = shelf
-        self._arriving = arriving
+        self._intake = intake
         self._name = name
         self._cluster = ledger.state.clusters[name]
         self._term = term
@@ -71,7 +70,7 @@ class Owner:
         """It reads every leg, so it gets a twentieth of the time at most."""
         if (now := self._ledger.now()) < self._judge_again_at:
             return None
-        cut = end_of_cycle(self._ledger.state, self._name, summed, self._arriving, now)
+        cut = end_of_cycle(self._ledger.state, self._name, summed, self._intake.arriving, now)
         self._judge_again_at = now + 20 * (self._ledger.now() - now)
         return cut
 
@@ -90,8 +89,9 @@ class Owner:
             ]
             waiting.sort(key=self._shelf.has, reverse=True)
             at_once = self._shelf.capacity
-            for first in range(0, len(waiting), at_once):
-                await self._sum(merge, waiting[first : first + at_once], summed, generation)
+            with self._intake.giving_way(len(waiting)):
+                for first in range(0, len(waiting), at_once):
+                    await self._sum(merge, waiting[first : first + at_once], summed, generation)
 
     async def _sum(self, merge: Merge, updates: list[Saved], summed: dict[int, Saved], generation: int) -> None:
         fetched = await asyncio.gather(*map(self._shelf.take, updates), return_exceptions=True)

@@ -74,7 +74,7 @@ async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, shelf: 
             for lost in owning.keys() - terms:
                 owning.pop(lost).cancel()
             for name, term in terms - owning.keys():
-                owning[name, term] = tasks.create_task(Owner(context, ledger, shelf, intake.arriving, name, term).run())
+                owning[name, term] = tasks.create_task(Owner(context, ledger, shelf, intake, name, term).run())
             await asyncio.sleep(0.1)
 
 

@@ -15,7 +15,7 @@ import numpy as np
 
 from fleettune.coordinator.bisection import divide
 from fleettune.coordinator.separation import Group, separation
-from fleettune.wire.fingerprint import decode, examples_in, is_valid, points, unit
+from fleettune.wire.fingerprint import decode, examples_in, is_valid, point, points, unit
 
 MOST_CLUSTERS = 32
 SAMPLE = 5000  # devices that one regrouping looks at
@@ -53,7 +53,7 @@ class _Draft:
 
 def assign(fingerprint: bytes, centres: Mapping[str, bytes], current: str | None) -> str:
     """The cluster for a device, of at least one."""
-    fits = dict(zip(centres, _centre_points(*centres.values()) @ points(decode([fingerprint]))[0], strict=True))
+    fits = dict(zip(centres, _centre_points(*centres.values()) @ point(fingerprint), strict=True))
     return max(fits, key=lambda name: fits[name] + LOYALTY * (name == current))
 
 

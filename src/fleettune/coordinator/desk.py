@@ -14,6 +14,7 @@ from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
 from fleettune.coordinator.pacing import Candidate
 from fleettune.coordinator.planning import Forecast, Pace, Planner
 from fleettune.coordinator.settings import Settings
+from fleettune.coordinator.slowdowns import Slowdowns
 from fleettune.coordinator.view import View
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import Sighting, Tick
@@ -24,7 +25,6 @@ from fleettune.wire.calls import CHECK_IN_HOLD_S
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 LEAST_PLACES = 96
-SLOWEST = 10
 LONGEST_AWAY_S = 240
 MAX_EXAMPLES = 10**7
 TICK_GATHER_S = 0.05
@@ -41,6 +41,7 @@ class Desk:
         self._next_tick: asyncio.Task[bool] | None = None
         self._allowance = Allowance(burst=8, every_s=WASTE_EVERY_S)
         self._tick_allowance = Allowance(burst=8, every_s=WASTE_EVERY_S)
+        self._slowdowns = Slowdowns()
         self.expecting_until = 0.0
         self.legs_at_once = 0
         """As the usher last counted them."""
@@ -99,8 +100,11 @@ class Desk:
     def candidate(self, name: str, request: pb.CheckInRequest) -> Candidate:
         forecast = partial(self._forecast, request, request.layers)
         first = forecast()
-        # A device that has never trained may be among the slowest, and the sooner that shows, the more it gets done.
-        work_s = first.steps * first.step_s * (1 if request.pace.flops_per_s else SLOWEST)
+        work_s = first.steps * first.step_s
+        if request.pace.flops_per_s:
+            self._slowdowns.note(name, first.step_s / self.usual_step_s(request, request.kind))
+        else:  # it may be among the slowest, and the sooner that shows, the more it gets done
+            work_s *= self._slowdowns.worst
         return Candidate(name, self._cluster_of(name, request), request.avoid, work_s, forecast)
 
     def usual_step_s(self, request: pb.CheckInRequest, kind: str) -> float:
@@ -145,7 +149,8 @@ class Desk:
         )
         calls_per_s = max(10.0, 2 * max(self.legs_at_once, 2 * len(self._view.servers)) / cycle_s)
         left_s = max(0.0, self._ledger.state.round.last_call - self._ledger.now())
-        return 1 + random.uniform(0, min(self._view.census.unfinished / calls_per_s, LONGEST_AWAY_S, left_s / 4))
+        unseated = max(0, self._view.census.unfinished - self.legs_at_once)
+        return 1 + random.uniform(0, min(unseated / calls_per_s, LONGEST_AWAY_S, left_s / 4))
 
     def _send_away(self, seconds: float) -> pb.CheckInReply:
         self.expecting_until = max(self.expecting_until, self._ledger.now() + seconds)

@@ -16,6 +16,7 @@ SIZE = sum(WIDTHS) + len(PARTS) + 1
 """An int8 for each value, a byte for each part's signal, and one for the number of examples."""
 
 _EDGES = np.cumsum((0, *WIDTHS))
+_SHARES = np.array(WEIGHTS, np.float32) / sum(WEIGHTS)
 
 Sketch = tuple[np.ndarray, float]
 """A vector, and the share of its square that other examples of the same work would repeat."""
@@ -58,6 +59,13 @@ def points(sketches: Sequence[Sketches], parts: Sequence[int] = PARTS) -> np.nda
     """N x D, such that the product of two rows is the weighted mean of their parts' cosines."""
     total = sum(WEIGHTS[part] for part in parts)
     return np.hstack([sketches[part].directions_ND * (WEIGHTS[part] / total) ** 0.5 for part in parts])
+
+
+def point(fingerprint: bytes) -> np.ndarray:
+    """One row of `points`, at a tenth of the cost. A coordinator needs it for every call."""
+    values_D = np.frombuffer(fingerprint, np.int8, _EDGES[-1]).astype(np.float32)
+    squares_P = np.maximum(np.add.reduceat(values_D * values_D, _EDGES[:-1]), 1e-12)
+    return values_D * np.sqrt(_SHARES / squares_P).repeat(WIDTHS)
 
 
 def project(fingerprints: Sequence[bytes]) -> np.ndarray:
