@@ -8,6 +8,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import cycle
 from typing import NamedTuple
 
 from fleettune.coordinator.planning import Forecast
@@ -20,6 +21,8 @@ HAND_IN_CYCLES = 3
 """The same for a leg that no cycle waits for. So if the aggregators fall behind, seating slows to their pace."""
 LIGHT_SEATS = 0.75
 """The share of a server's seats that may go to legs too slow to keep it busy, while quicker ones wait."""
+COURTESY = 0.2
+"""The share of a server's load that only one coordinator fills."""
 
 
 class Candidate(NamedTuple):
@@ -81,6 +84,12 @@ class Floor:
         table.taken += 1
         self.loads[cluster] += duty
         self.counted[cluster] += counts
+
+    def leave_to_peers(self, name: str, peers: Collection[str], load: float) -> None:
+        """Deals the servers out among the coordinators. Otherwise all propose for each vacancy, and one succeeds."""
+        for table, usher in zip(self.tables.values(), cycle(sorted({name, *peers})), strict=False):
+            if usher != name:
+                table.load += COURTESY * load
 
     @property
     def legs(self) -> int:

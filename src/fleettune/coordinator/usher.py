@@ -82,6 +82,9 @@ class Usher:
         floor = Floor.of(state, view.servers, self._lobby.callers, now)
         self._desk.legs_at_once = floor.legs
         traffic = Traffic(floor.legs, self._update_bytes, self._settings.store_mb_s)
+        if traffic.is_staggered:
+            peers = [peer.name for peer in view.coordinators.serving() if peer.waiting]
+            floor.leave_to_peers(self._context.name, peers, self._settings.load)
         demands = {
             name: Demand(
                 queue,
