@@ -32,6 +32,8 @@ class Traffic(NamedTuple):
     """In the whole fleet."""
     update_bytes: int
     store_mb_s: float
+    peak_legs: int = 0
+    """The most at once so far tonight."""
 
     @property
     def burst_s(self) -> float:

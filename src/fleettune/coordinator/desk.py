@@ -43,8 +43,8 @@ class Desk:
         self._tick_allowance = Allowance(burst=8, every_s=WASTE_EVERY_S)
         self._slowdowns = Slowdowns()
         self.expecting_until = 0.0
-        self.legs_at_once = 0
-        """As the usher last counted them."""
+        self.peak_legs = 0
+        """The most at once tonight, as the usher has counted them."""
 
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
         await self.enrolled(name)
@@ -114,7 +114,7 @@ class Desk:
     @property
     def places(self) -> int:
         """For each cluster: enough to fill the seats that come free before those who were sent away return."""
-        return max(LEAST_PLACES, self.legs_at_once // 40)
+        return max(LEAST_PLACES, self.peak_legs // 40)
 
     def _forecast(self, request: pb.CheckInRequest, layers: int, pace: Pace | None = None) -> Forecast:
         view, left_s = self._view, self._ledger.state.round.last_call - self._ledger.now()
@@ -147,9 +147,9 @@ class Desk:
         cycle_s = max(
             [1.0, *(cluster.cycle_s for cluster in self._ledger.state.clusters.values() if not cluster.ended)]
         )
-        calls_per_s = max(10.0, 2 * max(self.legs_at_once, 2 * len(self._view.servers)) / cycle_s)
+        calls_per_s = max(10.0, 2 * max(self.peak_legs, 2 * len(self._view.servers)) / cycle_s)
         left_s = max(0.0, self._ledger.state.round.last_call - self._ledger.now())
-        unseated = max(0, self._view.census.unfinished - self.legs_at_once)
+        unseated = max(0, self._view.census.unfinished - self.peak_legs)
         return 1 + random.uniform(0, min(unseated / calls_per_s, LONGEST_AWAY_S, left_s / 4))
 
     def _send_away(self, seconds: float) -> pb.CheckInReply:

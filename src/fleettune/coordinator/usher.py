@@ -45,11 +45,13 @@ class Usher:
         self._update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, codec)
 
     async def run(self) -> NoReturn:
-        state, grouping = self._ledger.state, 0
+        state, grouping, night = self._ledger.state, 0, 0
         while True:
             if not self._lobby.callers:
                 self._lobby.entered.clear()
                 await self._lobby.entered.wait()
+            if state.round.number != night:
+                night, self._desk.peak_legs = state.round.number, 0
             if state.grouping != grouping:
                 grouping = state.grouping
                 self._sort_again()
@@ -80,8 +82,8 @@ class Usher:
     def _choose(self) -> list[tuple[Caller, Choice, Seating]]:
         view, state, now = self._view, self._ledger.state, self._ledger.now()
         floor = Floor.of(state, view.servers, self._lobby.callers, now)
-        self._desk.legs_at_once = floor.legs
-        traffic = Traffic(floor.legs, self._update_bytes, self._settings.store_mb_s)
+        self._desk.peak_legs = max(self._desk.peak_legs, floor.legs)
+        traffic = Traffic(floor.legs, self._update_bytes, self._settings.store_mb_s, self._desk.peak_legs)
         if traffic.is_staggered:
             peers = [peer.name for peer in view.coordinators.serving() if peer.waiting]
             floor.leave_to_peers(self._context.name, peers, self._settings.load)
