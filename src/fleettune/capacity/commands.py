@@ -1,11 +1,13 @@
 """`fleettune plan`."""
 
 import json
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
+
+from fleettune.errors import UserError
 
 if TYPE_CHECKING:
     from fleettune.capacity.estimate import Estimate
@@ -39,6 +41,7 @@ _GPU_GFLOPS = 200_000.0
 @click.option("--servers", type=click.IntRange(min=1), help="Split servers.  [default: as many as the window needs]")
 @click.option("--shared-cores", is_flag=True, help="--servers counts cores that the devices run on too.")
 @click.option("--server-gflops", type=_POSITIVE, default=_CORE_GFLOPS, help="One split server's useful arithmetic.")
+@click.option("--like", type=_PATH, help="Take that rate from the report.json of a night on such cores and examples.")
 @click.option("--seats", type=click.IntRange(min=1), default=96, help="On one split server.")
 @click.option("--gpu-gb", type=_POSITIVE, default=100.0, help="A GPU's memory for seats, in the 1B projection.")
 @click.option("--gpu-gflops", type=_POSITIVE, default=_GPU_GFLOPS, help="A GPU's useful rate: assumed, not measured.")
@@ -59,6 +62,7 @@ def plan(
     servers: int | None,
     shared_cores: bool,
     server_gflops: float,
+    like: Path | None,
     seats: int,
     gpu_gb: float,
     gpu_gflops: float,
@@ -81,23 +85,20 @@ def plan(
     from fleettune.wire.tensors import max_positions
 
     folder = model or SMALL_MODEL
-    config, scale = ModelConfig.load(folder), SHARE * 2**20
+    config = ModelConfig.load(folder)
+    scale = bytes_per_mb(config, Recipe(), DEFAULT_LIMIT) if workload or shared_cores else SHARE * 2**20
     if workload:
         emulated = Workload.read(workload)
-        fleet = list(fleets.of_workload(emulated, Encoder(folder), server_gflops))
-        window_s, scale = emulated.window_s, bytes_per_mb(config, Recipe(), DEFAULT_LIMIT)
+        fleet, window_s = list(fleets.of_workload(emulated, Encoder(folder), device_gflops)), emulated.window_s
     else:
-        counts, named = (
-            {"scanner": scanners, "tablet": tablets, "box": boxes},
-            {kind: (rtt, rate) for kind, rtt, rate in links},
-        )
+        counts = {"scanner": scanners, "tablet": tablets, "box": boxes}
+        named = {kind: (rtt, rate) for kind, rtt, rate in links}
         fleet = list(fleets.described(counts, slow, examples, tokens, device_gflops, named))
-    cases = {
-        str(model or "the small model"): (
-            config,
-            Site(window_s, server_gflops * 1e9, seats, store_mb_s, scale, servers, shared_cores),
-        )
-    }
+    site = Site(window_s, server_gflops * 1e9, seats, store_mb_s, scale, servers, shared_cores)
+    if like:
+        a_token = estimate(fleet, Planner(config, Recipe(), DEFAULT_LIMIT, Codec.INT8), site).server_flops_a_token
+        site = replace(site, server_flops_per_s=a_token * _tokens_a_split_second(like))
+    cases = {str(model or "the small model"): (config, site)}
     if not (model or workload):
         seat = seat_bytes(LLAMA_1B, 1, Recipe().server_rank, max_positions(Recipe().batch, DEFAULT_LIMIT))
         gpu_seats = max(1, int(gpu_gb * 1e9 / seat))
@@ -112,6 +113,14 @@ def plan(
         )
     else:
         click.echo("\n\n".join(_describe(name, answer) for name, answer in answers.items()))
+
+
+def _tokens_a_split_second(report: Path) -> float:
+    try:
+        night = json.loads(report.read_text())["nights"][-1]
+        return 1 / (float(night["cpu_seconds"]["split"]) / night["tokens_merged"])
+    except (OSError, ValueError, LookupError, TypeError, ZeroDivisionError):
+        raise UserError(f"{report} does not report a night that trained: name the report.json of one.") from None
 
 
 def _describe(name: str, answer: "Estimate") -> str:

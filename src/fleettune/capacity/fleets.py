@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import NormalDist, fmean
 
 from fleettune.coordinator.planning import Pace
@@ -26,6 +26,10 @@ class Group:
     positions: float
     """In an example, on average; and of those, the ones that are scored."""
     answer: float
+    slowdown: float
+
+    def on_cores_of(self, flops_per_s: float) -> "Group":
+        return replace(self, pace=self.pace._replace(flops_per_s=flops_per_s / self.slowdown))
 
 
 def pace_of(gflops: float, rtt_ms: float, mbit_s: float, slowdown: float) -> Pace:
@@ -49,7 +53,8 @@ def described(
         for name, members, slowdown in (kind, count - slow_count, 1), (f"slow {kind}", slow_count, SLOWDOWN):
             pace = pace_of(gflops, *{**LINKS, **links}[kind], slowdown)
             for size in sizes if members else ():
-                yield Group(name, members / SIZES, MEMORY_MB[kind], pace, size, prompt + completion - 1, completion)
+                positions = prompt + completion - 1
+                yield Group(name, members / SIZES, MEMORY_MB[kind], pace, size, positions, completion, slowdown)
 
 
 def of_workload(workload: Workload, encoder: Encoder, gflops: float) -> Iterator[Group]:
@@ -70,4 +75,4 @@ def of_workload(workload: Workload, encoder: Encoder, gflops: float) -> Iterator
                 examples = max(1, round(examples * device.silent_at))
             kind = f"slow {device.kind}" if device.slowdown > 1 else device.kind
             pace = pace_of(gflops, device.rtt_ms, device.mbit_s, device.slowdown)
-            yield Group(kind, 1, device.memory_mb, pace, examples, positions, answer)
+            yield Group(kind, 1, device.memory_mb, pace, examples, positions, answer, device.slowdown)

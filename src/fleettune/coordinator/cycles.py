@@ -42,7 +42,8 @@ class Traffic(NamedTuple):
 
     @property
     def is_staggered(self) -> bool:
-        return self.burst_s > LONGEST_BURST_S
+        """It stays so as the night drains. A barrier then would hold up the last devices, and teach nothing."""
+        return max(self.legs, self.peak_legs) * self.update_bytes > LONGEST_BURST_S * self.store_mb_s * 1e6
 
 
 def most_legs(cluster: Cluster, examples: float, recipe: Recipe, traffic: Traffic, now: float) -> int:
@@ -52,6 +53,10 @@ def most_legs(cluster: Cluster, examples: float, recipe: Recipe, traffic: Traffi
     between = cluster.cycle_ends and -merging_s < left_s < JOIN_SHARE * cluster.cycle_s
     if between and not traffic.is_staggered:
         return 0
+    return legs_for(examples, recipe)
+
+
+def legs_for(examples: float, recipe: Recipe) -> int:
     return max(2, round(examples / (CYCLES * WORTHWHILE_STEPS * recipe.batch)))
 
 
