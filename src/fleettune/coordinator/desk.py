@@ -15,7 +15,7 @@ from fleettune.coordinator.pacing import Candidate
 from fleettune.coordinator.planning import Forecast, Pace, Planner
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.slowdowns import Slowdowns
-from fleettune.coordinator.view import View
+from fleettune.coordinator.view import ANY_KIND, View
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import Sighting, Tick
 from fleettune.store.ledger.state import Device
@@ -140,14 +140,17 @@ class Desk:
             unseated = self._lobby.leave(caller)
         if unseated:
             return self._send_away(0.0)
-        return await caller.reply or self._send_away(self._away_s())
+        return await caller.reply or self._send_away(self._away_s(caller.request))
 
-    def _away_s(self) -> float:
+    def _away_s(self, request: pb.CheckInRequest) -> float:
         """Spreads those who were sent away so that they return a few times faster than seats come free."""
         cycle_s = max(
             [1.0, *(cluster.cycle_s for cluster in self._ledger.state.clusters.values() if not cluster.ended)]
         )
-        calls_per_s = max(10.0, 2 * max(self.peak_legs, 2 * len(self._view.servers)) / cycle_s)
+        # Not just the legs seated so far: in a night's first seconds that would send thousands away for minutes.
+        usual = self._forecast(request, request.layers, self._view.usual_pace(ANY_KIND))
+        legs = max(self.peak_legs, len(self._view.servers) * max(2.0, usual.step_s / usual.server_s))
+        calls_per_s = max(10.0, 2 * legs / cycle_s)
         left_s = max(0.0, self._ledger.state.round.last_call - self._ledger.now())
         unseated = max(0, self._view.census.unfinished - self.peak_legs)
         return 1 + random.uniform(0, min(unseated / calls_per_s, LONGEST_AWAY_S, left_s / 4))
