@@ -49,3 +49,21 @@ def test_more_servers_do_not_hurry_a_small_fleet_through_its_cycles():
     some, many = (small(*fleet, "--servers", servers) for servers in (16, 64))
     assert many["night_s"] == pytest.approx(some["night_s"])
     assert many["night_s"] > 10 * some["busy_s"]
+
+
+def test_the_same_examples_take_longer_on_more_devices_that_share_the_cores():
+    def night_s(devices: int) -> float:
+        fleet = "--scanners", 0, "--tablets", 0, "--boxes", devices, "--examples", 400_000 // devices
+        return small(*fleet, "--servers", 8, "--shared-cores")["night_s"]
+
+    assert night_s(10_000) > 1.3 * night_s(500)
+
+
+def test_a_report_gives_the_servers_rate(tmp_path):
+    def servers(split_s: float) -> int:
+        night = {"tokens_merged": 2_000_000, "cpu_seconds": {"split": split_s}}
+        (tmp_path / "report.json").write_text(json.dumps({"nights": [night]}))
+        return small("--like", tmp_path / "report.json")["servers"]
+
+    assert servers(200) == pytest.approx(2 * servers(100), abs=1)
+    assert "name the report.json" in CliRunner().invoke(main, ["plan", "--like", str(tmp_path)]).output

@@ -12,6 +12,7 @@ from fleettune.coordinator.census import Census
 from fleettune.coordinator.pacing import Candidate, Demand, Floor
 from fleettune.coordinator.planning import LONGEST_STEP_S, Forecast, Pace, Planner, smallest_plan_bytes
 from fleettune.coordinator.settings import Settings
+from fleettune.coordinator.slowdowns import Slowdowns
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
@@ -134,6 +135,40 @@ def test_legs_end_with_their_cycle_unless_they_are_slow_or_too_many():
     lengths = [cycles.shortest_leg_s(quick, 40, Recipe(), CROWDED) for _ in range(200)]
     assert 20 <= min(lengths) < 30 < 50 < max(lengths) <= 60
     assert cycles.shortest_leg_s(quick._replace(steps=200), 40, Recipe(), CROWDED) >= 60
+
+
+def test_a_night_that_has_been_staggered_stays_so_but_its_cycles_shorten():
+    draining = CALM._replace(peak_legs=CROWDED.legs)
+    assert draining.is_staggered and not CALM.is_staggered
+    assert draining.burst_s == CALM.burst_s
+
+
+def test_coordinators_fill_different_vacancies_and_any_of_them_an_idle_server():
+    members = [Member("split", f"s{index}", "", 1, seats=48) for index in range(4)]
+
+    def filled(name: str, peers: list[str], load: float) -> set[str]:
+        floor = Floor.of(Script().state, members, (), 0)
+        for table in floor.tables.values():
+            floor.add(table, "c1", load)
+        floor.leave_to_peers(name, peers, 1.0)
+        return {each.server.name for each in pacing.choose(floor, {"c1": Demand(queue("c1", [0.1] * 99), 1, 99)}, 1.0)}
+
+    assert (filled("a", ["a", "b"], 0.9), filled("b", ["a"], 0.9)) == ({"s0", "s2"}, {"s1", "s3"})
+    assert len(filled("a", ["b"], 0.5)) == len(filled("a", [], 0.9)) == 4
+
+
+def test_a_newcomer_is_feared_slow_only_in_a_fleet_that_has_slow_devices():
+    slowdowns = Slowdowns()
+    for index in range(200):
+        slowdowns.note(f"d{index}", 1.2)
+        slowdowns.note("liar", 1000)
+    assert slowdowns.worst == 1.2
+    for index in range(20):
+        slowdowns.note(f"slow{index}", 8)
+    assert slowdowns.worst == 8
+    for index in range(300):
+        slowdowns.note(f"d{index}", 0.9)
+    assert slowdowns.worst == 1
 
 
 def test_a_round_closes_when_all_are_done_or_unheard_or_its_window_ends():
