@@ -108,7 +108,7 @@ def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
     shared_s = site.shares_cores / site.server_flops_per_s
     # On slow links a server runs out of seats before it is busy.
     work_s = max(
-        sum(job.count * job.steps * job.core_s for job in jobs) / BUSY_SHARE,
+        sum(job.devices * job.steps * job.core_s for job in jobs) / BUSY_SHARE,
         sum(group.count * steps(group, plan) / plan.steps * alone_s(plan) for group, plan in trained) / site.seats,
     )
     servers = site.servers or max(1, math.ceil(work_s / (WINDOW_SHARE * site.window_s)))

@@ -12,9 +12,9 @@ BUSY_SHARE = 0.85
 
 
 class Job(NamedTuple):
-    """The night of each of `count` like devices."""
+    """The night of each of some like devices."""
 
-    count: float
+    devices: float
     steps: float
     step_s: float
     """On a server with nothing else to do."""
@@ -49,15 +49,15 @@ class Schedule(NamedTuple):
 
 
 def schedule(jobs: Sequence[Job], hall: Hall, recipe: Recipe) -> Schedule:
-    steps = sum(job.count * job.steps for job in jobs)
-    stepping_s = sum(job.count * job.steps * job.step_s for job in jobs)
-    serving_s = sum(job.count * job.steps * job.server_s for job in jobs)
-    computing_s = sum(job.count * job.steps * job.core_s for job in jobs)
+    steps = sum(job.devices * job.steps for job in jobs)
+    stepping_s = sum(job.devices * job.steps * job.step_s for job in jobs)
+    serving_s = sum(job.devices * job.steps * job.server_s for job in jobs)
+    computing_s = sum(job.devices * job.steps * job.core_s for job in jobs)
     examples = steps * recipe.batch
     at_once = min(
         hall.servers * min(hall.seats, stepping_s / serving_s),
         cycles.legs_for(examples, recipe),
-        sum(job.count for job in jobs),
+        sum(job.devices for job in jobs),
     )
     traffic = Traffic(round(at_once), hall.update_bytes, hall.store_mb_s)
     usual_step_s = _median_step_s(jobs)
@@ -69,7 +69,7 @@ def schedule(jobs: Sequence[Job], hall: Hall, recipe: Recipe) -> Schedule:
         in_a_leg = max(cycle_s / job.step_s, recipe.leg_steps if is_slow else 1)
         return max(1.0, job.steps / in_a_leg + 0.5)
 
-    legs = sum(job.count * legs_of(job) for job in jobs)
+    legs = sum(job.devices * legs_of(job) for job in jobs)
     busy_s = (computing_s + legs * hall.leg_core_s) / hall.servers / BUSY_SHARE
     # Where legs end together, every seat waits for the last step, the last update and the merge.
     last_in_s = max(job.talking_s for job in jobs if job.step_s <= usual_step_s) / 2
@@ -79,7 +79,7 @@ def schedule(jobs: Sequence[Job], hall: Hall, recipe: Recipe) -> Schedule:
     def seated_s(job: Job) -> float:
         return stretch * (job.steps * job.step_s + legs_of(job) * job.talking_s)
 
-    seats_s = sum(job.count * seated_s(job) for job in jobs) / at_once
+    seats_s = sum(job.devices * seated_s(job) for job in jobs) / at_once
     core_taken = min(1.0, busy_s / seats_s) * max(0.0, 1 - hall.servers / at_once)  # by one of its other legs
     queueing_s = core_taken * computing_s / at_once
     last_cycle_s = min(cycle_s, max(job.steps * job.step_s for job in jobs)) / 2
@@ -88,8 +88,8 @@ def schedule(jobs: Sequence[Job], hall: Hall, recipe: Recipe) -> Schedule:
 
 
 def _median_step_s(jobs: Sequence[Job]) -> float:
-    left = sum(job.count for job in jobs) / 2
+    left = sum(job.devices for job in jobs) / 2
     for job in sorted(jobs, key=lambda job: job.step_s):
-        if (left := left - job.count) <= 0:
+        if (left := left - job.devices) <= 0:
             break
     return job.step_s
