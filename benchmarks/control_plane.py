@@ -49,13 +49,9 @@ async def cores_over(rig: Rig, seconds: float) -> dict[str, float]:
     return {name: round(used / seconds, 3) for name, used in rig.cpu_s_since(before).items()}
 
 
-async def check_ins(devices: int = 40_000) -> dict:
+async def check_ins(count: int = 40_000) -> dict:
     """Each is a device's first of the night: a handshake, a Hello, a place in a cluster, and a record in the ledger."""
-    return {f"{count} coordinators": await _check_ins(devices, count) for count in (2, 3, 4)}
-
-
-async def _check_ins(count: int, coordinators: int) -> dict:
-    async with fresh(coordinator=coordinators) as rig, crowd(rig, count, "benchmarks.callers", within_s=40) as go:
+    async with fresh(coordinator=2) as rig, crowd(rig, count, "call_once", within_s=45) as go:
         await rig.open_round(names(count))
         before, started = rig.cpu_s(), time.monotonic()
         tally = await go()

@@ -23,20 +23,21 @@ PROCESSES = 4
 PACE = pb.Pace(flops_per_s=2e10, round_trip_s=0.5, bytes_per_s=1e7)
 """A light device waits its turn in a busy process, and says so. Otherwise too few would be seated to fill a server."""
 
+_dialling = asyncio.Semaphore(32)
+"""A handshake costs the client as much as the server. With too many begun, the client would be what is measured."""
+
 
 def names(count: int) -> list[str]:
     return [f"light-{number}" for number in range(count)]
 
 
 @asynccontextmanager
-async def crowd(
-    rig: Rig, count: int, module: str = __name__, **how: object
-) -> AsyncIterator[Callable[[], Awaitable[Counter]]]:
+async def crowd(rig: Rig, count: int, deed: str, **how: float) -> AsyncIterator[Callable[[], Awaitable[Counter]]]:
     """Yields, once every device has its keys, a function that sets them all off and adds up what they report."""
     pipe = asyncio.subprocess.PIPE
-    arguments = [[str(rig.file), share, count, how] for share in range(PROCESSES)]
+    arguments = [[str(rig.file), share, count, deed, how] for share in range(PROCESSES)]
     processes = [
-        await asyncio.create_subprocess_exec(sys.executable, "-m", module, json.dumps(each), stdin=pipe, stdout=pipe)
+        await asyncio.create_subprocess_exec(sys.executable, "-m", __name__, json.dumps(each), stdin=pipe, stdout=pipe)
         for each in arguments
     ]
 
@@ -52,6 +53,15 @@ async def crowd(
         for process in processes:
             if process.returncode is None:
                 process.kill()
+
+
+async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: float) -> None:
+    await asyncio.sleep(delay_s)
+    async with _dialling:
+        await device.insist([device.coordinator], calls.HELLO, pb.HelloRequest())
+    reply = await device.insist([device.coordinator], calls.CHECK_IN, check_in(total=3000))
+    tally[reply.WhichOneof("answer")] += 1
+    device.hang_up()
 
 
 async def train(device: Light, cluster: Cluster, tally: Counter, delay_s: float, legs: int, has: int) -> None:
@@ -76,7 +86,7 @@ async def barge(device: Light, cluster: Cluster, tally: Counter, delay_s: float)
         tally[f"{call.name} status {response.status}"] += 1
 
 
-async def _share(file: str, share: int, count: int, how: dict) -> None:
+async def _share(file: str, share: int, count: int, deed: str, how: dict) -> None:
     cluster = Cluster.load(Path(file))
     authority, coordinators = Authority.load(cluster.authority), cluster.of_role("coordinator")
     devices = [
@@ -89,7 +99,7 @@ async def _share(file: str, share: int, count: int, how: dict) -> None:
     gc.set_threshold(200_000)  # or collecting takes half of the time
     print("ready", flush=True)
     sys.stdin.readline()
-    act, tally, started = {"train": train, "barge": barge}[how.pop("deed")], Counter(), time.process_time()
+    act, tally, started = {"call_once": call_once, "train": train, "barge": barge}[deed], Counter(), time.process_time()
     gap_s = how.pop("within_s") / len(devices)
     with suppress(TimeoutError):
         async with asyncio.timeout(how.pop("limit_s", None)):

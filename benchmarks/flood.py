@@ -22,7 +22,7 @@ CALM, CALM_LEGS = 300, 3
 
 async def run(count: int, deed: str, **how: float) -> dict:
     with tempfile.TemporaryDirectory() as folder:
-        async with running_rig(Path(folder)) as rig, crowd(rig, count, deed=deed, within_s=1, **how) as go:
+        async with running_rig(Path(folder)) as rig, crowd(rig, count, deed, within_s=1, **how) as go:
             await rig.open_round(names(count))
             at_rest, before, started = rig.memory_mb(), rig.cpu_s(), time.monotonic()
             tally = await go()

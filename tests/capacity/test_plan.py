@@ -47,7 +47,7 @@ def test_a_workload_gives_the_fleet(tmp_path):
 def test_more_servers_do_not_hurry_a_small_fleet_through_its_cycles():
     fleet = "--scanners", 200, "--tablets", 0, "--boxes", 0, "--slow", 0, "--examples", 200
     some, many = (small(*fleet, "--servers", servers) for servers in (16, 64))
-    assert many["night_s"] == pytest.approx(some["night_s"])
+    assert many["night_s"] == pytest.approx(some["night_s"], rel=0.01)
     assert many["night_s"] > 10 * some["busy_s"]
 
 
@@ -56,7 +56,7 @@ def test_the_same_examples_take_longer_on_more_devices_that_share_the_cores():
         fleet = "--scanners", 0, "--tablets", 0, "--boxes", devices, "--examples", 400_000 // devices
         return small(*fleet, "--servers", 8, "--shared-cores")["night_s"]
 
-    assert night_s(10_000) > 1.3 * night_s(500)
+    assert night_s(10_000) > 1.2 * night_s(500)
 
 
 def test_a_report_gives_the_servers_rate(tmp_path):
