@@ -14,7 +14,6 @@ from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_flops
-from fleettune.model.recipe import Recipe
 from fleettune.store.layout import REPLICAS
 from fleettune.store.ledger.rules import KEPT_ROUNDS
 from fleettune.store.ledger.state import Round
@@ -23,9 +22,11 @@ from fleettune.wire.refusals import Refused
 from fleettune.wire.tensors import update_codec
 
 START_S = 3.0
-"""For the first calls, the first clusters, and a short first leg that measures the devices' pace."""
+"""For the first calls and the first clusters."""
 TRIPS_A_LEG = 8
 """Round trips: three each to dial a split server and an aggregator and ask, one to close, and one to check in."""
+STORING_S_A_MB = 0.3
+"""A leg waits for the store to take its seating, its two halves and its record, and for an aggregator's checks."""
 MERGE_S_A_MB = 0.4
 """From a cycle's last update to its version, for each MB of an update."""
 # On shared cores. These are processor times, as the arithmetic that a split server does in the same time.
@@ -104,7 +105,8 @@ def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
     def steps(group: Group, forecast: Forecast) -> float:
         return min(1.0, usable_s / alone_s(forecast)) * forecast.steps
 
-    jobs = [_job(config, recipe, site, group, forecast, steps(group, forecast)) for group, forecast in trained]
+    storing_s = STORING_S_A_MB * update_bytes / 1e6
+    jobs = [_job(planner, site, group, plan, steps(group, plan), storing_s) for group, plan in trained]
     shared_s = site.shares_cores / site.server_flops_per_s
     # On slow links a server runs out of seats before it is busy.
     work_s = max(
@@ -159,13 +161,13 @@ def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
     )
 
 
-def _job(config: ModelConfig, recipe: Recipe, site: Site, group: Group, forecast: Forecast, steps: float) -> Job:
-    plan, pace = forecast.plan, group.pace
+def _job(planner: Planner, site: Site, group: Group, forecast: Forecast, steps: float, storing_s: float) -> Job:
+    config, recipe, plan, pace = planner.config, planner.recipe, forecast.plan, group.pace
     flops = group.examples * group.positions * device_flops(config, plan.cut, plan.rank) / forecast.steps
     device_s = site.shares_cores * DEVICE_SLOWER * flops / site.server_flops_per_s
     down = packed_size(config, range(plan.cut), recipe.version_rank, VERSION_CODEC)
     up = packed_size(config, range(plan.cut), 2 * plan.rank, update_codec(plan.codec))
-    talking_s = TRIPS_A_LEG * pace.round_trip_s + (down + up) / pace.bytes_per_s
+    talking_s = TRIPS_A_LEG * pace.round_trip_s + (down + up) / pace.bytes_per_s + storing_s
     whole_steps = steps + 0.5  # the last batch is half empty, and takes its round trips all the same
     share = steps / whole_steps
     step_s = forecast.step_s * share + 2 * pace.round_trip_s * (1 - share)

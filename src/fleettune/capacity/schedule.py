@@ -1,10 +1,12 @@
 """How long a fleet's legs take: until the cores have done all the work, and until the seats have served every leg."""
 
 from collections.abc import Sequence
+from statistics import fmean
 from typing import NamedTuple
 
 from fleettune.coordinator import cycles
 from fleettune.coordinator.cycles import Traffic
+from fleettune.device.program import STEPS_TO_KNOW_PACE
 from fleettune.model.recipe import Recipe
 
 BUSY_SHARE = 0.85
@@ -23,7 +25,7 @@ class Job(NamedTuple):
     core_s: float
     """The same, with the device's own part if it runs on the servers' cores."""
     talking_s: float
-    """For each leg: dialling, fetching the version, closing and handing in."""
+    """For each leg: dialling, fetching the version, closing, handing in, and the store's writes."""
 
 
 class Hall(NamedTuple):
@@ -63,17 +65,20 @@ def schedule(jobs: Sequence[Job], hall: Hall, recipe: Recipe) -> Schedule:
     usual_step_s = _median_step_s(jobs)
     cycle_s = cycles.cycle_s(examples, round(at_once), usual_step_s, recipe, traffic, hall.window_s)
 
+    def is_slow(job: Job) -> bool:
+        return (1 + cycles.OVERHEAD_STEPS) * job.step_s > cycle_s
+
     def legs_of(job: Job) -> float:
         """A device's last leg is half full, on average. One too slow for a cycle gets whole legs."""
-        is_slow = (1 + cycles.OVERHEAD_STEPS) * job.step_s > cycle_s
-        in_a_leg = max(cycle_s / job.step_s, recipe.leg_steps if is_slow else 1)
+        in_a_leg = max(cycle_s / job.step_s, recipe.leg_steps if is_slow(job) else 1)
         return max(1.0, job.steps / in_a_leg + 0.5)
 
     legs = sum(job.devices * legs_of(job) for job in jobs)
     busy_s = (computing_s + legs * hall.leg_core_s) / hall.servers / BUSY_SHARE
-    # Where legs end together, every seat waits for the last step, the last update and the merge.
-    last_in_s = max(job.talking_s for job in jobs if job.step_s <= usual_step_s) / 2
-    pause_s = 0.0 if traffic.is_staggered else usual_step_s / 2 + last_in_s + hall.merge_s
+    # Where legs end together, every seat waits for half of the longest step, for the slowest update and for the merge.
+    awaited = [job for job in jobs if not is_slow(job)] or jobs
+    later_s = max(job.talking_s for job in awaited) - fmean(job.talking_s for job in awaited)
+    pause_s = 0.0 if traffic.is_staggered else (max(job.step_s for job in awaited) + later_s) / 2 + hall.merge_s
     stretch = 1 + pause_s / cycle_s
 
     def seated_s(job: Job) -> float:
@@ -82,9 +87,12 @@ def schedule(jobs: Sequence[Job], hall: Hall, recipe: Recipe) -> Schedule:
     seats_s = sum(job.devices * seated_s(job) for job in jobs) / at_once
     core_taken = min(1.0, busy_s / seats_s) * max(0.0, 1 - hall.servers / at_once)  # by one of its other legs
     queueing_s = core_taken * computing_s / at_once
-    last_cycle_s = min(cycle_s, max(job.steps * job.step_s for job in jobs)) / 2
+    # Most seats are empty in the first legs, which measure the devices' pace, and in the last cycle.
+    first_s = STEPS_TO_KNOW_PACE * usual_step_s + pause_s
+    last_s = min(cycle_s, max(job.steps * job.step_s for job in jobs)) + pause_s
+    ends_s = first_s + (last_s / 2 if traffic.is_staggered else last_s)
     all_seated_s = max(busy_s, seats_s + queueing_s)
-    return Schedule(legs, at_once, busy_s, all_seated_s, max(all_seated_s + last_cycle_s, *map(seated_s, jobs)))
+    return Schedule(legs, at_once, busy_s, all_seated_s, max(all_seated_s + ends_s, *map(seated_s, jobs)))
 
 
 def _median_step_s(jobs: Sequence[Job]) -> float:
