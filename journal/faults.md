@@ -108,6 +108,34 @@ reviewed and accepted. One run's noise is larger than the bar, so `benchmarks.fa
 sometimes fail here; I left the bar as it is. The 1,000-fold devices do seem to cost 0.02 to 0.04 on some tasks. Crowded
 cores cost more than either poison.
 
+## The gate's copy of a log, and the client's learnt timeout
+
+A second checker, who wrote neither, attacked both under recorded load, on two crowded cores, and compared every replica with
+what the clients had been told. **No acknowledged write was lost or doubled.** There were two defects, both mended in a40c4e3.
+
+| Trial | On 74d426c | On a40c4e3 |
+| --- | --- | --- |
+| The source or the target killed inside a copy: in a file, between the folders, around each rename. In 9 the lost disk then returned, whole or old | 18 of 18 up again, in 11 to 27 s | 4 of 4, in 10 to 13 s |
+| A new node with no log of either stream, and the leader's disk emptied; the emptied node comes first in the group | **3 of 3 still down after 120 s** | 5 of 5 up, in 12 to 15 s |
+| The same, the new node comes first | 5 of 5 up, in 10 to 16 s | |
+| A quiet client that once saw 8 s replies writes through a follower, which is then cut from its peers | **16.1 s**, twice; 1.1 s without the learnt timeout | 1.1 s |
+| Appends' pause when the leader is killed, seven times each | 4.2 to 8.2 s; 4.2 to 7.8 s without the learnt timeout | |
+| Random crashes, 25 for each new seed | seeds 11 to 16: 161,200 entries, longest pause 27.7 s | seeds 17 and 18: 81,562 entries, longest pause 16.2 s |
+
+I found the stall by reading, and then made it happen by killing a real joining node as its folders appeared. Its disk tied with
+the empty one, which got the copies but lacks the servers' own Raft log, and nothing warned of it. I then followed the gate's
+decisions through all 117,649 states of three small disks. In 36 it started a pair that could not elect and gave no warning, all of this
+kind; now in none. No random crash needed the copy, so those runs show only that it does no harm.
+
+A memory that fades could have brought back the fault that it was for. It has not: with 3.2 s added to the round trip, a quiet
+client's appends took 10 s and its reads 12 to 22 s, and none failed. No test guards the fading itself. My first timings of a failover were
+wrong, and I dropped them: stalling the client also stalled the test's relays, and so moved the leader.
+
+These steps of [the store's page](../docs/store.md) had no test, and each worked when tried by hand: both ways out of "the newest log
+lacks older messages" (the leader's own disk took 77 s, since the gate's patience had doubled); restarting a damaged leader while
+another node fetches; a backup through the leader's death, and its restore through a crash of all three; and raising the quota.
+Not tried: a power cut inside a copy, since a kill keeps unsynced writes.
+
 ## Changed tests that I reviewed
 
 | Change | Verdict |
@@ -122,3 +150,9 @@ cores cost more than either poison.
 | The stale-activation sabotage, the carried update that a backup lacks, and five batches for lost replies (c43c0ea) | As strict: the same assertions, and the second no longer races. |
 | The memory cap's test: three sizes of device, one BLAS thread, an orderly end (3df8bd3, fb83b75, d126524) | Stricter. The same shares of the cap, now for scanners and tablets too. |
 | The fuzzer: several lanes, shorter bursts, and `Open` attacked after the leg (edf9c82, b17dcc9, ce41210) | As many messages, and only `malformed` and `forged` may answer `Open`, so a spent ticket hides nothing. Slightly weaker: it no longer shows that a bad `Open` leaves an unused ticket good. |
+| The warning for a stream with one log gives way to the copy (cf5b7c0, 7218594) | Stricter: the state that was only warned of must now recover, and the warning that remains has a test of its own. But no test had a node with no log of either stream, which hid the stall above. a40c4e3 adds two. |
+| The gate's property test reads the stream from a copy's paths (7218594) | As strict: the same assertions, and it now fails if a log is copied where only messages should be. |
+| The stall test's last checks become `check_recovery` (7218594) | As strict: the same checks and the same 120 s. |
+| `Trio.resume` fails if the node has ended (7218594) | Stricter. It explains that one failure no further: who killed the node is still unknown. |
+| The relay can delay, for the test of a slow store (fdea054) | Other tests are untouched, since the delay is 0. With the learnt timeout switched off the new test fails, as it should. |
+| A disk in another place is refused (74d426c) | A new test; nothing was replaced. |

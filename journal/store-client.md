@@ -57,7 +57,8 @@ takes longer, none is ever heard. With 1.2 s added to the round trip, an append 
 Doubling the wait at each try would also slow every failover, since a dead node is silent too. So a link learns from the answers
 that came too late: it waits twice as long as answers have lately taken. A silent node teaches it nothing. At first that memory faded
 only with further answers, and a review showed a quiet client waiting 16 s, not 1, on a node that had once been slow. It now halves
-every 5 s. Failover under load took 4.5 to 6.9 s with the first version, and 4.4 to 5.7 s without it. `test_a_store_that_always_answers_after_the_clients_timeout_is_slow_and_not_down` fails without this. It explains the 170 s,
+every 5 s. A killed leader paused appends for 4.2 to 8.2 s with the first version, and 4.2 to 7.8 s without it, in seven runs each.
+`test_a_store_that_always_answers_after_the_clients_timeout_is_slow_and_not_down` fails without this. It explains the 170 s,
 but I have not shown that it was the only cause.
 
 ## A deposed leader answers
