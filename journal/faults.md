@@ -108,6 +108,22 @@ reviewed and accepted. One run's noise is larger than the bar, so `benchmarks.fa
 sometimes fail here; I left the bar as it is. The 1,000-fold devices do seem to cost 0.02 to 0.04 on some tasks. Crowded
 cores cost more than either poison.
 
+Paired simulations then showed that the clip did leak, and [it was mended](merging.md#the-clip-leaked). Real nights afterwards, one at a
+time on four cores, on three workloads: the mean rise over the clean night, and the worst in any one night.
+
+| | genus | category | define | subject | Worst |
+| --- | --- | --- | --- | --- | --- |
+| At 76121ff: a second clean night | +0.007 | +0.014 | -0.004 | +0.001 | +0.021 |
+| 1,000-fold | -0.002 | +0.028 | +0.008 | +0.012 | **+0.043** |
+| NaN | +0.021 | +0.022 | +0.008 | **+0.045** | **+0.065** |
+| At 925b330, with a newer recipe: 1,000-fold | +0.005 | -0.001 | -0.003 | -0.007 | +0.028 |
+| NaN | +0.040 | +0.018 | -0.003 | +0.017 | **+0.062** |
+| The same devices honest, but with no examples | +0.033 | +0.024 | +0.010 | +0.010 | +0.048 |
+
+**NaN still misses the bar in single nights,** five of these six. But it is no leak: those updates are refused, and the last row shows that
+merely doing without their examples, up to 11% of a task's, costs about as much. Keeping the server's half of such an update might close the gap, but
+would acknowledge examples to a device that is plainly broken, and they would never be trained again.
+
 ## The gate's copy of a log, and the client's learnt timeout
 
 A second checker, who wrote neither, attacked both under recorded load, on two crowded cores, and compared every replica with

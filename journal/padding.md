@@ -45,5 +45,8 @@ A limit of 2 touched about one update in twenty, and moved the tasks' means by -
 So 2 looks as good, and protects more. I kept 4 because real fleets are more uneven than that simulation, whose quick devices soon run out
 of examples: in a real night with link delays the median tablet's leg was 2.4 times the median scanner's, and the longest 7.5 times.
 
+All of this was measured while weight followed the tokens. It now follows their root, which takes most of the gain from the first way. The
+limit is still four times the median weight, so an honest leg may have sixteen times the tokens before it is touched.
+
 **This bounds the harm and does not end it.** A liar at the limit still spoils a small cluster, and the remedy is to revoke it and roll
 back. [The threat model](../docs/threat-model.md) lists what else remains.
