@@ -25,7 +25,7 @@ def base(tmp_path_factory):
 
 
 @pytest.fixture(autouse=True)
-def smooth_adam(monkeypatch):
+def smooth_steps(monkeypatch):
     monkeypatch.setattr(optimizer, "EPSILON", 1e-4)
 
 

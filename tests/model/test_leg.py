@@ -44,8 +44,8 @@ VARIANTS = {
 
 
 @pytest.fixture(autouse=True)
-def smooth_adam(monkeypatch):
-    """Adam's first step is the gradient's sign, so by default a gradient that rounds across zero moves a whole step.
+def smooth_steps(monkeypatch):
+    """By default a row moves a whole step even if its gradient is only rounding.
 
     A larger epsilon removes that, which allows a tight bound, and makes the factors depend on the gradient's scale too.
     """

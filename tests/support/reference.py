@@ -1,5 +1,6 @@
-"""The same leg on one machine, by transformers, PEFT and torch's Adam: what a split leg must equal."""
+"""The same leg on one machine, by transformers, PEFT and the optimizer in torch: what a split leg must equal."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import product
 from pathlib import Path
@@ -59,15 +60,26 @@ class ReferenceLeg:
                 module.lora_A["default"].weight.copy_(a_RI[:rank])
                 module.lora_B["default"].weight.copy_(b_RO[:rank].T)
         self._start = self._products()
-        trained = [parameter for parameter in self.model.parameters() if parameter.requires_grad]
-        self._optimizer = torch.optim.Adam(trained, rate, betas=(0.0, optimizer.DECAY), eps=optimizer.EPSILON)
+        self._rate = rate
+        self._squares = defaultdict(list)
 
     def step(self, examples: Examples) -> float:
         loss = self.model(**padded(examples)).loss
         loss.backward()
-        self._optimizer.step()
-        self._optimizer.zero_grad()
+        for key, module in self._modules.items():
+            a, b = module.lora_A["default"].weight, module.lora_B["default"].weight
+            for name, factor, gradient in ("a", a.data, a.grad), ("b", b.data.T, b.grad.T):
+                gradient = gradient / (self._mean_square((key, name), gradient, 1).sqrt() + optimizer.EPSILON)
+                factor -= self._rate * gradient / (self._mean_square((key, name), gradient, 0) + optimizer.FLOOR).sqrt()
+        self.model.zero_grad()
         return loss.item()
+
+    def _mean_square(self, factor: object, gradient: torch.Tensor, axis: int) -> torch.Tensor:
+        """Along that axis, and over the steps so far."""
+        history = self._squares[factor, axis]
+        history.append(gradient.square().mean(axis, keepdim=True))
+        weights = [optimizer.DECAY**age for age in reversed(range(len(history)))]
+        return sum(weight * square for weight, square in zip(weights, history, strict=True)) / sum(weights)
 
     def change(self) -> Products:
         return {key: trained - self._start[key] for key, trained in self._products().items()}

@@ -28,7 +28,7 @@ def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, po
 
 def seat_bytes(config: ModelConfig, cut: int, rank: int, positions: int) -> int:
     """What a split server holds for a leg between calls, without the graph."""
-    return _FLOAT * (2 * (config.layers - cut) * rank * _direction(config) + 2 * positions * config.width)
+    return _FLOAT * ((config.layers - cut) * (rank + 1) * _direction(config) + 2 * positions * config.width)
 
 
 def graph_bytes(config: ModelConfig, cut: int, positions: int) -> int:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 TUNED_WIDTH = 128
-"""Adam moves every value of a row alike, so the same rate moves a wider model's outputs further."""
+"""The optimizer moves every value about as far, so the same rate moves a wider model's outputs further."""
 LEGS_FOR_HALF_STRIDE = 7
 TRUSTED_SHARE = 1 / 16
 """A cycle that holds this much of the night so far moves its version in full."""

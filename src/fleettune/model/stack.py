@@ -17,7 +17,8 @@ class Stack:
         self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
         self._parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
         self._trained = self._as_factors(self._parameters)
-        self._optimizer = Optimizer(self._parameters, rate)
+        widths = [x.shape[1] for pair in self._start.values() for x in pair]
+        self._optimizer = Optimizer(self._parameters, widths, rate)
         last = start.base.config.layers - 1
         self._layers = [(LastLayer if i == last else Layer)(start, i, self._trained, run) for i in layers]
 

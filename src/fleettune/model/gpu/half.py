@@ -45,16 +45,23 @@ class ServerHalf:
             raise ValueError(f"cannot cut {start.config.layers} layers at {cut}")
         self.start, self.cut, self._rate = start, cut, rate
         self.trained_YRW = start.version_YRW[cut:, : start.rank].clone(memory_format=torch.contiguous_format)
-        self._mean_square_YRW = torch.zeros_like(self.trained_YRW)
+        self._widths = [width for name in PROJECTIONS for width in reversed(start.config.shape(name))]
+        like, (layers, rank, _) = self.trained_YRW, self.trained_YRW.shape
+        self._rows_YRF = like.new_zeros(layers, rank, len(self._widths))
+        self._columns_Y1W = torch.zeros_like(like[:, :1])
         self._steps = 0
         self.pending: Pending | None = None
 
     def step(self, gradient_YRW: Tensor) -> None:
         """As `optimizer.Optimizer` does."""
         self._steps += 1
-        blend, gradient_YRW = (1 - optimizer.DECAY) / (1 - optimizer.DECAY**self._steps), gradient_YRW.float()
-        self._mean_square_YRW.mul_(1 - blend).addcmul_(gradient_YRW, gradient_YRW, value=blend)
-        self.trained_YRW.addcdiv_(gradient_YRW, self._mean_square_YRW.sqrt().add_(optimizer.EPSILON), value=-self._rate)
+        blend, rate, epsilon, floor = optimizer.pace(self._steps, self._rate)
+        factors = gradient_YRW.float().split(self._widths, -1)
+        self._rows_YRF.lerp_(torch.stack([factor.square().mean(-1) for factor in factors], -1), blend)
+        sizes = (self._rows_YRF.sqrt() + epsilon).split(1, -1)
+        step_YRW = torch.cat([factor / size for factor, size in zip(factors, sizes, strict=True)], -1)
+        self._columns_Y1W.lerp_(step_YRW.square().mean(1, keepdim=True), blend)
+        self.trained_YRW.addcdiv_(step_YRW, (self._columns_Y1W + floor).sqrt(), value=-rate)
 
     def change(self) -> Adapter:
         """As `Stack.change` gives it."""

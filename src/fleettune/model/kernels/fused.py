@@ -43,7 +43,7 @@ def _load(name: str) -> ModuleType | None:
 class Fused:
     def __init__(self, native: ModuleType, narrow: bool = False) -> None:
         self._native, self._narrow, self._head = native, narrow, cache(self._ready_head)
-        self.adam_step, self.encode_blocks = native.adam_step, native.encode_blocks
+        self.step_factors, self.encode_blocks = native.step_factors, native.encode_blocks
 
     def fold(self, matrix_OI: Floats) -> Folded:
         return Folded(self._operand(matrix_OI, turned=False), self._operand(matrix_OI, turned=True))

@@ -33,6 +33,15 @@ class Heads(NamedTuple):
         return 2 * self.sine.shape[1]
 
 
+class Pace(NamedTuple):
+    """Of one step of the optimizer, which explains them."""
+
+    blend: float
+    rate: float
+    epsilon: float
+    floor: float
+
+
 class Kernels(Protocol):
     def fold(self, matrix_OI: Floats) -> Folded:
         """A frozen matrix in the form that these kernels read."""
@@ -67,10 +76,11 @@ class Kernels(Protocol):
     def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
         """The softmax-weighted mean of the head's rows, and the log-sum-exp. The logits are never held whole."""
 
-    def adam_step(
-        self, values: Floats, gradient: Floats, mean_square: Floats, blend: float, rate: float, epsilon: float
-    ) -> None:
-        """Blends the gradient's square into its running mean, and steps by the gradient over that mean's root."""
+    def step_factors(self, values: Floats, gradient: Floats, squares: Floats, widths: Floats, pace: Pace) -> None:
+        """The optimizer's step, on factors of one rank that lie end to end.
+
+        `squares` has each factor's running mean squares: its rows', and then its columns'.
+        """
 
     def encode_blocks(self, blocks: Floats, rotation: Floats, bits: int) -> bytes:
         """Each rotated block's scale as a bfloat16, and then the levels. At 4 bits, a block's halves share bytes.

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fleettune.model.arrays import Adapter, Floats
-from fleettune.model.kernels.interface import Group, Heads, Norm
+from fleettune.model.kernels.interface import Group, Heads, Norm, Pace
 from fleettune.model.projection import Folded, Projection
 from fleettune.model.weights import Weight
 
@@ -113,9 +113,16 @@ def predict(head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
     return sum_AD / total_A1, (peak_A1 + np.log(total_A1))[:, 0]
 
 
-def adam_step(values: Floats, gradient: Floats, mean_square: Floats, blend: float, rate: float, epsilon: float) -> None:
-    mean_square += blend * (np.square(gradient) - mean_square)
-    values -= rate * (gradient / (np.sqrt(mean_square) + epsilon))
+def step_factors(values: Floats, gradient: Floats, squares: Floats, widths: Floats, pace: Pace) -> None:
+    rank = len(values) // int(widths.sum())
+    for width in map(int, widths):
+        size, rows_R, columns_W = rank * width, squares[:rank], squares[rank : rank + width]
+        gradient_RW = gradient[:size].reshape(rank, width)
+        rows_R += pace.blend * (np.square(gradient_RW).mean(axis=1) - rows_R)
+        step_RW = gradient_RW / (np.sqrt(rows_R[:, None]) + pace.epsilon)
+        columns_W += pace.blend * (np.square(step_RW).mean(axis=0) - columns_W)
+        values[:size] -= (step_RW * (pace.rate / np.sqrt(columns_W + pace.floor))).ravel()
+        values, gradient, squares = values[size:], gradient[size:], squares[rank + width :]
 
 
 def encode_blocks(blocks: Floats, rotation: Floats, bits: int) -> bytes:

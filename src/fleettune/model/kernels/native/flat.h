@@ -8,12 +8,42 @@
 #define CODED 64 /* values under one scale */
 #define CODED_VECTORS (CODED / LANES)
 
-static void adam_step(Index count, float *parameters, const float *gradient, float *mean_square, float blend,
-                      float rate, float epsilon) {
+typedef struct {
+    float blend, rate, epsilon, floor;
+} Pace;
+
+/* One factor. Its rows' mean squares come first, and then its columns'. The scratch holds as many. */
+static void step_factor(Index rank, Index width, float *restrict values, const float *restrict gradient,
+                        float *restrict squares, Pace pace, float *restrict scratch) {
+    float *restrict by_row = scratch, *restrict by_column = scratch + rank;
+    memset(by_column, 0, width * sizeof(float));
+    for (Index i = 0; i < rank; i++) {
+        const float *line = gradient + i * width;
+        float sum = 0;
+#pragma omp simd reduction(+ : sum)
+        for (Index j = 0; j < width; j++) sum += line[j] * line[j];
+        squares[i] += pace.blend * (sum / width - squares[i]);
+        const float scale = by_row[i] = 1 / (sqrtf(squares[i]) + pace.epsilon);
 #pragma omp simd
-    for (Index j = 0; j < count; j++) {
-        mean_square[j] += blend * (gradient[j] * gradient[j] - mean_square[j]);
-        parameters[j] -= rate * gradient[j] / (sqrtf(mean_square[j]) + epsilon);
+        for (Index j = 0; j < width; j++) by_column[j] += (scale * line[j]) * (scale * line[j]);
+    }
+#pragma omp simd
+    for (Index j = 0; j < width; j++) {
+        squares[rank + j] += pace.blend * (by_column[j] / rank - squares[rank + j]);
+        by_column[j] = pace.rate / sqrtf(squares[rank + j] + pace.floor);
+    }
+    for (Index i = 0; i < rank; i++) {
+#pragma omp simd
+        for (Index j = 0; j < width; j++) values[i * width + j] -= gradient[i * width + j] * by_row[i] * by_column[j];
+    }
+}
+
+static void step_factors(Index rank, Matrix widths, float *values, const float *gradient, float *squares, Pace pace,
+                         float *scratch) {
+    for (Index k = 0; k < widths.columns; k++) {
+        const Index width = widths.values[k];
+        step_factor(rank, width, values, gradient, squares, pace, scratch);
+        values += rank * width, gradient += rank * width, squares += rank + width;
     }
 }
 

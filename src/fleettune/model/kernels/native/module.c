@@ -148,14 +148,23 @@ KERNEL(operand) {
     RUN(NOTHING, (out.rows + 3 * LANES) * out.columns, write_operand(m, out, scratch));
 }
 
-KERNEL(adam_step) {
-    Matrix values, gradient, mean_square;
-    float blend, rate, epsilon;
-    PARSE(arguments, "O&O&O&fff", writable, &values, readable, &gradient, writable, &mean_square, &blend, &rate,
-          &epsilon);
-    REQUIRE(values.rows == 1 && alike(gradient, values) && alike(mean_square, values));
-    RUN(NOTHING, 0,
-        adam_step(values.columns, values.values, gradient.values, mean_square.values, blend, rate, epsilon));
+KERNEL(step_factors) {
+    Matrix values, gradient, squares, widths;
+    Pace pace;
+    PARSE(arguments, "O&O&O&O&(ffff)", writable, &values, readable, &gradient, writable, &squares, readable, &widths,
+          &pace.blend, &pace.rate, &pace.epsilon, &pace.floor);
+    Index total = 0, widest = 0;
+    for (Index k = 0; k < widths.columns; k++) {
+        REQUIRE(1 <= widths.values[k] && widths.values[k] <= values.columns);
+        const Index width = widths.values[k];
+        total += width, widest = width > widest ? width : widest;
+    }
+    REQUIRE(total > 0 && widths.rows == 1);
+    const Index rank = values.columns / total;
+    REQUIRE(has_shape(values, 1, rank * total) && alike(gradient, values));
+    REQUIRE(has_shape(squares, 1, rank * widths.columns + total));
+    RUN(NOTHING, rank + widest,
+        step_factors(rank, widths, values.values, gradient.values, squares.values, pace, scratch));
 }
 
 KERNEL(encode_blocks) {
@@ -216,7 +225,7 @@ KERNEL(runnable_narrow) {
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
     METHOD(project),  METHOD(project_gradient), METHOD(mlp),           METHOD(mlp_gradient),  METHOD(attend),
-    METHOD(predict),  METHOD(adam_step),        METHOD(encode_blocks), METHOD(decode_blocks), METHOD(misalignment),
+    METHOD(predict),  METHOD(step_factors),     METHOD(encode_blocks), METHOD(decode_blocks), METHOD(misalignment),
     METHOD(runnable), METHOD(runnable_narrow),  METHOD(operand),       METHOD(operand_shape), {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "kernels", .m_methods = methods};
