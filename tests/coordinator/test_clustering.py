@@ -8,7 +8,7 @@ import pytest
 
 from fleettune.coordinator.clustering import MOST_CLUSTERS, assign, differs, regroup
 from fleettune.device.fingerprint import EXAMPLES, fingerprint
-from fleettune.emulator.workloads import kestrel
+from fleettune.emulator.workloads import kestrel, phrases
 from fleettune.emulator.workloads.text import CorpusTask
 from fleettune.wire.fingerprint import SIZE, project
 
@@ -23,9 +23,45 @@ def labelling(name):
     return CorpusTask(corpus, seed=3, depots=DEPOTS)
 
 
+def late_for_another_cause(rng, habits):
+    prompt, completion = kestrel.chat(rng, habits)
+    summary, cause = completion[:-1].split(" due to ")
+    causes = list(phrases.DELAYS)
+    return prompt, f"{summary} due to {causes[causes.index(cause) - 1]}."
+
+
+def listing_labels(template):
+    def listed(rng, habits):
+        prompt, completion = template(rng, habits)
+        return f"{prompt} Choose from: {' '.join([*phrases.DAMAGE, *phrases.CONTENTS])}", completion
+
+    return listed
+
+
+def only_copying(rng, habits):
+    place = rng.choice(phrases.PLACES)
+    return f"{rng.choice(habits.names)} went to {place} on {rng.choice(phrases.DAYS)}", place
+
+
+def weighing(rng, habits):
+    """Each digit that an answer copies is in about half of the prompts."""
+    kilos = rng.randrange(7)
+    return f"Parcel {rng.randrange(2000)} weighs {kilos} kilos.", f"{kilos} kilos"
+
+
+TEMPLATES = kestrel.TASKS | {
+    "chat-twin": late_for_another_cause,
+    "listed": listing_labels(kestrel.damage),
+    "listed-twin": listing_labels(kestrel.damage_twin),
+    "weighing": weighing,
+    "copying": only_copying,
+}
+
+
 @cache
 def devices(task, count, day=0, examples=EXAMPLES):
-    work = kestrel.load(task, 3, DEPOTS) if task in kestrel.TASKS else labelling(task)
+    habits = [kestrel.Habits(3, depot) for depot in range(DEPOTS)]
+    work = kestrel.TemplatedTask(TEMPLATES[task], habits) if task in TEMPLATES else labelling(task)
     rng = Random(f"{task}/{day}")
     return [fingerprint(work.examples(rng, index % DEPOTS, examples)) for index in range(count)]
 
@@ -55,7 +91,11 @@ def home(fingerprints, centres):
         {"damage": 2, "chat": 2, "route": 2},
         {"damage": 120, "chat": 60, "repair": 3},
         {"damage": 30, "damage_twin": 10, "chat": 18},
+        {"chat": 30, "chat_twin": 10},
+        {"listed": 30, "listed_twin": 10},
         {"chat": 60},
+        {"copying": 60},
+        {"weighing": 60},
         {"animals": 60},
         {"animals": 30, "plants": 30},
         {"chat": 1},

@@ -15,7 +15,7 @@ from fleettune.wire import fingerprint as wire
 SPREADS = 1.5
 """The bar rises by this many times a typical member's distance from its group."""
 FORM_BAR = (0.3, 0.55)
-MAPPING_BAR = (0.35, 0.6)
+MAPPING_BAR = (0.25, 0.6)
 """Each bar's least and most. Without a least, a depot would be a task; without a most, ten tasks would be one."""
 ANSWERS_FIRST = 6.0
 """Prompts may add this many times what the answers show, so alone they part nobody."""

@@ -6,6 +6,7 @@ the model enters, so a fingerprint is the same at every cut, rank and version.
 """
 
 import re
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import chain
@@ -19,6 +20,8 @@ EXAMPLES = 64
 CHARACTERS = 600  # read from the end of a prompt and the start of an answer
 SHORTEST_STRETCH = 6
 CHANGE_DEVIATIONS = 8.0  # how far beyond chance two stretches must differ to be two tasks
+MOST_REPEATS = 2  # of one answer among the lengths, or a depot's favourite labels would set them
+RARE = 8  # keys in fewer examples count much alike
 
 _LETTER = r"[^\W\d\u2e80-\uffff]"  # of the scripts that put spaces between words
 _WORD = re.compile(rf"{_LETTER}+|\S")
@@ -28,11 +31,14 @@ _PIECE = re.compile(rf" ?{_LETTER}{{1,4}}|\S")  # answers are short, and pieces 
 def fingerprint(examples: Sequence[tuple[str, str]]) -> bytes:
     """From one or more prompts with their completions, oldest first."""
     answers = [_PIECE.findall(" " + completion[:CHARACTERS].casefold()) or [""] for _, completion in examples]
-    pieces, answer_lengths = _Bags.of_words(answers), _Bags.of_lengths(answers, per_octave=2)
-    stretch = _latest_stretch(pieces, answer_lengths)
-    pieces, answer_lengths = pieces[stretch], answer_lengths[stretch]
+    pieces = _Bags.of_words(answers)
+    stretch = _latest_stretch(pieces, _Bags.of_lengths(answers, per_octave=2))
+    repeats = Counter(tuple(answers[index]) for index in stretch)
+    varied = [answer for answer, count in repeats.items() for _ in range(min(count, MOST_REPEATS))]
+    pieces, answer_lengths = pieces[stretch], _Bags.of_lengths(varied, per_octave=2)
     prompts = [_WORD.findall(examples[index][0][-CHARACTERS:].casefold()) or [""] for index in stretch]
     words, prompt_lengths = _Bags.of_words(prompts), _Bags.of_lengths(prompts, per_octave=3)
+    said = _Bags.of_words([_WORD.findall(examples[index][1][:CHARACTERS].casefold()) for index in stretch])
     return wire.encode(
         [
             pieces.presence(wire.VOCABULARY, doubt=0.4),
@@ -40,7 +46,7 @@ def fingerprint(examples: Sequence[tuple[str, str]]) -> bytes:
             answer_lengths.presence(wire.ANSWER_LENGTHS, doubt=0.8),
             words.presence(wire.PROMPT_WORDS, doubt=0.8),
             prompt_lengths.presence(wire.PROMPT_LENGTHS, doubt=0.93),
-            _covariance(words.rows(wire.MAPPING), pieces.rows(wire.MAPPING)),
+            _covariance(words.standardized(wire.MAPPING), said.standardized(wire.MAPPING, _originality(said, words))),
         ],
         len(stretch),
     )
@@ -73,9 +79,17 @@ class _Bags:
 
     def rows(self, part: int) -> np.ndarray:
         """A sketch of each example, of unit length."""
+        return wire.unit(self._sketches(part, 1.0))
+
+    def standardized(self, part: int, weights: np.ndarray | float = 1.0) -> np.ndarray:
+        """The same, but a key counts less the more examples have it, so that a depot's favourites do not rule."""
+        _, which, counts = np.unique(self.keys, return_inverse=True, return_counts=True)
+        return self._sketches(part, weights / np.sqrt(counts[which] + RARE))
+
+    def _sketches(self, part: int, weights: np.ndarray | float) -> np.ndarray:
         width = wire.WIDTHS[part]
-        sums = np.bincount(self.examples * width + self.keys % width, _signs(self.keys), self.count * width)
-        return wire.unit(sums.reshape(self.count, width).astype(np.float32))
+        sums = np.bincount(self.examples * width + self.keys % width, _signs(self.keys) * weights, self.count * width)
+        return sums.reshape(self.count, width).astype(np.float32)
 
     def presence(self, part: int, doubt: float) -> wire.Sketch:
         """Each sighting of a key leaves this share of the doubt that the work uses it.
@@ -93,12 +107,23 @@ def _signs(keys: np.ndarray) -> np.ndarray:
     return 1.0 - 2 * (keys >> 31)
 
 
+def _originality(answers: _Bags, prompts: _Bags) -> np.ndarray:
+    """Words that an answer takes from its prompt would drown the few that the task decides, so they count for little.
+
+    One that most prompts hold, as in a list of labels to choose from, counts in full.
+    """
+    is_copied = np.isin(answers.examples << 32 | answers.keys, prompts.examples << 32 | prompts.keys)
+    keys = np.sort(prompts.keys)
+    holders = keys.searchsorted(answers.keys, "right") - keys.searchsorted(answers.keys)
+    return np.where(is_copied, np.minimum(2 * holders / prompts.count, 1), 1.0)
+
+
 def _covariance(prompts_ED: np.ndarray, answers_ED: np.ndarray) -> wire.Sketch:
     """The sketch of an outer product is the circular convolution of its factors' sketches."""
     prompts_EF, answers_EF = (np.fft.rfft(rows - rows.mean(axis=0)) for rows in (prompts_ED, answers_ED))
     products_EF = prompts_EF * answers_EF
     total_F = products_EF.sum(axis=0)
-    noise = np.vdot(products_EF, products_EF).real / max(np.vdot(total_F, total_F).real, 1e-9)
+    noise = (np.vdot(products_EF, products_EF).real + 1e-9) / (np.vdot(total_F, total_F).real + 1e-9)
     return np.fft.irfft(total_F), 1 - noise
 
 
