@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import product
+from itertools import count, product
 from pathlib import Path
 
 import numpy as np
@@ -60,17 +60,18 @@ class ReferenceLeg:
                 module.lora_A["default"].weight.copy_(a_RI[:rank])
                 module.lora_B["default"].weight.copy_(b_RO[:rank].T)
         self._start = self._products()
-        self._rate = rate
+        self._rates = (rate * min(optimizer.FULL_STEPS / step, 1) ** 0.5 for step in count(1))
         self._squares = defaultdict(list)
 
     def step(self, examples: Examples) -> float:
         loss = self.model(**padded(examples)).loss
         loss.backward()
+        rate = next(self._rates)
         for key, module in self._modules.items():
             a, b = module.lora_A["default"].weight, module.lora_B["default"].weight
             for name, factor, gradient in ("a", a.data, a.grad), ("b", b.data.T, b.grad.T):
                 gradient = gradient / (self._mean_square((key, name), gradient, 1).sqrt() + optimizer.EPSILON)
-                factor -= self._rate * gradient / (self._mean_square((key, name), gradient, 0) + optimizer.FLOOR).sqrt()
+                factor -= rate * gradient / (self._mean_square((key, name), gradient, 0) + optimizer.FLOOR).sqrt()
         self.model.zero_grad()
         return loss.item()
 

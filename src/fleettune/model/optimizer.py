@@ -16,11 +16,13 @@ DECAY = 0.99
 EPSILON = 1e-8
 FLOOR = 0.01
 """Added to a column's mean square, which is 1 on average, so that one with next to no gradient is not blown up."""
+FULL_STEPS = 4
+"""Later steps shorten. Or a quick device's long leg would go so far that the merge's stride overshoots."""
 
 
 def pace(step: int, rate: float) -> Pace:
     """The first step's blend is 1, so the running means need no correction for having started at zero."""
-    return Pace((1 - DECAY) / (1 - DECAY**step), rate, EPSILON, FLOOR)
+    return Pace((1 - DECAY) / (1 - DECAY**step), rate * min(FULL_STEPS / step, 1.0) ** 0.5, EPSILON, FLOOR)
 
 
 class Optimizer:

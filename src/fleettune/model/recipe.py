@@ -19,9 +19,9 @@ class Recipe:
     """Examples in a step, on a device that has the memory for them."""
     leg_steps: int = 16
     """The most steps that a normal device should get in one cycle."""
-    peak_rate: float = 0.0075
+    peak_rate: float = 0.009
     """At a width of 128. A model n times as wide gets an nth of it."""
-    final_share: float = 0.1
+    final_share: float = 0.04
     """The share of the peak rate that is left when the round's examples run out."""
     most_stride: float = 13.0
     """How many times the mean of its updates a version moves, when they are very many."""
