@@ -7,6 +7,7 @@ CHECKS = (
     safety.updates_once,
     safety.examples_once,
     safety.nothing_spoilt_is_saved,
+    safety.sums_add_up,
     safety.versions_forward,
     safety.stamps,
     safety.answers,

@@ -1,5 +1,6 @@
 """The five promises. Each check yields a sentence for each breach; the letters are those of PROMISES.md."""
 
+from base64 import b64decode
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
@@ -11,6 +12,7 @@ from tests.promises.record import Line, Record
 
 Breaches = Iterator[str]
 CLOCKS_AGREE_S = 1.0
+ROUNDING = 1e-4  # of all that a merge summed
 TEXT_BYTES, TEXT_TOKENS = 24, 10  # enough of an example not to be there by chance
 
 
@@ -66,6 +68,17 @@ def nothing_spoilt_is_saved(record: Record) -> Breaches:
     for line in record.lines("update"):
         if record.devices[line["device"]].get("behaviour") == "nan":
             yield f"{line['update']} held NaN, and was saved"
+
+
+def sums_add_up(record: Record) -> Breaches:
+    """1e, with a tolerance that is not the aggregator's own."""
+    probes = {line["update"]: np.frombuffer(b64decode(line["probe"]), "<f4") for line in record.lines("update")}
+    for version in record.lines("version"):
+        weights = dict(zip(version["updates"], version["weights"], strict=False))
+        if terms := [(weight or 0) * probes[update] for update, weight in weights.items() if update in probes]:
+            error = np.linalg.norm(np.array(version["arithmetic"]["sum"], float) - sum(terms))
+            if not error <= ROUNDING * sum(map(np.linalg.norm, terms)):
+                yield f"version {version['version']} is not the weighted sum of the updates that it names"
 
 
 def versions_forward(record: Record) -> Breaches:

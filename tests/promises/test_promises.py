@@ -64,6 +64,10 @@ def step_against_the_updates(record):
     sums["excess"] = [2 * value for value in sums["sum"]]
 
 
+def sum_an_update_twice(record):
+    merges(record)[0]["weights"][0] /= 2
+
+
 def acknowledge_before_saving(record):
     record.events("acked")[0]["t"] -= 100
 
@@ -156,6 +160,7 @@ FALSEHOODS = {
     merge_an_update_twice: "is in 2 versions",
     weigh_an_update_at_nothing: "gives it no weight",
     step_against_the_updates: "the way that its updates point",
+    sum_an_update_twice: "is not the weighted sum",
     acknowledge_before_saving: "before it was saved",
     train_examples_twice: "starts at example",
     inflate_the_tokens: "other examples or tokens",
