@@ -157,6 +157,11 @@ def test_coordinators_fill_different_vacancies_and_any_of_them_an_idle_server():
     assert len(filled("a", ["b"], 0.5)) == len(filled("a", [], 0.9)) == 4
 
 
+def test_a_device_with_more_examples_is_sent_away_for_less_time_within_a_limit():
+    assert [pacing.longest_away_s(8000, 25, 3600, size) for size in (0.1, 1, 4, 1e6)] == [160, 160, 40, 20]
+    assert pacing.longest_away_s(-50, 25, 3600, 1) == pacing.longest_away_s(8000, 25, -1, 1) == 0
+
+
 def test_a_newcomer_is_feared_slow_only_in_a_fleet_that_has_slow_devices():
     slowdowns = Slowdowns()
     for index in range(200):

@@ -8,10 +8,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from fleettune.coordinator import clustering, rounds
+from fleettune.coordinator import clustering, pacing, rounds
 from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
-from fleettune.coordinator.pacing import Candidate
+from fleettune.coordinator.pacing import LONGEST_AWAY_S, Candidate
 from fleettune.coordinator.planning import Forecast, Pace, Planner
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.slowdowns import Slowdowns
@@ -25,7 +25,6 @@ from fleettune.wire.calls import CHECK_IN_HOLD_S
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 LEAST_PLACES = 96
-LONGEST_AWAY_S = 240
 MAX_EXAMPLES = 10**7
 TICK_GATHER_S = 0.05
 WASTE_EVERY_S = 2.0
@@ -143,17 +142,15 @@ class Desk:
         return await caller.reply or self._send_away(self._away_s(caller.request))
 
     def _away_s(self, request: pb.CheckInRequest) -> float:
-        """Spreads those who were sent away so that they return a few times faster than seats come free."""
-        cycle_s = max(
-            [1.0, *(cluster.cycle_s for cluster in self._ledger.state.clusters.values() if not cluster.ended)]
-        )
+        view, state, backlog = self._view, self._ledger.state, request.backlog
+        cycle_s = max([1.0, *(cluster.cycle_s for cluster in state.clusters.values() if not cluster.ended)])
         # Not just the legs seated so far: in a night's first seconds that would send thousands away for minutes.
-        usual = self._forecast(request, request.layers, self._view.usual_pace(ANY_KIND))
-        legs = max(self.peak_legs, len(self._view.servers) * max(2.0, usual.step_s / usual.server_s))
-        calls_per_s = max(10.0, 2 * legs / cycle_s)
-        left_s = max(0.0, self._ledger.state.round.last_call - self._ledger.now())
-        unseated = max(0, self._view.census.unfinished - self.peak_legs)
-        return 1 + random.uniform(0, min(unseated / calls_per_s, LONGEST_AWAY_S, left_s / 4))
+        usual = self._forecast(request, request.layers, view.usual_pace(ANY_KIND))
+        legs = max(self.peak_legs, len(view.servers) * max(2.0, usual.step_s / usual.server_s))
+        unseated, left_s = view.census.unfinished - self.peak_legs, state.round.last_call - self._ledger.now()
+        mean = sum(view.census.remaining(state, name) for name in state.centres) / max(view.census.unfinished, 1)
+        size = (backlog.total - backlog.position + backlog.later) / mean if mean else 1.0
+        return 1 + random.uniform(0, pacing.longest_away_s(unseated, legs / cycle_s, left_s, size))
 
     def _send_away(self, seconds: float) -> pb.CheckInReply:
         self.expecting_until = max(self.expecting_until, self._ledger.now() + seconds)

@@ -23,6 +23,8 @@ LIGHT_SEATS = 0.75
 """The share of a server's seats that may go to legs too slow to keep it busy, while quicker ones wait."""
 COURTESY = 0.2
 """The share of a server's load that only one coordinator fills."""
+LONGEST_AWAY_S = 240
+MOST_HASTE = 8
 
 
 class Candidate(NamedTuple):
@@ -146,3 +148,12 @@ def choose(floor: Floor, demands: Mapping[str, Demand], load: float) -> Iterator
     for candidate, forecast in passed_over:
         if free and not quick_ones_wait:
             yield seat(candidate, forecast)
+
+
+def longest_away_s(unseated: int, seats_per_s: float, left_s: float, size: float) -> float:
+    """Those who are sent away return twice as fast as seats come free.
+
+    One with `size` times the usual examples returns that much sooner, or the night would end waiting for it.
+    """
+    spread_s = min(unseated / max(10.0, 2 * seats_per_s), LONGEST_AWAY_S, left_s / 4)
+    return max(spread_s, 0.0) / min(max(size, 1.0), MOST_HASTE)
