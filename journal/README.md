@@ -37,6 +37,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
 - [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
+- [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
 - [Predicting a night](plan.md): `fleettune plan` against the measured runs.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
 - [The control plane](control-plane.md): check-ins, heartbeats and merges at the size of a fleet.

@@ -8,11 +8,30 @@ processor seconds, which crowding still inflates, and not the wall times.
 
 | What | Result |
 | --- | --- |
-| 40,000 first check-ins, two coordinators | All recorded, in **143 s: a miss of the minute**. Each costs a coordinator 4.9 ms with its handshake and `Hello`, the client 5.3 ms, a store node 0.5 to 0.9 ms, and every reader of the ledger 0.27 ms. A minute needs 3.3 cores of coordinators, so four of them (projected). |
+| 40,000 first check-ins, two coordinators | All recorded, in **143 s: a miss of the minute**. Each costs a coordinator 4.9 ms with its handshake and `Hello`, the client 5.3 ms, a store node 0.5 to 0.9 ms, and every reader of the ledger 0.27 ms. A minute needs 3.3 cores of coordinators, so four of them (projected). See [below](#check-ins-on-machines-of-their-own). |
 | 1,000 split servers | All joined in 44 s, and a fifth were killed and replaced in 34 s. At rest the busiest process, a store node, took **0.21 core**, and a coordinator 0.07. |
 | 12,000 updates of one cluster | **One version held all 12,000.** An earlier run was closed while the last few were being summed, and made two. In that run an update cost the owner 21 ms and a store node 7 to 10; the owner peaked at 241 MB, and a store node at 895. |
 | Three aggregators and two store groups, against one and one | 1,500 updates were taken in in 42 s against 59. A store node's cost fell from 10.1 ms an update to 5.7. The owner's fell only from 27 to 23, since others take just its overflow. One run each. |
 | 18 nights of 30 updates | Blobs level off at 14 versions and 2 snapshots, and the ledger's state at 8 KB. The log grows by 27 KB a night. The blobs' files took 16 to 29 MB over the last five nights. They come in 8 MB pieces, so a slow creep would not show. |
+
+## Check-ins, on machines of their own
+
+Was the 143 s the coordinators' or the load's? Both. One run each, with the calls spread over 40 s. A time includes up to 10 s for which the last callers are
+held in a lobby.
+
+| Coordinators | All on one quiet machine of 8 cores | Each server on its own machine of 2 cores, and 16 machines calling |
+| --- | --- | --- |
+| 2 | 107 s | |
+| 3 | 105 s | |
+| 4 | 104 s | 66 s |
+| 6 | | **49 s** |
+
+On one machine more coordinators change nothing: the run needs over 600 processor seconds, and the callers take 270 of them. `python -m benchmarks.callers`
+calls from other machines. In the night on 128 machines, six coordinators recorded 32,000 real devices, all calling at once, in 54 s.
+
+**Two coordinators cannot do it in a minute.** One takes about 200 a second, and its event loop is then full. The profile is flat: gRPC and system calls are about
+half, and the desk's own work a sixth. Placing a fingerprint now takes 7 µs in place of 56, which does not show in the total. I also expected the devices' own
+client to be much lighter than the benchmark's. It is not, at about 7 ms a call. Allow one coordinator for every 7,000 devices that must be heard in a minute.
 
 ## What was found
 
@@ -40,7 +59,7 @@ A night of 120 million examples in legs of 256 is 470,000 updates. Take 1,000 ma
 
 | Part | Its limit | At 1,000 machines | At ten times the fleet |
 | --- | --- | --- | --- |
-| **A cluster's owner** | About 45 updates a second, on one core | **First.** Three clusters need an hour for the night's updates, however many servers there are. Only longer legs get past that, and they mean fewer versions. | **First.** Ten hours, against a window of four, unless legs are three times as long. |
+| **A cluster's owner** | About 45 updates a second, on one core; [about 90](scaling.md) when its peers take them in, which halves the times in this row | **First.** Three clusters need an hour for the night's updates, however many servers there are. Only longer legs get past that, and they mean fewer versions. | **First.** Ten hours, against a window of four, unless legs are three times as long. |
 | A store group | 100 updates a second for each core of a node | Add groups. | Add groups. |
 | Heartbeats | 0.2 core of each node of the first group for 1,000 servers, and 0.05 of each coordinator | 1.6 cores and 16,000 connections on each of those nodes, and 0.4 of every coordinator's one loop. **Second.** | No change. |
 | Check-ins | 200 a second for each coordinator | No change. | 33 coordinators for a minute, or 4 for eight minutes. |

@@ -71,5 +71,5 @@ without (98,100 to 103,800, against 97,100 to 103,600), with a third fewer legs.
 
 At first a slow device got four steps a leg. It spent as long dialling and fetching the version as training, and the first
 night's last 100 s were a few of them alone. One that cannot do three steps in a cycle now gets a whole leg, and lands late. A
-device whose pace is not known is ranked as if it were slow, so that the slow ones are found early. A night is still as long as
+device whose pace is not known is ranked as if it were among [the slowest seen](scaling.md), so that the slow ones are found early. A night is still as long as
 its slowest device needs, unless the window ends it.

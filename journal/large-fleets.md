@@ -57,5 +57,5 @@ With all three cured, 128 machines still failed once. Six store nodes shared two
 50 MB/s. Their logs showed stalled catch-ups, merges started again, and the rate fell to half. Some virtual links dropped in that run too.
 With twelve store nodes on machines of their own and 45 MB/s, the same night held 51,000 examples a second until its tail.
 
-`store_mb_s` is a number that the operator states, and nothing lowers it when the store falls behind. That, and a tail in which the last 1% of
-the examples takes a quarter of a short night, are what keep the scaling curve at 72% and 79% against a target of 85%.
+`store_mb_s` is a number that the operator states, and nothing lowers it when the store falls behind. We blamed that, and a long tail, for a scaling
+curve of 72% and 79%. [The causes](scaling.md) lay elsewhere, and a store node can share its machine with one split server.

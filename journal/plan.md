@@ -1,38 +1,55 @@
 # Predicting a night
 
 **The problem.** A buyer asks how many servers a fleet needs before there is any run to measure. A separate model of the system would drift
-from the real one, so `fleettune plan` asks the coordinator's own planner for each kind of device and adds up the answers. It assumes
-two numbers: a core's 80 GFLOP/s, and that three quarters of its time is useful. Neither was fitted to the runs below.
+from the real one, so `fleettune plan` asks the coordinator's own planner for each kind of device, and its own rules for the cycles. The target is
+a night's length within 25%.
+
+## The first model
+
+It added up the steps, at 80 GFLOP/s for three quarters of the time, with a floor for the cap on legs. It was 29, 30, 35 and 63% short on four nights.
+It looked right on others because errors cancelled: it gave emulated devices the deep cuts of real ones, and it had no tail.
+
+## What it left out
+
+[`schedule.py`](../src/fleettune/capacity/schedule.py) now works out two limits, the cores and the seats, and takes the longer.
+
+| Added | From |
+| --- | --- |
+| A leg's own time: eight round trips, the version, the update, the store's writes | The protocol, and the time of an acknowledgement |
+| At a barrier, the wait for the last step, the last update and the merge | The rules, and the time of a merge |
+| The half-empty first legs, last cycle and last batch | The rules |
+| On shared cores: a device's arithmetic at half a server's rate, a cost for each leg, and one for waking | Each role's processor seconds |
+| **The speed of the cores**, with `--like REPORT` | Any short night on them |
+
+The constants are rounded costs of those parts, and none was adjusted to a night's length. But I chose what to add while looking at nights, so only later ones are evidence.
+
+## The check
+
+My first attempt was within 25% on only six of nine new nights, with a seventh on the line, and was short on all but one. I then added the store's writes and
+the first and last cycles. That made it eight of the nine; the other, 1,600 devices without link delays on eight machines, is 29% short. It also made two
+earlier nights worse: 800 devices of 60 examples are 25% long, and a night of 20 s on 32 cores is 49% long. Then the model was frozen, and these were run:
+
+| Devices x examples | Cores | Measured, s | First model | Now, at 80 GFLOP/s | **Now, with `--like`** |
+| --- | --- | --- | --- | --- | --- |
+| 250 x 160, real links | 6 | 132 | -27% | -1% | -7% |
+| 60 x 500, real links | 6 | 124 | -24% | -2% | -7% |
+| 180 x 120, real links, slow and silent devices | 6 | 232 | -12% | +6% | +3% |
+| 700 x 110, real links, silent devices | 6 | 143 | -37% | -6% | -13% |
+| 200 x 250, no link delays | 6 | 48 | -2% | +22% | -20% |
+| 1,200 x 90, no link delays | 6 | 137 | -28% | +2% | **-30%** |
+| [2,000 x 400](../benchmarks/results/many-machines.md), nine runs | 16 | 227 to 268 | -1 to +17% | +19 to **+41%** | -8 to +8% |
+| 8,000 x 400, three runs | 64 | 247 to 314 | -16 to +7% | +2 to **+29%** | -22 to -1% |
+| 32,000 x 400 | 256 | 278 | -5% | +15% | -12% |
 
 ```
-fleettune plan --scanners 6000 --tablets 1600 --boxes 400 --examples 400 --tokens 42 10 --slow 0 --servers 64 --shared-cores
+fleettune plan --scanners 6000 --tablets 1600 --boxes 400 --examples 400 --tokens 42 10 --slow 0 \
+    --servers 64 --shared-cores --store-mb-s 12 --like benchmarks/results/8-machines/summary-1b.json
 ```
 
-| [Run](../benchmarks/results/many-machines.md) | Predicted, s | Measured, s | Error |
-| --- | --- | --- | --- |
-| 8 machines, two runs | 265 | 297; 327 | -11%; -19% |
-| 32 machines, two runs | 265 | 322; 408 | -18%; **-35%** |
-| 128 machines | 265 | 372 | **-29%** |
-| The full night | 2,340 | 2,361 | -1% |
-| ... until the servers were no longer full | 1,926 | about 1,550 | +24% |
-| The rehearsal | 456 | 470 | -3% |
+The report was never the night's own: for the first six rows it was of 100 devices on the same cores, which were part of a busy machine.
 
-**Two runs miss the target of 25%.** The full night and the rehearsal are weak evidence, since their windows bounded both figures. For the
-rehearsal it predicted 93% of the examples, and 86% were merged.
+**With `--like`, 18 of 19 are within 25%. Without it only 11 are, where the first model has 16.** Our cores ran from 44 to over 120 GFLOP/s, and no
+default can be within 25% of both. The default stays at 80, which asks for too many servers on quick cores.
 
-[On one machine](../benchmarks/results/one-machine.md#the-planner) it missed in three cases of four, by 52 to over 66%, and was always too
-hopeful. It did not know the cap on a cluster's legs, under which a night takes about 160 steps one after another, however many servers
-there are. With that floor added, after seeing those runs, the rows above are unchanged and these become:
-
-| | Predicted, s | Measured, s | Error |
-| --- | --- | --- | --- |
-| 200 devices, 8 cores | 27 | 33 to 34 | -17 to -22% |
-| 200 devices, real links | 87, from 32 | 97 for 91% of the examples | about -20% |
-| 320 devices, 32 cores | 14, from 9.5 | 20 | **-30%** |
-| 3,200 devices of 100 examples, 32 cores | 50 | 133 | **-63%** |
-
-The last is not explained. The model charges nothing for a device's check-in, handshakes or update, which weigh most when it has so few examples.
-
-On many machines two errors partly cancel. Busy servers are about a quarter faster than assumed. But the model has no tail, which took 50 to 100 s of each short
-night, and it assumes that the store and the aggregators keep up. So expect it to be pessimistic about a night of hours and optimistic about one of
-minutes. The projection for a 1B model rests on an assumed rate for the GPU, and has been checked against nothing.
+It still assumes that the store, the aggregators and the coordinators keep up, and that all machines are alike. It has not been checked on a night of
+hours, or on servers that share no cores with devices. The projection for a 1B model rests on an assumed rate for the GPU, and has been checked against nothing.
