@@ -16,6 +16,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [The recipe](learning.md): how the fleet learns nearly as much as pooled training.
 - [The merge](merging.md): summing thousands of updates exactly, in flat memory.
 - [Cycles](cycles.md): how many legs to seat, and whether they end together.
+- [Slow nights](slow-nights.md): why real links cost learning, and four cures.
 - [The fingerprint](fingerprint.md): 1 KB that tells tasks apart, and depots not.
 - [Clustering](clustering.md): how many clusters there are.
 - [Scoring](scoring.md): making the references hard to beat.

@@ -53,7 +53,9 @@ On the running cluster, one run each: 60 templated devices with a twin, a rare t
 The harder trial fleets, on seeds that I had not tuned on (though the same tasks): 456 of 480 met their bar, which was
 95% for templates, 85% for real text, and exactly one cluster for one task. What still fails:
 
-- A twin that changes one field of a long answer and copies the rest (0 of 6).
+- A twin that changes one field of a long answer and copies the rest (0 of 6). [That is now mended](fingerprint.md), but one field
+  of four that are all decided is found only about half of the time.
+- A task whose answers are nothing but names copied from the prompt, when each depot has names of its own: depots become clusters.
 - Real text with three depots that each draw 85 to 100% from their own topics: depots become clusters (9 of the 24
   failures).
 - Real-text tasks of much the same form when each has under about ten devices; and, at any size, definition to

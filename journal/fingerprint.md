@@ -52,6 +52,38 @@ histograms.
 Each part carries one more byte, the share of it that is signal, which the device can work out from its own counts.
 Without it a noisy device and an unusual one look the same.
 
+## Twins that differ in one small field
+
+A summary that copies a name, a place and a time, and decides only a cause, hid a twin that decides the cause otherwise: the
+copied words were three quarters of the mapping. Three changes, of which the first does the work:
+
+- An answer's word that is also in its prompt counts for little, unless most prompts hold it, as they would a list of labels.
+- A word counts less the more examples have it, and the least of the mapping's bar is 0.25 in place of 0.35.
+- One answer counts at most twice among the lengths, so that a depot's favourite labels do not set them.
+
+Fleets that met their bar, on six seeds that were not used for tuning (the tasks were):
+
+| | before | after |
+| --- | --- | --- |
+| a twin that decides one field and copies the rest | 0 of 18 | **18 of 18** |
+| a twin of real text, with 6 of 26 labels exchanged | 4 of 6 | 6 of 6 |
+| a twin that decides four fields, one of them otherwise | 10 of 12 | **7 of 12** |
+| a twin that alters a copied day, in one answer of six | 0 of 6 | 0 of 6 |
+| real text whose depots draw 85 to 100% from their own topics | 69 of 78 | 70 of 78 |
+| all 510 | 446 | 466 |
+
+A fingerprint takes 3.1 ms in place of 2.5, and 40,000 are still clustered in 0.9 s. A task whose answer never varies used to be split by rounding noise, in 16 fleets of 16, and no longer is.
+
+What failed:
+
+- **A lower bar alone** (0.1) found 2 of 6 such twins, and clusters began to come and go. With the other changes, 0.15 found every
+  four-field twin, but split a one-task fleet of small sums in 12 of 16 trials. One cluster for one task matters more.
+- **Dropping copied words outright**, unless half of the prompts held them, passed every trial fleet. Then an unrelated test failed: its digits
+  are each in about half of its prompts, so chance decided, and one task became five. The weight now rises smoothly.
+- **Leaving out words seen once** made a fingerprint of 16 examples claim twice its true signal.
+- **Naming a copied word by the word before it**, to see word order and to hide local names: 226 of 255 against 232. Depots open their notes differently.
+- **Excusing other answers where the prompts' topics differ** won 2 fleets of 240, and at twice the strength lumped ten tasks. It was not kept.
+
 ## A change of task inside the window
 
 A saturating count makes a blend of two tasks look like a third. So the device looks for the strongest change in its 64

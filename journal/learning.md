@@ -1,5 +1,7 @@
 # How the fleet learns nearly as much as pooled training
 
+The optimizer, the stride and the levelling have changed since: see [slow nights](slow-nights.md).
+
 **The problem.** The first recipe (9140201: mean of the legs, outer momentum 0.6, rate 0.005) was fine on the made-up tasks
 and poor on real text. On `category`, where each depot's answers are skewed, it reached 44% of the gain; with 24 legs at once,
 less than ignoring the prompts.
@@ -112,13 +114,13 @@ Gain in %, three runs of each:
 | No link delays, nobody slow | 93, 90, 93 | 86, 85, 88 | 93, 95, 93 | full |
 | Real links, 15% of scanners slow, 5% silent | **66, 55, 50** | 81, 78, 76 | 82, 83, 84 | full |
 
-**With real links `category` misses the bar of 75%.** Its answers are skewed by depot, so it suffers most when a version is made from
-few devices, as the night's last ones are from the slow. That cause is a guess. The second row had 50 legs at once against 20.
+**With real links `category` missed the bar of 75%.** Its answers are skewed by depot, so it suffers most when a version is made from
+few devices, as the night's last ones are from the slow. [That guess was part of it](slow-nights.md). The second row had 50 legs at once against 20.
 
 ## Limits
 
 - Long nights want a lower rate. With 94 full cycles, dividing it by √(versions / 12) gave 1.698 / 0.461 against 1.771 / 0.519; with 24 cycles a like rule cost
-  0.05. It is not built. Hundreds of legs at once were not simulated; the most was about 80.
+  0.05. A rule like it now acts on the merge. Hundreds of legs at once were not simulated; the most was about 80.
 - `ending` gets worse from night to night (3.98 to 4.33 over five). Its corpus has 6,216 sayings and is drawn with replacement, so
   the fleet memorizes it. The four other tasks tried over several nights improved every night.
 - All of this was tuned on the small model.
