@@ -173,6 +173,15 @@ async def test_a_device_that_never_trains_cannot_fill_the_ledger(rig):
 
 
 @with_rig
+async def test_a_device_whose_backlog_keeps_changing_is_told_to_wait(rig):
+    state, eve, started = rig.ledger.state, rig.light("eve"), rig.ledger.now()
+    first = state.sequence
+    replies = [await eve.call(eve.coordinator, calls.CHECK_IN, check_in(total=800 + more)) for more in range(100)]
+    assert any(reply.call_again_s > 1 for reply in replies)
+    assert state.sequence - first < 40 + 2 * (rig.ledger.now() - started)
+
+
+@with_rig
 async def test_extreme_tensors_leave_the_cluster_a_sound_version(rig):
     sizes = (0.0, 1e-40, 1.0, 1e5, 1e18, 1e37)
     dice, outcomes = random.Random(0), set()

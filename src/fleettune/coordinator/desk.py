@@ -75,8 +75,8 @@ class Desk:
             raise Refused(device.excuse, "its updates were refused too often tonight")
         if not backlog.total:
             cluster = self._cluster_of(name, request) or device.cluster
-            if not device.done or cluster != device.cluster:
-                await self._record(name, request, cluster)
+            if (not device.done or cluster != device.cluster) and not await self._record(name, request, cluster):
+                return self._send_away(2 * WASTE_EVERY_S)
             return pb.CheckInReply(finished="nothing is left to train")
         self._view.note_pace(name, request)
         try:
@@ -85,8 +85,9 @@ class Desk:
             if not device.excuse:
                 await self._record(name, request, None, refusal.reason)
             raise
-        if _is_news(device, request, candidate.cluster):
-            await self._record(name, request, candidate.cluster or None)
+        is_news = _is_news(device, request, candidate.cluster)
+        if is_news and not await self._record(name, request, candidate.cluster or None):
+            return self._send_away(2 * WASTE_EVERY_S)
         if (cut := self._cut_to_fetch_for(request)) > request.layers:
             self._send_away(LONGEST_AWAY_S)  # the round waits for it as for any device that was asked to come back
             return pb.CheckInReply(fetch_layers=cut)
@@ -194,9 +195,10 @@ class Desk:
 
     async def _record(
         self, name: str, request: pb.CheckInRequest, cluster: str | None, excuse: Reason | None = None
-    ) -> None:
+    ) -> bool:
+        """False if the device has had too much news. An error would only send it straight to the next coordinator."""
         if not self._allowance.take(name, self._ledger.now()):
-            raise TryAgain("this device's backlog changes too often")
+            return False
         backlog = request.backlog
         sighting = Sighting(
             name, request.round, request.kind, backlog.source, backlog.total, backlog.later,
@@ -206,6 +208,7 @@ class Desk:
             await self._ledger.propose(sighting)
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
+        return True
 
 
 def _is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
