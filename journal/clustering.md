@@ -62,3 +62,11 @@ The harder trial fleets, on seeds that I had not tuned on (though the same tasks
   headword against definition to genus.
 - Untested, but bound to fail: twins that differ only by word order, such as the first stop against the last. The
   probe sees bags of words.
+
+## Copies of one file
+
+Two security tests, whose devices draw from a pool of 64 fingerprints, now and then got a second cluster. The cause was in the
+product: every statistic assumes that devices' sampling noise is independent, and copies agree in their noise too. One task was
+split in 3 of 100 draws of 62 devices from that pool, and in 31 of 100 draws of 300; with no copies, never. A factory image with a sample
+file would do the same. Dropping copies before clustering would have cost a task of nothing but copies its cluster. So they still count as
+devices, and count once as evidence: no split in 700 draws.

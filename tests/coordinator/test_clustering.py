@@ -11,6 +11,7 @@ from fleettune.device.fingerprint import EXAMPLES, fingerprint
 from fleettune.emulator.workloads import kestrel, phrases
 from fleettune.emulator.workloads.text import CorpusTask
 from fleettune.wire.fingerprint import SIZE, project
+from tests.support.light import fingerprint_of
 
 DEPOTS = 6
 
@@ -198,3 +199,13 @@ def test_the_map_keeps_tasks_apart():
         assert np.linalg.norm(one.mean(axis=0) - other.mean(axis=0)) > 5 * one.std(axis=0).max()
     assert project([]).shape == (0, 2)
     assert np.isfinite(project(fleet(chat=1))).all()
+
+
+def test_devices_with_copies_of_one_file_are_no_task_of_their_own():
+    pool = [fingerprint_of(seed) for seed in range(64)]
+    for seed in range(20):
+        assert len(regroup(Random(seed).choices(pool, k=300), {}).founded) == 1
+
+
+def test_a_task_whose_devices_all_have_the_same_file_still_gets_a_cluster():
+    assert len(regroup([*devices("chat", 60), *devices("damage", 1) * 5], {}).founded) == 2

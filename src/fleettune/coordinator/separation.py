@@ -7,6 +7,7 @@ So the bar is low for templated work, and high for real text whose topics vary b
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from zlib import crc32
 
 import numpy as np
 
@@ -30,28 +31,33 @@ class Group:
     """The fingerprints of one or more devices. A centre is a group of one."""
 
     parts: Sequence[wire.Sketches]
+    hashes_N: np.ndarray
 
     @staticmethod
     def of(*fingerprints: bytes) -> "Group":
-        return Group(wire.decode(fingerprints))
+        return Group(wire.decode(fingerprints), np.fromiter(map(crc32, fingerprints), np.uint32))
 
     def __len__(self) -> int:
         return len(self.parts[0].signal_N)
 
     def __getitem__(self, rows: np.ndarray) -> "Group":
-        return Group([wire.Sketches(part.directions_ND[rows], part.signal_N[rows]) for part in self.parts])
+        parts = [wire.Sketches(part.directions_ND[rows], part.signal_N[rows]) for part in self.parts]
+        return Group(parts, self.hashes_N[rows])
 
     def __add__(self, other: "Group") -> "Group":
         return Group(
             [
                 wire.Sketches(np.vstack([a.directions_ND, b.directions_ND]), np.hstack([a.signal_N, b.signal_N]))
                 for a, b in zip(self.parts, other.parts, strict=True)
-            ]
+            ],
+            np.hstack([self.hashes_N, other.hashes_N]),
         )
 
     @cached_property
     def clouds(self) -> list["_Cloud"]:
-        return [_Cloud(part) for part in self.parts]
+        """Devices with copies of one file count once. Their noise agrees, and would pass for a task of their own."""
+        firsts = np.unique(self.hashes_N, return_index=True)[1]
+        return [_Cloud(part) for part in (self if len(firsts) == len(self) else self[firsts]).parts]
 
     @cached_property
     def centre(self) -> bytes:
