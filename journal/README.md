@@ -27,9 +27,10 @@ Each entry is one decision: the problem, the options that were tried with their 
 
 - [The first night](first-night.md): the figures that later versions are measured against.
 - [Flower](flower-baseline.md): the peer at its best.
-- [Against Flower](against-flower.md): 1.7 times its speed, where we wanted two.
+- [Against Flower](against-flower.md): 1.8 times its speed, where we wanted two.
 - [The step](the-step.md): from numpy to fused kernels.
 - [bfloat16](bfloat16.md): narrower products, huge pages, and what they cost in quality.
+- [Whole numbers](whole-numbers.md): narrow products for processors that have only AVX2.
 - [Around the step](around-the-step.md): Python, the allocator and handshakes, and a whole night's speed.
 - [Real size](real-size.md): a scanner's memory and bytes at 1B, int4, and why steps do not overlap.
 - [The GPU](gpu.md): many legs in each product; tested on a CPU, and its speed projected.

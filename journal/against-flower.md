@@ -1,17 +1,40 @@
-# Against Flower: 1.7 times, where we wanted two
+# Against Flower: 1.8 times, where we wanted two
 
 **The problem.** The bar is twice the tokens a second of [Flower at its best](flower-baseline.md) on the same 8 cores,
-with all our processes counted. Earlier figures came from crowded cores, so they could not give a ratio.
-The tables are in [benchmarks/results/one-machine.md](../benchmarks/results/one-machine.md).
+with all our processes counted. The tables are in [benchmarks/results/one-machine.md](../benchmarks/results/one-machine.md).
 
-**The result is a miss:** 1.69 times compiled Flower (1.60 to 1.77). It is 2.07 times eager Flower, but compiling is one
-line that a competent user would write, so the first figure is the one that counts.
+**The result is a miss:** 1.80 times compiled Flower (1.72 to 1.94), timed alternately on a quiet machine. Flower multiplies
+in float32; held to that, we are at 1.54.
 
-**Why.** The quiet machine had AVX2 and no bfloat16, and the kernels were tuned on one with AMX. In float32 a split
-server already spends 61 to 65% of the core's best rate on useful arithmetic, so little is left there. The split servers
-get only 56% of the cores. Devices take 21 to 24%, the store, aggregators and coordinators 11%, and 11% is idle or the
-emulator's. Filling all of that last part would give about 1.9, by projection. With bfloat16 the ratio may pass two; that
-was not measured.
+## From the first comparison to the second
+
+The first gave 1.69, with the two sides on different machines. [Products of whole numbers](whole-numbers.md) and two smaller
+changes then made a night 1.26 times quicker, in three alternate pairs, and I projected 2.1. That was wrong twice over.
+
+- Timed beside us, Flower gave 34,900 tokens a second and not 32,300, while our float32 stayed where it had been. So the 1.69
+  had probably flattered us.
+- The night gave 63,000, where the pairs had given 66,000 (60,700 to 69,900). The workload was another, and the merge had
+  since gained clipping and levelling. I did not separate the two.
+
+| Tried | Measured, on a crowded machine | |
+| --- | --- | --- |
+| Weighing an update's factors in float32 | 1.9 ms to sum an update, against 3.1 | kept |
+| Cutting a version's matrices on 2, 3 and 4 threads | 62, 84 and 110 ms, against 43 on one | dropped |
+| 8 split servers in place of 7 | 10 to 12% of the cores idle, against 12 to 15% | within the noise of two runs |
+| `load` of 1.4 | 10 to 15% idle | the same |
+| `load` of 0.7 | a quarter fewer legs, and 17% idle | dropped |
+
+**What is left.** Idle cores, 12 to 14%, would just about close the gap. Most of that is the barrier: in a cycle of 1.75 s, the
+large cluster waited 0.17 s for its aggregator to take in 14 updates, and 0.15 s for the version. Training through that
+gap means training on an old version, which [costs learning](cycles.md), so it was not done. Taking updates in on several
+aggregators, and folding the trained factors into each step's matrices, are worth 2 to 4% each on paper. Neither is built.
+
+**The quicker nights learnt one task less well.** Route's held-out loss was 0.018 to 0.043, against 0.004 to 0.015 in float32.
+Both beat training on the pooled data. I suspected the rounding, but 20 pairs of single legs of 160 steps, on the same batches,
+ended at 0.1505 in whole numbers and 0.1506 in float32. The likelier cause is the cycles: in one other pair of nights, the
+narrow one gave that small cluster 11 versions and the float32 one 14, where the aim is 16. That is not confirmed.
+
+## From the first comparison
 
 **Ten times the devices cost 1.05 times the CPU a token, but the cores are not kept full.** At 183 µs a token, 32 cores
 could merge 175,000 tokens a second, and merged 112,000. Over real links it is worse: 200 devices that take 33 s without
@@ -22,7 +45,7 @@ in just these cases.
 **What went wrong in measuring.**
 
 - The script failed, after each of our nights, on a processor without bfloat16, and had been tried only on one with it.
-  So our side was timed on a second machine of the same kind, and not alternately with Flower.
+  So our side was then timed on a second machine of the same kind, and not alternately with Flower.
 - From the length of those failed commands I guessed 40,000 tokens a second. It was 54,600: starting and stopping the
   emulator takes longer than I thought.
 - I took 100 s to be a generous window for the slow and silent fleet. It cut off a quarter of the normal devices, with or
