@@ -2,14 +2,14 @@
 
 **The problem.** The audit was written beside the system, and could share its mistakes. So the promises were listed again
 ([the list](../tests/promises/PROMISES.md)) by someone who wrote none of it, with a checker that imports no rule of the
-ledger's or the audit's. It counts each file's usable examples and tokens for itself, and finds each of 24 planted
+ledger's or the audit's. It counts each file's usable examples and tokens for itself, and finds each of 25 planted
 falsehoods. It trusts the emulator's export of the ledger, and its search of what devices sent. All figures are measured.
 
 `python -m benchmarks.faults FOLDER` repeats everything but the runs on separate machines.
 
 ## Random faults under load
 
-Eleven seeds, each 60 to 80 devices for two to four nights, several at once on 8 cores, which they saturate. 15% of scanners
+Eleven seeds, each 60 to 80 devices for two to four nights, several at once on 8 cores, which they saturate (in pass 5, all on 14). 15% of scanners
 are slow and 10% go silent; a fifth of all devices misbehave, and two fifths restart, go deaf, lose replies, join late or
 have a wrong clock. Three seeds have windows that are too short, so that updates race the close.
 
@@ -18,20 +18,25 @@ have a wrong clock. Three seeds have windows that are too short, so that updates
 | 1 | b45fd2e to 23ad5b6 | 349 | 7,341 | 0 | 84 s | 1, 7 |
 | 2 | e138807 | 363 | 5,589 | 0 | 299 s, ended by hand | 2, 3, 7 |
 | 3 | 0d12041 | 363 | 5,807 | 0 | 31 s | none |
-| 4, after the last fixes | 9542236 | 360 | 4,614 | 0 | 28 s | none |
+| 4 | 9542236 | 360 | 4,614 | 0 | 28 s | none |
+| 5, after the last fixes | 48aeabe | 352 | 4,268 | 0 | 36 s | none |
 
-The last pass had 485,423 examples and 133 carried updates. A role's wait is the longest that overlapped one of its faults, whatever
-else was wrong at the time.
+Pass 5 came after changes to the merge, the optimizer, the seating and the store's gate, and was run by a new checker who wrote none of
+them. Each seed ran once. It had 455,149 examples and 117 carried updates, and `fleettune audit` found no breach in it either. Six seeds had been
+run shortly before, on 031bb63 and 95fef5d: 167 more faults, and no breach.
+
+A role's wait is the longest that overlapped one of its faults, whatever else was wrong at the time. During the longest, an update's wait
+for its version, aggregators were paused once and killed three times, and a store node came back with an old disk.
 
 | Role | Faults | Of those, at named points | Longest wait |
 | --- | --- | --- | --- |
-| aggregator | clock_skew 15, cut_off 11, empty_disk 21, kill 20, pause 10 | acknowledging 4, deleting 2, merging 5, published 3, publishing 7, saved 3, saving 4 | 26.9 s |
-| coordinator | clock_skew 22, cut_off 12, empty_disk 16, kill 25, pause 24 | closed 1, closing 2, regrouped 1, seated 18, seating 24 | 21.5 s |
-| split | clock_skew 17, cut_off 24, empty_disk 20, kill 23, pause 11 | saved 13, saving 18 | 26.9 s |
-| store | cut_off 14, empty_disk 14, full_disk 15, kill 15, old_disk 15, pause 16 | none | 28.0 s |
+| aggregator | clock_skew 15, cut_off 11, empty_disk 21, kill 21, pause 10 | acknowledging 4, deleting 3, merging 5, published 3, publishing 7, saved 3, saving 4 | 36.3 s |
+| coordinator | clock_skew 22, cut_off 11, empty_disk 14, kill 25, pause 24 | closed 1, closing 2, regrouped 1, seated 18, seating 24 | 29.1 s |
+| split | clock_skew 17, cut_off 24, empty_disk 20, kill 23, pause 10 | saved 12, saving 18 | 36.3 s |
+| store | cut_off 14, empty_disk 14, full_disk 14, kill 15, old_disk 14, pause 13 | none | 36.3 s |
 
-- Done to devices: duplicate 225, huge 135, late 70, lost_reply 625, nan 136, replay 2771, restart empty 77, restart old 103, restart same 88, silent 106.
-- Updates refused: cluster_ended 10, not_finite 113. Clusters: ended 4, founded 39. Seats left behind: freed 146.
+- Done to devices: duplicate 227, huge 117, late 69, lost_reply 661, nan 134, replay 2605, restart empty 74, restart old 94, restart same 82, silent 98.
+- Updates refused: cluster_ended 12, not_finite 113. Clusters: ended 4, founded 40. Seats left behind: freed 131.
 
 Two things did not happen by chance, and have seeds of their own. Coordinators never crashed at `regrouped`, `closing` or
 `closed`. And no cluster ended, even when every device left it: clusters end only when their work becomes the same.
@@ -65,10 +70,15 @@ no answer; had they been taken, the server's count of steps would differ from th
 
 ## Each role alone, at peak
 
-300 sound devices and 578,000 examples on 8 saturated cores (commit 138c4f3). The busiest server of each role was killed
-once and cut off once, for 20 s, one fault at a time. No breach. The longest wait during a fault was 23.4 s for a split server,
-22.4 s for an aggregator, 22.6 s for a coordinator and 22.4 s for a store node. Each was an update waiting for its version,
-of which up to 20 s is the cycle itself.
+300 sound devices and 578,000 examples on 8 saturated cores. The busiest server of each role was killed once and cut off once,
+for 20 s, one fault at a time. No breach in either run. The longest wait during a fault:
+
+| Commit | Split server | Aggregator | Coordinator | Store node |
+| --- | --- | --- | --- | --- |
+| 138c4f3 | 23.4 s | 22.4 s | 22.6 s | 22.4 s |
+| 48aeabe | 18.0 s, a leg | 14.7 s | 19.6 s | 18.3 s |
+
+The rest were updates waiting for their version, of which up to 20 s is the cycle itself.
 
 ## On seven virtual machines
 
@@ -87,6 +97,40 @@ commit 8b4c502. The same checker found no breach in either of two nights: 2,536 
 
 I closed the second night by hand, when only one misbehaving device was still training. No machine of devices lost power,
 and the store machines' disks were not searched by this checker.
+
+**Again on 48aeabe,** with 440 devices, and two cores for each machine of servers or of the store. One night, which closed by itself: 2,718 updates acknowledged,
+635,365 examples, **none lost or doubled**, and all 190 devices with no fault of their own merged in full. Neither this checker nor the audit found a breach.
+
+| Fault | For | Examples a second before it | Longest wait |
+| --- | --- | --- | --- |
+| The ledger's leader and a server machine parted from the other servers; devices reach both sides | 70 s | 1,620 | 38 s, a leg |
+| One way: nobody hears the ledger's leader, and a server machine hears nobody | 30 s | 2,700 | 30 s, a leg |
+| Power cut of the ledger's leader | 12 s | 2,230 | 27 s, a merge |
+| Power cut of all three store nodes, within a second | 20 s | 2,050 | 39 s, a merge; 30 s with nothing saved |
+| A server machine destroyed | for good | 2,460 | 37 s, a leg |
+| Then the machine of the ledger's leader destroyed | for good | 1,470 | 14 s, a merge |
+
+This time the disks of the four surviving server and store machines were searched too, and held no example. The power cuts spoilt the emulator's own search
+of the store machines, and 20 updates have only their device's word for their stamps, since the server's log was destroyed. Again no machine of devices
+lost power. A rehearsal on 95fef5d, with both partitions and the power cut of all three, had 1,422 updates acknowledged, no breach and a longest wait of 35 s.
+
+## Can the checks still see a wrong merge?
+
+The weights, the clip and levelling had all changed, so I broke the merge on purpose, in real nights of 12 devices (031bb63). The ids stayed right.
+
+| What was broken | The audit | This checker, until then |
+| --- | --- | --- |
+| One update summed as nothing, twice, or reversed; or without its device's half | caught all four | **missed all four** |
+| The first updates, which a new merge holds back, summed as nothing | caught | caught |
+| Levelling reverses the sum, or takes all of it | caught both | caught both |
+| The clip erases every device's half | **missed** | **missed** |
+
+The checker had left sums to the audit, whose tolerance is the aggregator's own word. It now redoes them with a tolerance of its own, and catches
+those four (95fef5d). In pass 5 the smallest of 4,321 updates was 231 times the audit's tolerance, and none weighed under 1.4% of the heaviest in
+its version. In 1,086 merges the cosine of step and sum was at least 0.56.
+
+The last row is a new blind spot. The clip used to lower an update's weight, which the ledger shows. It now acts before the probe is taken, so no
+record shows it, and only unit tests say that it leaves an honest half alone.
 
 ## Poisoning
 
@@ -172,3 +216,12 @@ Not tried: a power cut inside a copy, since a kill keeps unsynced writes.
 | `Trio.resume` fails if the node has ended (7218594) | Stricter. It explains that one failure no further: who killed the node is still unknown. |
 | The relay can delay, for the test of a slow store (fdea054) | Other tests are untouched, since the delay is 0. With the learnt timeout switched off the new test fails, as it should. |
 | A disk in another place is refused (74d426c) | A new test; nothing was replaced. |
+| The huge half's test applies the clip itself (6de8602) | The same bounds, but alone it no longer shows that an aggregator clips. I took the clip out of the aggregator, and the test of extreme tensors failed, so that is still guarded. A new test pins the clip's exact limit. |
+| The merge's other tests name a device and a rate for each leg (6de8602) | As strict: the same assertions and tolerances. |
+| Levelling's test expects a floor of the legs' mean, where it was 0.6 of it (e7957a6) | As strict: it follows the documented recipe, with the same tolerance. |
+| The PEFT reference steps by the new optimizer, written out in torch (ee2bc6d, b192611) | The same tolerances, and its six steps reach those that shorten. A little less independent: the gradients are still torch's, but the step is its author's formula and not torch's Adam. |
+| The plan's test allows 1% between 16 and 64 servers, where it allowed a millionth (925b330) | **Looser.** The new model gives 242.35 and 242.31 s, so the old bound could not hold, but 0.1% would. It still fails if four times the servers hurry the night, which is its claim. |
+| The hostile tests' rig and knock on the store move to shared files; a light leg's lengths can be set (24218e6) | As strict: the same assertions and defaults. A new test shows again that a bad `Open` leaves an unused ticket good. |
+| The clustering test's fleets (f623d15) | Stricter: four more, and the others are as they were. |
+| The test of absurd claims failed now and then (e765db4, 48aeabe) | The coordinator was changed, and the test was not. Those commits only add tests. |
+| The audit, the emulator and the campaign's seeds and limits, from 0670d4c to 48aeabe | Unchanged. |
