@@ -69,3 +69,12 @@ Two long runs died because the ticket expired while the fuzzer was still attacki
 right. `Open` is now attacked after the leg; the messages and the assertions are the same.
 That no longer showed that a malformed `Open` leaves an unused ticket good, so a test of its own does, on a ticket of ten minutes.
 It fails on a server that is changed to spend the ticket named in a forged request.
+
+## Two tests that failed now and then
+
+A device that had used up its allowance of ledger records got an error, which sent it straight to the next coordinator and a fresh
+allowance. A test met that in 2 runs of 7, since 0.2% of pairs of one task's fingerprints count as news. The device is now told to call
+again in 4 s, as for any other waste. The test is unchanged, and passed 18 times of 18.
+
+The fuzzer passed 12 times of 12 with a core or more each. With half a core for all its seven processes, 3 runs of 12 failed: a leg under attack
+lost its seat, as any leg does that far outlasts its ticket. I changed neither the test nor that limit.

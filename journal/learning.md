@@ -124,3 +124,19 @@ few devices, as the night's last ones are from the slow. [That guess was part of
 - `ending` gets worse from night to night (3.98 to 4.33 over five). Its corpus has 6,216 sayings and is drawn with replacement, so
   the fleet memorizes it. The four other tasks tried over several nights improved every night.
 - All of this was tuned on the small model.
+
+## The first recipe against the baselines
+
+Held-out loss after one simulated night at `0670d4c`, the mean of three seeds, with 12 cycles of 16 steps and batch 8.
+[The present recipe's table](../docs/learning.md#against-the-baselines) is of other seeds, so compare rows and not tables. One merge a
+night is further behind there, probably because a leg's steps now shorten, which suits its very long legs badly.
+
+| | damage | chat | route | genus | category | define | subject |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Fleettune** | 0.000 | 0.000 | 0.002 | **2.275** | **0.601** | **3.702** | **0.874** |
+| Pad and average | 0.000 | 0.000 | 0.002 | 2.366 | 0.707 | 3.729 | 0.978 |
+| One adapter for the fleet | 0.000 | 0.000 | 0.097 | 2.678 | 0.941 | 3.784 | 1.444 |
+| One merge a night | 0.246 | 0.104 | 0.307 | 2.992 | 1.003 | 4.090 | 1.285 |
+| A 10% sample of the devices | 0.000 | 0.016 | 0.162 | 2.962 | 0.869 | 4.059 | 1.597 |
+| Fleettune, batch 16, 16 cycles of 8 steps | 0.000 | 0.000 | 0.002 | 2.264 | 0.611 | 3.699 | 0.901 |
+| Pad and average, likewise | 0.000 | 0.000 | 0.002 | 2.330 | 0.700 | 3.723 | 0.980 |

@@ -39,6 +39,7 @@ Held-out loss and exact answers, by transformers and PEFT. The base model has 3.
 | **int8**, from the GGUF file | 646 | 34 | 0.003, 99% | 0.0003, 100% | 0.0008, 100% |
 | exact, from the converted folder | 546 | 23 | 0.004, 99% | 0.128, 84% | 0.011, 98% |
 | int8, with [the later optimizer and merge](slow-nights.md), but a rate of 0.0075 and no shortening of steps | 697 | 37 | 0.004, 98% | 0.001, 100% | 0.003, 100% |
+| int8, with those and the present defaults (48aeabe) | 584 | 37 | 0.003, 98% | 0.001, 100% | 0.001, 100% |
 
 Five more nights were stopped early: one at the old rate, and four when other work took their cores or the pause was being
 mended. A split server peaked at 1.8 GB and an aggregator at 1.0 GB.
