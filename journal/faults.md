@@ -220,7 +220,7 @@ Not tried: a power cut inside a copy, since a kill keeps unsynced writes.
 | The merge's other tests name a device and a rate for each leg (6de8602) | As strict: the same assertions and tolerances. |
 | Levelling's test expects a floor of the legs' mean, where it was 0.6 of it (e7957a6) | As strict: it follows the documented recipe, with the same tolerance. |
 | The PEFT reference steps by the new optimizer, written out in torch (ee2bc6d, b192611) | The same tolerances, and its six steps reach those that shorten. A little less independent: the gradients are still torch's, but the step is its author's formula and not torch's Adam. |
-| The plan's test allows 1% between 16 and 64 servers, where it allowed a millionth (925b330) | **Looser.** The new model gives 242.35 and 242.31 s, so the old bound could not hold, but 0.1% would. It still fails if four times the servers hurry the night, which is its claim. |
+| The plan's test allows 1% between 16 and 64 servers, where it allowed a millionth (925b330) | **Looser.** The new model gives 242.35 and 242.31 s, so the old bound could not hold, but 0.1% would. It now allows 0.1%. |
 | The hostile tests' rig and knock on the store move to shared files; a light leg's lengths can be set (24218e6) | As strict: the same assertions and defaults. A new test shows again that a bad `Open` leaves an unused ticket good. |
 | The clustering test's fleets (f623d15) | Stricter: four more, and the others are as they were. |
 | The test of absurd claims failed now and then (e765db4, 48aeabe) | The coordinator was changed, and the test was not. Those commits only add tests. |

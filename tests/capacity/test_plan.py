@@ -47,7 +47,7 @@ def test_a_workload_gives_the_fleet(tmp_path):
 def test_more_servers_do_not_hurry_a_small_fleet_through_its_cycles():
     fleet = "--scanners", 200, "--tablets", 0, "--boxes", 0, "--slow", 0, "--examples", 200
     some, many = (small(*fleet, "--servers", servers) for servers in (16, 64))
-    assert many["night_s"] == pytest.approx(some["night_s"], rel=0.01)
+    assert many["night_s"] == pytest.approx(some["night_s"], rel=0.001)
     assert many["night_s"] > 10 * some["busy_s"]
 
 
