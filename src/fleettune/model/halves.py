@@ -15,6 +15,7 @@ from fleettune.model.batch import Batch, Layout
 from fleettune.model.kernels.interface import Norm
 from fleettune.model.kernels.portable import rms_norm, rms_norm_gradient
 from fleettune.model.layer import Graph
+from fleettune.model.optimizer import Optimizer
 from fleettune.model.prediction import Prediction
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
@@ -29,7 +30,8 @@ class DeviceHalf:
     def __init__(self, base: BaseModel, version: Adapter, cut: int, rank: int, rate: float, exact: bool = True) -> None:
         _check_cut(base, cut)
         self._base = base
-        self._stack = Stack(Start(base, version, rank), range(cut), rate, kernels.for_model(base.config, exact))
+        self._stack = Stack(Start(base, version, rank), range(cut), kernels.for_model(base.config, exact))
+        self._optimizer = Optimizer(self._stack.parameters, self._stack.widths, rate)
 
     def forward(self, batch: Batch) -> Floats:
         self._batch = batch
@@ -44,7 +46,7 @@ class DeviceHalf:
 
     def backward(self, gradient_TD: Floats) -> None:
         """Takes one optimizer step."""
-        self._stack.backward(self._graphs, gradient_TD)
+        self._optimizer.step(self._stack.backward(self._graphs, gradient_TD)[1])
 
     def change(self) -> Adapter:
         return self._stack.change()
@@ -66,7 +68,8 @@ class ServerHalf:
         self._base = base = start.base
         _check_cut(base, cut)
         self._run = kernels.for_model(base.config, exact)
-        self._stack = Stack(start, range(cut, base.config.layers), rate, self._run)
+        self._stack = Stack(start, range(cut, base.config.layers), self._run)
+        self._optimizer = Optimizer(self._stack.parameters, self._stack.widths, rate)
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._pending: _Pending | None = None
 
@@ -83,7 +86,9 @@ class ServerHalf:
             raise ValueError("no forward pass awaits a gradient")
         (input_TD, layout, output_AD, graphs), self._pending = self._pending, None
         gradient_AD = rms_norm_gradient(output_AD, self._norm, gradient_AD)
-        return self._stack.backward(graphs or self._stack.forward(input_TD, layout)[1], gradient_AD)
+        gradient_TD, gradient = self._stack.backward(graphs or self._stack.forward(input_TD, layout)[1], gradient_AD)
+        self._optimizer.step(gradient)
+        return gradient_TD
 
     def change(self) -> Adapter:
         return self._stack.change()

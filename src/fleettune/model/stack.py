@@ -1,4 +1,4 @@
-"""A run of layers in training: one leg's copy of a version's top directions, and its optimizer."""
+"""A run of layers in training: a copy of a version's top directions, and the passes that give their gradient."""
 
 import numpy as np
 
@@ -8,17 +8,16 @@ from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
 from fleettune.model.kernels.interface import Kernels
 from fleettune.model.layer import Graph, LastLayer, Layer
-from fleettune.model.optimizer import Optimizer
 from fleettune.model.projection import Start
 
 
 class Stack:
-    def __init__(self, start: Start, layers: range, rate: float, run: Kernels) -> None:
+    def __init__(self, start: Start, layers: range, run: Kernels) -> None:
         self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
-        self._parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
-        self._trained = self._as_factors(self._parameters)
-        widths = [x.shape[1] for pair in self._start.values() for x in pair]
-        self._optimizer = Optimizer(self._parameters, widths, rate)
+        self.parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
+        """The trained factors, end to end. An optimizer moves them in place."""
+        self.widths = [x.shape[1] for pair in self._start.values() for x in pair]
+        self._trained = self._as_factors(self.parameters)
         last = start.base.config.layers - 1
         self._layers = [(LastLayer if i == last else Layer)(start, i, self._trained, run) for i in layers]
 
@@ -33,14 +32,13 @@ class Stack:
             del graph  # or it would live through the next layer
         return hidden_TD, graphs
 
-    def backward(self, graphs: list[Graph], gradient_TD: Floats) -> Floats:
-        """Uses up the graphs, takes one optimizer step, and returns the gradient of the input."""
-        gradient = np.empty_like(self._parameters)
+    def backward(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, Floats]:
+        """Uses up the graphs, and returns the gradients of the input and of the parameters."""
+        gradient = np.empty_like(self.parameters)
         gradients, gradient_TD = self._as_factors(gradient), np.ascontiguousarray(gradient_TD, np.float32)
         for layer in reversed(self._layers):
             gradient_TD = layer.backward(graphs.pop(), gradient_TD, gradients)
-        self._optimizer.step(gradient)
-        return gradient_TD
+        return gradient_TD, gradient
 
     def change(self) -> Adapter:
         """Trained minus start, as Δb·a + b₀·Δa: no two large terms cancel, so a codec's rounding stays small."""
