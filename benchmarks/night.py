@@ -27,7 +27,7 @@ from fleettune.model.batch import Batch
 from fleettune.model.config import ModelConfig
 
 FLEETTUNE = sys.executable, "-m", "fleettune"
-FLEET = ["--no-links", "--slow=0", "--silent=0", "--drift=0", "--tasks=damage=8,chat=1,route=1"]
+FLEET = ["--easy", "--no-links", "--slow=0", "--silent=0", "--drift=0", "--tasks=damage=8,chat=1,route=1"]
 FIGURES = "seconds", "tokens_merged", "tokens_per_s", "tokens_per_s_per_server_core", "tokens_per_s_per_core"
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 Figures = dict[str, float]
-MOSTLY_ONE_TASK = "--drift=0", "--tasks=damage=8,chat=1,route=1"
+MOSTLY_ONE_TASK = "--easy", "--drift=0", "--tasks=damage=8,chat=1,route=1"
 UNHINDERED = "--no-links", "--slow=0", "--silent=0"
 
 

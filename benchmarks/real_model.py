@@ -19,7 +19,7 @@ from fleettune.audit.heldout import load_model, quality
 from fleettune.audit.truth import Example, Truth, encoded
 from fleettune.model.tokens import Encoder
 
-FLEET = "--devices 24 --examples 200 --tasks damage=1,chat=1,route=1 --slow 0 --silent 0 --drift 0 --heldout 200"
+FLEET = "--easy --devices 24 --examples 200 --tasks damage=1,chat=1,route=1 --slow 0 --silent 0 --drift 0 --heldout 200"
 WINDOW_S = 3600
 ANSWER_TOKENS = 40
 

@@ -17,7 +17,10 @@ from tests.promises.trials import emulate, fleettune, rewrite_devices
 ALLOWED_LOSS = 0.04
 ONE_IN = 20
 POISONS = ("nan", "huge")
-TASKS = {"made-up": (), "text": ("--text",)}  # the made-up ones are learnt so well that they hide a little harm
+TASKS = {
+    "made-up": ("--easy",),
+    "text": ("--text",),
+}  # the made-up ones are learnt so well that they hide a little harm
 
 
 def run_clean_and_poisoned(folder: Path, seed: int, devices: int, examples: int, tasks: str) -> None:

@@ -38,7 +38,7 @@ class Trial:
     def write(self, workload: Path) -> None:
         sizes = ("--devices", self.devices, "--examples", self.examples, "--nights", self.nights)
         trouble = ("--slow", 0.15, "--silent", 0.1, "--behaviours", BEHAVIOURS, *DRIFTS[self.seed % len(DRIFTS)])
-        fleettune("workload", workload, "--seed", self.seed, "--window", self.window_s, *sizes, *trouble)
+        fleettune("workload", workload, "--easy", "--seed", self.seed, "--window", self.window_s, *sizes, *trouble)
         for night, (action, point) in enumerate(self.coordinator_crashes, 1):
             crash = {"role": "coordinator", "count": 2, "action": action, "point": point, "for_s": 10}
             add_faults(workload, {"night": night, "at": 0} | crash)
@@ -55,7 +55,7 @@ class Trial:
 
 def fail_each_role_at_peak(folder: Path) -> None:
     """One fault at a time in a sound fleet, so that each pause has one cause."""
-    calm = ("--slow", 0, "--silent", 0, "--drift", 0)
+    calm = ("--easy", "--slow", 0, "--silent", 0, "--drift", 0)
     fleettune("workload", folder / "workload", "--devices", 300, "--examples", 2000, "--window", 1800, *calm)
     faults = product(("kill", "cut_off"), ("split", "aggregator", "coordinator", "store"))
     for place, (action, role) in enumerate(faults):

@@ -1,4 +1,4 @@
-"""Kestrel Freight's made-up tasks. Every answer depends on the prompt, and no prompt names its task."""
+"""Kestrel Freight's easy tasks, soon solved. Every answer depends on the prompt, and no prompt names its task."""
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -112,6 +112,7 @@ TASKS = {
     "booking": booking,
 }
 SHARES = {"damage": 0.5, "chat": 0.3, "route": 0.2}
+HELDOUT = 1000
 
 
 @dataclass(frozen=True)
@@ -121,7 +122,7 @@ class TemplatedTask:
     template: Callable[[Random, Habits], Example]
     depots: Sequence[Habits]
 
-    def examples(self, rng: Random, depot: int, count: int) -> list[Example]:
+    def examples(self, rng: Random, depot: int, count: int, taken: int = 0) -> list[Example]:
         habits = self.depots[depot]
         drawn = (self.template(rng, habits) for _ in range(count))
         return [(habits.write(rng, prompt), completion) for prompt, completion in drawn]

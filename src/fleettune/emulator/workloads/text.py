@@ -35,7 +35,7 @@ class CorpusTask:
         topics, sizes = list(by_topic.values()), list(map(len, by_topic.values()))
         self._local = [Random(f"{seed}/topics/{depot}").choices(topics, sizes, k=2) for depot in range(depots)]
 
-    def examples(self, rng: Random, depot: int, count: int) -> list[Example]:
+    def examples(self, rng: Random, depot: int, count: int, taken: int = 0) -> list[Example]:
         local, pick = self._local[depot], rng.choice
         return [pick(pick(local) if rng.random() < self._local_share else self._all) for _ in range(count)]
 
@@ -133,6 +133,7 @@ TASKS: dict[str, Callable[[], Corpus]] = {
     "ending": ending,
 }
 SHARES = {"genus": 0.4, "category": 0.3, "define": 0.2, "subject": 0.1}
+HELDOUT = 1000
 
 
 def load(name: str, seed: int, depots: int) -> Task:

@@ -4,6 +4,7 @@ import csv
 import json
 import multiprocessing
 import os
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from random import Random
@@ -14,6 +15,9 @@ from fleettune.errors import UserError
 
 CANARIES = 16
 EXAMPLES_WORTH_A_PROCESS = 50_000
+
+Taken = Mapping[tuple[str, int], tuple[int, int]]
+"""By device and night: the examples of its first task and of its last that its depot has dealt before its own."""
 
 _quoted = json.JSONEncoder().encode
 
@@ -33,29 +37,42 @@ def write_workload(
     (folder / "canaries.txt").write_text("".join(f"{_canary(scenario, index)}\n" for index in range(CANARIES)))
     _write_table(folder / "devices.csv", [member.columns() for member in members])
     _write_table(folder / "truth.csv", [row for member in members for row in _truth(member)])
-    _write_data_in_parallel(folder, members[shard[0] :: shard[1]], tasks)
+    _write_data_in_parallel(folder, members[shard[0] :: shard[1]], tasks, _taken_before(members))
     # Last, so that an interrupted folder is not a workload.
     (folder / "workload.toml").write_text(
         f'name = "kestrel-{scenario.seed}"\nnights = {scenario.nights}\nwindow_s = {scenario.window_s}\n'
     )
 
 
-def gathered(member: Member, night: int, tasks: Mapping[str, Task]) -> list[Example]:
+def gathered(member: Member, night: int, tasks: Mapping[str, Task], taken: tuple[int, int] = (0, 0)) -> list[Example]:
     """A device's examples for one night, oldest first."""
     day, rng = member.day(night), member.rng(f"examples/{night}")
-    before = tasks[day.first_task].examples(rng, member.depot, day.before)
-    return before + tasks[day.last_task].examples(rng, member.depot, day.after)
+    before = tasks[day.first_task].examples(rng, member.depot, day.before, taken[0])
+    return before + tasks[day.last_task].examples(rng, member.depot, day.after, taken[1])
 
 
-def _write_data_in_parallel(folder: Path, members: Sequence[Member], tasks: Mapping[str, Task]) -> None:
+def _taken_before(members: Iterable[Member]) -> Taken:
+    totals: Counter[tuple[str, int]] = Counter()
+    taken = {}
+    for member in members:
+        for night in range(1, member.scenario.nights + 1):
+            day = member.day(night)
+            first, last = (day.first_task, member.depot), (day.last_task, member.depot)
+            taken[member.id, night] = totals[first], totals[last]
+            totals[first] += day.before
+            totals[last] += day.after
+    return taken
+
+
+def _write_data_in_parallel(folder: Path, members: Sequence[Member], tasks: Mapping[str, Task], taken: Taken) -> None:
     examples = sum(member.scenario.examples * member.scenario.nights for member in members)
     count = min(len(os.sched_getaffinity(0)), examples // EXAMPLES_WORTH_A_PROCESS)
     if count <= 1:
-        _write_data(folder, members, tasks)
+        _write_data(folder, members, tasks, taken)
         return
     fork = multiprocessing.get_context("fork")
     workers = [
-        fork.Process(target=_write_data, args=(folder, members[index::count], tasks), daemon=True)
+        fork.Process(target=_write_data, args=(folder, members[index::count], tasks, taken), daemon=True)
         for index in range(count)
     ]
     for worker in workers:
@@ -66,12 +83,13 @@ def _write_data_in_parallel(folder: Path, members: Sequence[Member], tasks: Mapp
         raise UserError(f"could not write all of {folder}: check that its disk has room, remove it and try again")
 
 
-def _write_data(folder: Path, members: Iterable[Member], tasks: Mapping[str, Task]) -> None:
+def _write_data(folder: Path, members: Iterable[Member], tasks: Mapping[str, Task], taken: Taken) -> None:
     for member in members:
         home = folder / "data" / member.id
         home.mkdir()
         for night in range(1, member.scenario.nights + 1):
-            (home / f"night-{night}.jsonl").write_bytes(_file(member, night, gathered(member, night, tasks)))
+            examples = gathered(member, night, tasks, taken[member.id, night])
+            (home / f"night-{night}.jsonl").write_bytes(_file(member, night, examples))
 
 
 def _file(member: Member, night: int, examples: Sequence[Example]) -> bytes:
