@@ -25,7 +25,7 @@ CANARY = "zq3f9a61c07be2"
 
 
 def eventful_run() -> Script:
-    """A duplicate, a refusal, a founding, a move to a quiet cluster, a carried update, a rollback and a restore."""
+    """A duplicate, a refusal, a founding, a move to a quiet cluster, a carried update, and each end of a lineage."""
     script = Script(dict.fromkeys("abc", "scanner"))
     script.open()
     first = script.found()
@@ -55,6 +55,9 @@ def eventful_run() -> Script:
         script.sight("a", 50, first)
         script.leg("a", first, 8)
         script.publish(first)
+    script.sight("c", 50, first)
+    script.leg("c", first, 8)
+    script.propose(r.Revoke("c"))
     script.close()
     return script
 

@@ -49,6 +49,8 @@ class Ledgers(RuleBasedStateMachine):
         self.answers = {}
         self.acknowledged = {}
         self.merged = set()
+        self.muted = set()
+        self.distrusted = set()
         self.trained = defaultdict(set)
         self.handed = defaultdict(int)
         self.heads = {}
@@ -82,6 +84,21 @@ class Ledgers(RuleBasedStateMachine):
         elif isinstance(record, r.OpenRound | r.CloseRound):
             assert (record.number, self.open) == (self.round + (not self.open), isinstance(record, r.CloseRound))
             self.round, self.open = record.number, not self.open
+        elif isinstance(record, r.Rollback | r.Revoke):
+            self.observe_distrust(record, before)
+
+    def observe_distrust(self, record, before):
+        for number, leg in self.legs.items():
+            if isinstance(record, r.Revoke):
+                is_distrusted = leg.seating.device == record.device
+            else:
+                is_distrusted = (
+                    self.state.clusters[leg.seating.cluster].head != before.clusters[leg.seating.cluster].head
+                )
+                assert is_distrusted or leg.seating.cluster != record.cluster
+            if is_distrusted:
+                self.distrusted.add(number)
+        self.muted = (self.distrusted & self.acknowledged.keys()) - self.merged
 
     def observe_leg(self, leg):
         device = leg.seating.device
@@ -98,7 +115,7 @@ class Ledgers(RuleBasedStateMachine):
         if answer.reason:
             assert answer.why
             return
-        assert isinstance(record, r.Update)
+        assert isinstance(record, r.Update) and record.leg not in self.distrusted
         seating = self.legs[record.leg].seating
         assert answer.carried == (not self.open or seating.round != self.round)
         examples = set(range(seating.position, seating.position + record.work.examples))
@@ -110,7 +127,7 @@ class Ledgers(RuleBasedStateMachine):
         assert record.term == self.terms[record.cluster]
         assert record.weights.rpartition("+")[0] == before.clusters[record.cluster].head.weights
         for leg in record.updates:
-            assert leg not in self.merged and self.acknowledged[leg] <= self.round
+            assert leg not in self.merged | self.distrusted and self.acknowledged[leg] <= self.round
             assert self.legs[leg].seating.cluster == record.cluster
         self.merged.update(record.updates)
 
@@ -217,7 +234,7 @@ class Ledgers(RuleBasedStateMachine):
     @invariant()
     def what_is_acknowledged_is_merged_or_waiting(self):
         waiting = [leg for cluster in self.state.clusters.values() for leg in cluster.pending]
-        assert sorted([*waiting, *self.merged]) == sorted(self.acknowledged)
+        assert sorted([*waiting, *self.merged, *self.muted]) == sorted(self.acknowledged)
 
     @invariant()
     def no_example_is_skipped(self):
@@ -239,7 +256,7 @@ class Ledgers(RuleBasedStateMachine):
             self.land(r.OpenRound(self.state.round.number + 1, 100))
         for name, cluster in self.state.clusters.items():
             self.land(self.version(name, cluster, cluster.pending))
-        assert self.merged == set(self.acknowledged)
+        assert self.merged | self.muted == set(self.acknowledged)
 
 
 TestLedgers = Ledgers.TestCase

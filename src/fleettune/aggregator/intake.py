@@ -5,6 +5,7 @@ Any aggregator can do this for any cluster, since the answer comes from the ledg
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 
@@ -18,6 +19,7 @@ from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.state import Answer, Leg
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call
+from fleettune.wire.enrolment import depot_of
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
@@ -25,6 +27,8 @@ MAX_WAITING = 96
 """About two seconds of work. Any more go on to the next aggregator, which is how intake spreads."""
 READERS_A_SLOT = 8
 """Uploads are read apart from the slots, so that slow or silent ones do not hold up those that have arrived."""
+DEPOT_SHARE = 0.75
+"""Of the readers, and of the places that other depots leave. One leaked token must not shut the whole fleet out."""
 
 
 class Intake:
@@ -34,6 +38,9 @@ class Intake:
         self._shelf = shelf
         self._slots = asyncio.Semaphore(slots)
         self._readers = asyncio.Semaphore(READERS_A_SLOT * slots)
+        self._readers_a_depot = int(DEPOT_SHARE * READERS_A_SLOT * slots)
+        self._depot_readers: dict[str, asyncio.Semaphore] = {}
+        self._depot_places: Counter[str] = Counter()
         self.arriving: set[str] = set()
         """The devices whose update is being read or is waiting to be."""
         self._unsummed = 0
@@ -49,14 +56,22 @@ class Intake:
 
     @asynccontextmanager
     async def admit(self, device: str, call: Call) -> AsyncIterator[None]:
-        if device in self.arriving or len(self.arriving) + self._unsummed >= MAX_WAITING:
+        if (known := self._ledger.state.devices.get(device)) and known.revoked:
+            raise Refused(Reason.NOT_ENROLLED, "this device has been revoked")
+        depot, free = depot_of(device), MAX_WAITING - len(self.arriving) - self._unsummed
+        held = self._depot_places[depot]
+        if device in self.arriving or held >= DEPOT_SHARE * (held + free):
             raise Crowded("the aggregator is busy")
         self.arriving.add(device)
+        self._depot_places[depot] += 1
         try:
-            async with self._readers:
+            async with self._depot_readers.setdefault(depot, asyncio.Semaphore(self._readers_a_depot)), self._readers:
                 yield
         finally:
             self.arriving.remove(device)
+            self._depot_places[depot] -= 1
+            if not self._depot_places[depot]:
+                del self._depot_places[depot], self._depot_readers[depot]
 
     async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:
         receipt = self._context.seal.verify(request.receipt, pb.Receipt, device)

@@ -7,7 +7,6 @@ import asyncio
 import logging
 from collections.abc import Collection
 from dataclasses import asdict
-from typing import NoReturn
 
 import numpy as np
 
@@ -42,8 +41,9 @@ class Owner:
         self._judge_again_at = 0.0
         self._unreadable_until: dict[int, float] = {}
 
-    async def run(self) -> NoReturn:
-        while True:
+    async def run(self) -> None:
+        """Ends with its term, whether or not it is cancelled."""
+        while self._cluster.term == self._term:
             try:
                 await self._merge_from(self._cluster.head)
             except StoreUnavailable as error:
@@ -55,7 +55,7 @@ class Owner:
         ledger, merge = self._ledger, await self._load(head)
         generation = head.generation
         summed: dict[int, Saved] = {}
-        while self._cluster.head.generation == generation:
+        while self._cluster.head.generation == generation and self._cluster.term == self._term:
             sequence = ledger.state.sequence
             await self._sum_pending(merge, summed, generation)
             if cut := self._judge(summed.values()):

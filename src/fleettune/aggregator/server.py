@@ -57,7 +57,7 @@ async def run(context: Context, settings: Settings) -> None:
 
 async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, shelf: Shelf, intake: Intake) -> None:
     await asyncio.sleep(1.2 * BEAT_S)  # to hear who else is alive before judging anyone dead
-    owning: dict[tuple[str, int], asyncio.Task[NoReturn]] = {}
+    owning: dict[tuple[str, int], asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
             clusters = ledger.state.clusters

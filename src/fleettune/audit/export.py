@@ -25,8 +25,10 @@ _CAUSES: dict[type, lines.Cause] = {
     records.Publish: "merge",
     records.Republish: "republish",
     records.Rollback: "rollback",
+    records.Revoke: "revoke",
     records.Restored: "restore",
 }
+_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored
 
 
 async def export_ledger(store: Store, path: Path) -> None:
@@ -48,6 +50,7 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
     """Applies one record to `state`. Updates and versions are read off the state, not taken on the record's word."""
     record = envelope.record
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
+    pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
     earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
@@ -60,7 +63,7 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
         if verdict.reason is None:
             return list(_saved(state, record, verdict, place))
         return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
-    versions = _versions(state, heads, record, place) if type(record) in _CAUSES else ()
+    versions = _versions(state, heads, pending, record, place) if type(record) in _CAUSES else ()
     return [*_happenings(state, heads, record, place), *versions]
 
 
@@ -126,7 +129,7 @@ def _happenings(
 
 
 def _versions(
-    state: State, heads: dict[str, Version], record: records.AnyRecord, place: _Place
+    state: State, heads: dict[str, Version], pending: dict[str, list[int]], record: records.AnyRecord, place: _Place
 ) -> Iterator[lines.Version]:
     for name, cluster in state.clusters.items():
         if (head := cluster.head) is heads.get(name):
@@ -134,7 +137,7 @@ def _versions(
         source = name if name in heads else cluster.parent
         origin = (source, heads[source].number) if source else None
         if isinstance(record, records.Rollback):
-            origin = name, record.version
+            origin = record.cluster, record.version
         elif isinstance(record, records.Restored) and head.weights != heads[name].weights:  # the backup lacked them
             origin = next(((name, kept.number) for kept in cluster.kept.values() if kept.weights == head.weights), None)
         line = lines.Version(name, head.number, head.rank, [], _CAUSES[type(record)], origin, head.weights, **place)
@@ -142,4 +145,9 @@ def _versions(
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
             line.dropped = record.dropped
+        elif name in pending:
+            # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
+            gone = [leg for leg in pending[name] if leg not in cluster.pending]
+            line.updates = [f"u{leg}" for leg in gone if leg not in state.answers or not state.answers[leg].reason]
+            line.weights, line.why = [0.0] * len(line.updates), cluster.lineage_why
         yield line

@@ -106,7 +106,7 @@ class Arithmetic(msgspec.Struct):
     state_tolerance: float | None
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "restore"]
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore"]
 
 
 class Version(Line):
@@ -122,6 +122,13 @@ class Version(Line):
     """Of each update in the sum."""
     arithmetic: Arithmetic | None = None
     dropped: float | None = None
+    why: str = ""
+    """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
+
+    @property
+    def merged(self) -> list[str]:
+        """The updates that moved its weights."""
+        return self.updates if self.cause == "merge" else []
 
 
 class Rejected(Line):

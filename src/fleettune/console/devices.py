@@ -38,7 +38,7 @@ class DeviceNights:
     def __init__(self, ledger: lines.Transcript) -> None:
         self._nights: dict[tuple[str, int], DeviceNight] = defaultdict(DeviceNight)
         self._saved: dict[str, list[lines.Update]] = defaultdict(list)
-        in_a_version = {update for version in ledger.of(lines.Version) for update in version.updates}
+        in_a_version = {update for version in ledger.of(lines.Version) for update in version.merged}
         for line in ledger.lines:
             if isinstance(line, lines.Update):
                 self._saved[line.device].append(line)

@@ -89,6 +89,8 @@ def _in_words(line: lines.AnyLine) -> str | None:
             return f"{aggregator} took over {cluster}"
         case lines.Version(cause="rollback", cluster=cluster, origin=(_, version)):
             return f"{cluster} was rolled back to version {version}"
+        case lines.Version(cause="revoke", cluster=cluster, updates=updates, why=why):
+            return f"{cluster}'s legs began again, and {len(updates)} updates were muted, since {why}"
         case lines.Version(cause="restore", cluster=cluster):
             return f"{cluster} was restored from a backup"
         case lines.Revoked(device=device):

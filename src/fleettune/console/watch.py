@@ -50,7 +50,7 @@ class Watch:
         if isinstance(line, lines.Sighting):
             self.kinds[line.device] = line.device_kind
         elif isinstance(line, lines.Version):
-            self.fates.setdefault(line.night, {}).update(dict.fromkeys(line.updates, (line.cluster, line.version)))
+            self.fates.setdefault(line.night, {}).update(dict.fromkeys(line.merged, (line.cluster, line.version)))
         elif isinstance(line, lines.Opened):
             self.fates.pop(line.night - NIGHTS_REMEMBERED, None)
             self.trends.nights.pop(line.night - NIGHTS_REMEMBERED, None)

@@ -16,14 +16,11 @@ from fleettune.store.ledger.records import Join
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.rules import Rejected
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrolment import digest
+from fleettune.wire.enrolment import digest, name_in_depot
 from fleettune.wire.identity import Signer
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
-
-NAME_DIGITS = 16
-"""So many that nobody with a depot's token can search out a key that is given another device's name."""
 
 
 class Door:
@@ -36,7 +33,7 @@ class Door:
         state, token, key_digest = self._ledger.state, digest(request.secret), digest(request.public_key)
         if (invitation := state.invitations.get(token)) is None:
             raise Refused(Reason.BAD_TOKEN, "the token has expired or been withdrawn")
-        name = f"{invitation.name}-{key_digest[:NAME_DIGITS]}" if invitation.is_depot else invitation.name
+        name = name_in_depot(invitation.name, key_digest) if invitation.is_depot else invitation.name
         record, key = Join(token, name, key_digest), _public_key(request.public_key)
         if why := why_not_join(state, record, self._ledger.now()):
             raise Refused(Reason.BAD_TOKEN, why)

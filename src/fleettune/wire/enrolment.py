@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import re
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
@@ -11,6 +12,8 @@ from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 
 _PREFIX = "fleettune-"
+NAME_DIGITS = 16
+"""So many that nobody with a depot's token can search out a key that is given another device's name."""
 
 
 def write_token(secret: bytes, doors: list[str], coordinators: list[str], servers_ca_pem: bytes) -> str:
@@ -36,6 +39,15 @@ def servers_ca_pem(token: pb.Token) -> bytes:
 def digest(data: bytes) -> str:
     """How the ledger names a token's secret or a device's key, neither of which it holds."""
     return hashlib.sha256(data).hexdigest()[:32]
+
+
+def name_in_depot(depot: str, key_digest: str) -> str:
+    return f"{depot}-{key_digest[:NAME_DIGITS]}"
+
+
+def depot_of(device: str) -> str:
+    """A device that was enrolled by name is a depot of one."""
+    return re.sub(rf"-[0-9a-f]{{{NAME_DIGITS}}}$", "", device)
 
 
 def _check_digits(body: bytes) -> bytes:

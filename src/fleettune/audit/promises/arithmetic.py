@@ -37,6 +37,8 @@ def check_run(evidence: Evidence) -> Findings:
             yield from _check_merge(evidence, line, sums, before, after)
         else:
             after = before
+            if line.updates and not (line.why and line.weights == [0] * len(line.updates)):
+                yield Breach(f"{_name(line)} names updates that it neither merges nor mutes with a reason", [line])
             if line.blob != (origin.blob if line.origin and (origin := evidence.versions.get(line.origin)) else ""):
                 yield Breach(f"{_name(line)} has new weights but no updates", [line])
         probes[line.cluster, line.version] = after

@@ -19,7 +19,7 @@ def check_run(evidence: Evidence) -> Findings:
             late += 1
             if not update.carried:
                 yield Breach(f"{name} came after its round had closed, and was saved as if in time", [closing, update])
-            if not any(version.night > closing.night for version in evidence.merged_in.get(name, [])):
+            if not any(each.night > closing.night or each.why for each in evidence.merged_in.get(name, [])):
                 yield Breach(f"{name} came after its round had closed, and no later round merged it", [closing, update])
         elif update.carried:
             yield Breach(f"{name} came in time, and was called carried", [update])

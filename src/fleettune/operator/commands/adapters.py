@@ -76,19 +76,25 @@ def rollback(task: str, version: int, cluster_file: Path, as_json: bool) -> None
     """Publish an older version's weights again, under a new number.
 
     TASK is a cluster of devices, such as c1. What was learnt since VERSION is dropped, and is not trained again.
+    So is what is on its way, and the clusters that were founded from TASK since VERSION go back to it too.
     """
     from fleettune.operator import session, versions
     from fleettune.store.ledger.records import Rollback
 
-    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> int:
+    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         versions.find(ledger.state, task, version)
         await session.enact(ledger, Rollback(task, version), "choose an older one from `fleettune versions`")
-        return ledger.state.clusters[task].head.number
+        clusters = ledger.state.clusters
+        number = clusters[task].head.lineage
+        also = [name for name, other in clusters.items() if other.head.lineage == number and name != task]
+        return {"cluster": task, "version": number, "weights_of": version, "also": also}
 
-    result = {"cluster": task, "version": session.on_cluster(cluster_file, work), "weights_of": version}
-    click.echo(
-        json.dumps(result) if as_json else f"Version {result['version']} of {task} has the weights of {version}."
-    )
+    result = session.on_cluster(cluster_file, work)
+    if as_json:
+        return click.echo(json.dumps(result))
+    click.echo(f"Version {result['version']} of {task} has the weights of {version}.")
+    for name in result["also"]:
+        click.echo(f"So has {name}, which began from a later version.")
 
 
 @click.command()

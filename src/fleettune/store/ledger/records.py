@@ -201,7 +201,7 @@ class Republish(Record, frozen=True):
 
 
 class Rollback(Record, frozen=True):
-    """Publishes the weights of a kept version under a new number."""
+    """Publishes the weights of a kept version under a new number, there and in the clusters founded from it since."""
 
     cluster: str
     version: int

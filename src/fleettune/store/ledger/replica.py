@@ -56,7 +56,8 @@ class Ledger:
         verdict = self._verdicts[envelope.nonce] = asyncio.get_running_loop().create_future()
         try:
             await self._store.log.append(records.encode(envelope))
-            return await asyncio.wait_for(verdict, VERDICT_TIMEOUT_S)
+            async with asyncio.timeout(VERDICT_TIMEOUT_S):
+                return await verdict
         except TimeoutError:
             raise StoreUnavailable("the record was written but could not be read back") from None
         finally:
@@ -66,7 +67,9 @@ class Ledger:
         """Waits until the state is past that sequence, or the time is up."""
         if self.state.sequence <= since:
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._changed.wait(), timeout_s)
+                # Not `wait_for`: in Python 3.11 that swallows a cancellation which comes with the change.
+                async with asyncio.timeout(timeout_s):
+                    await self._changed.wait()
 
     async def save_snapshot(self) -> None:
         """Spares those who start later from reading the log up to here."""

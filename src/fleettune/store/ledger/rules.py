@@ -9,7 +9,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.store.ledger import enrolment, recovery
+from fleettune.store.ledger import enrolment, lineage, recovery
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger.state import Answer, Cluster, Device, Leg, Round, Saved, State, Version
 from fleettune.wire.refusals import Reason
@@ -65,8 +65,10 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _take_over(state, record)
         case r.Publish():
             return _publish(state, record)
-        case r.Republish() | r.Rollback():
-            return _renumber(state, record)
+        case r.Republish():
+            return _republish(state, record)
+        case r.Rollback():
+            return _rejected_if(lineage.roll_back(state, record))
         case r.Restored():
             return _restore(state, record)
         case _:
@@ -89,7 +91,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
         return Rejected("no such device")
     device.revoked = True
     enrolment.withdraw_known_to(state, record.device)
-    _void_leg(state, device)
+    lineage.shut_out(state, record.device)
     return None
 
 
@@ -111,7 +113,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
         return Rejected(f"round {record.number} is not open")
     now.open, now.closed_at, now.why_closed = False, state.time, record.why
     for leg in [leg for leg in state.legs.values() if leg.seating.round < now.number]:
-        _void_leg(state, state.devices[leg.seating.device])
+        state.void_leg(state.devices[leg.seating.device])
     state.answers = {leg: answer for leg, answer in state.answers.items() if answer.round > now.number - ANSWER_ROUNDS}
     for cluster in state.clusters.values():
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
@@ -147,7 +149,7 @@ def _regroup(state: State, record: r.Regroup) -> Verdict:
     for new in record.founded:
         start = state.clusters[new.parent].head if new.parent else Version(0, 0)
         head = Version(state.number, 0, start.weights, rank=start.rank)
-        state.clusters[f"c{len(state.clusters) + 1}"] = Cluster(new.centre, head, new.parent)
+        state.clusters[f"c{len(state.clusters) + 1}"] = Cluster(new.centre, head, new.parent, founded_from=start)
     for name in record.ended:
         state.clusters[name].ended = True
     return None
@@ -176,18 +178,12 @@ def _seat(state: State, record: r.Seating) -> Verdict:
     ends = max(cluster.cycle_ends, min(state.time + record.at_least_s, state.round.last_call))
     leg = Leg(state.number, record, cluster.head, state.time, cluster.cycle_ends, ends)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
-    _void_leg(state, device)
+    state.void_leg(device)
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
     state.last_seating[record.server] = state.sequence, record.coordinator
     state.round.heard_at = state.time
     return leg
-
-
-def _void_leg(state: State, device: Device) -> None:
-    if device.leg is not None:
-        del state.legs[device.leg]
-        device.leg = None
 
 
 def _answer(state: State, record: r.Update | r.Refusal) -> Answer:
@@ -202,7 +198,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     if (leg := state.legs.get(record.leg)) is None:
         return Answer(now.number, reason=Reason.LEG_VOID, why="the leg has expired, or a later one has replaced it")
     device, cluster = state.devices[leg.seating.device], state.clusters[leg.seating.cluster]
-    _void_leg(state, device)
+    state.void_leg(device)
     now.heard_at = state.time
     if isinstance(record, r.Refusal):
         device.strikes += 1
@@ -241,7 +237,7 @@ def _publish(state: State, record: r.Publish) -> Verdict:
     cluster.merged_through = max(cluster.merged_through, record.through)
     if cluster.cycle_ends <= record.through:
         cluster.cycle_ends = 0.0
-    cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank)
+    cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage)
     cluster.kept[state.round.number] = cluster.head
     return None
 
@@ -257,18 +253,12 @@ def _typical_step_s(works: list[r.Work]) -> float:
     return work.seconds / max(work.steps, 1)
 
 
-def _renumber(state: State, record: r.Republish | r.Rollback) -> Verdict:
+def _republish(state: State, record: r.Republish) -> Verdict:
     if (cluster := state.clusters.get(record.cluster)) is None or cluster.ended:
         return Rejected("there is no such cluster")
-    if isinstance(record, r.Republish):
-        if record.version != cluster.head.number:
-            return Rejected("the cluster has a newer version")
-        head = replace(cluster.head, number=state.number)
-    else:
-        if (old := next((kept for kept in cluster.kept.values() if kept.number == record.version), None)) is None:
-            return Rejected(f"version {record.version} of {record.cluster} is not kept")
-        head = Version(state.number, cluster.head.generation + 1, old.weights, rank=old.rank)
-    cluster.head = head
+    if record.version != cluster.head.number:
+        return Rejected("the cluster has a newer version")
+    cluster.head = replace(cluster.head, number=state.number)
     return None
 
 
@@ -279,8 +269,5 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     for name in record.revoked:
         state.devices.setdefault(name, Device()).revoked = True
     recovery.do_without(state, set(record.missing))
-    for device in state.devices.values():
-        _void_leg(state, device)
-    for cluster in state.clusters.values():
-        cluster.head = replace(cluster.head, number=state.number)
+    lineage.resume_from_backup(state)
     return None

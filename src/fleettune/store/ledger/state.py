@@ -37,6 +37,8 @@ class Version(Struct, frozen=True):
     weights: str = ""
     """A blob; empty for the initial adapter."""
     rank: int = 0
+    lineage: int = 0
+    """Inherited from version to version. It rises when work in flight can no longer be trusted: see `lineage.py`."""
 
 
 class Leg(Struct, frozen=True):
@@ -92,6 +94,10 @@ class Cluster(Struct):
     """Rounds before this one in which it trained."""
     kept: dict[int, Version] = {}
     """The last version of each recent round."""
+    founded_from: Version = Version(0, 0)
+    """The parent's version whose weights it began with."""
+    lineage_why: str = ""
+    """Why the head's lineage began."""
 
 
 class Device(Struct):
@@ -158,6 +164,11 @@ class State(Struct):
     def mergeable(self, cluster: Cluster) -> list[Saved]:
         """Its pending updates, less those that are carried into a round which has not opened."""
         return [saved for saved in cluster.pending.values() if saved.round <= self.round.number]
+
+    def void_leg(self, device: Device) -> None:
+        if device.leg is not None:
+            del self.legs[device.leg]
+            device.leg = None
 
     @property
     def settled(self) -> bool:

@@ -1,0 +1,68 @@
+"""The rules that end a cluster's lineage, so that work which can no longer be trusted never moves its adapter.
+
+Each gives the cluster a new head. Legs in flight are void, and their examples are trained again. An acknowledged update
+cannot be taken back, so it is *muted*: the new head is the one version that holds it, with a weight of zero.
+"""
+
+from collections.abc import Callable
+
+from fleettune.store.ledger.records import Rollback
+from fleettune.store.ledger.state import Answer, Saved, State, Version
+from fleettune.wire.refusals import Reason
+
+
+def roll_back(state: State, record: Rollback) -> str | None:
+    """Says why not, or None. A cluster that has ended can be rolled back too, for the sake of those founded from it."""
+    if (cluster := state.clusters.get(record.cluster)) is None:
+        return "there is no such cluster"
+    if (target := next((kept for kept in cluster.kept.values() if kept.number == record.version), None)) is None:
+        return f"version {record.version} of {record.cluster} is not kept"
+    why = f"{record.cluster} was rolled back to version {target.number}"
+    descendants = _founded_since(state, record.cluster, target)
+    for name in [record.cluster, *descendants]:
+        _begin(state, name, target, why, is_muted=lambda _: True)
+    for name in descendants:
+        state.clusters[name].founded_from = target
+    return None
+
+
+def shut_out(state: State, device: str) -> None:
+    """Mutes only what holds this device's work. The rest is as sound as the versions that it was trained on."""
+
+    def is_its(saved: Saved) -> bool:
+        return saved.leg.seating.device == device
+
+    leg = state.legs.get(state.devices[device].leg or 0)
+    for name, cluster in state.clusters.items():
+        if (leg and leg.seating.cluster == name) or any(map(is_its, cluster.pending.values())):
+            _begin(state, name, cluster.head, f"{device} was revoked", is_its)
+
+
+def resume_from_backup(state: State) -> None:
+    def is_revoked(saved: Saved) -> bool:
+        return state.devices[saved.leg.seating.device].revoked
+
+    for name, cluster in state.clusters.items():
+        _begin(state, name, cluster.head, "a backup was restored", is_revoked)
+
+
+def _founded_since(state: State, name: str, target: Version) -> list[str]:
+    """The clusters that began from a later version of this one, and all of their descendants."""
+    found: list[str] = []
+    for other, cluster in state.clusters.items():  # a parent comes before its children
+        start = cluster.founded_from
+        is_later = start.number > target.number and start.weights != target.weights
+        if cluster.parent in found or (cluster.parent == name and is_later):
+            found.append(other)
+    return found
+
+
+def _begin(state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool]) -> None:
+    cluster = state.clusters[name]
+    for leg in [leg for leg in state.legs.values() if leg.seating.cluster == name]:
+        state.void_leg(state.devices[leg.seating.device])
+        state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
+    cluster.pending = {leg: saved for leg, saved in cluster.pending.items() if not is_muted(saved)}
+    # A new generation, even with the same weights, makes the owner throw away the sums that it has begun.
+    cluster.head = Version(state.number, cluster.head.generation + 1, start.weights, start.rank, lineage=state.number)
+    cluster.lineage_why, cluster.cycle_ends = why, 0.0

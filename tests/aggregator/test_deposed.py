@@ -1,0 +1,53 @@
+"""An aggregator that has lost a cluster stops merging it."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from fleettune.aggregator.owner import Owner
+from fleettune.store.ledger import records as r
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.log import Entry
+from tests.support.states import Script
+
+
+@pytest.mark.parametrize("turns", range(5))
+async def test_a_task_that_is_cancelled_just_as_the_ledger_changes_ends(turns):
+    """As an owner is, since the record that wakes it is the one that deposes it."""
+    entries = asyncio.Queue()
+
+    async def follow(after):
+        while True:
+            yield await entries.get()
+
+    ledger = Ledger(Mock(log=Mock(follow=follow)), Script().state)
+
+    async def watch():
+        while True:
+            await ledger.changed(ledger.state.sequence, 60)
+
+    follower, watcher = asyncio.create_task(ledger._follow()), asyncio.create_task(watch())
+    await asyncio.sleep(0.01)
+    entries.put_nowait(Entry(ledger.state.sequence + 1, 0.0, r.encode(r.Envelope(r.Tick(), 0, 0.0))))
+    for _ in range(turns):
+        await asyncio.sleep(0)
+    watcher.cancel()
+    await asyncio.wait([watcher], timeout=1)
+    has_ended = watcher.done()
+    follower.cancel(), watcher.cancel()
+    assert has_ended
+
+
+async def test_an_owner_ends_with_its_term_even_if_nothing_cancels_it(monkeypatch):
+    script = Script()
+    script.write(r.Takeover("c1", "first", 1))
+    monkeypatch.setattr(Owner, "_load", AsyncMock())
+    monkeypatch.setattr(Owner, "_sum_pending", AsyncMock())
+    ledger = Mock(state=script.state, now=lambda: 0.0, changed=AsyncMock())
+    owner = asyncio.create_task(Owner(Mock(), ledger, Mock(), Mock(), "c1", 1).run())
+    await asyncio.sleep(0.05)
+    assert not owner.done()
+    script.write(r.Takeover("c1", "second", 2))
+    async with asyncio.timeout(10):
+        await owner
