@@ -62,10 +62,19 @@ def layer(
 def main(batch: int, together: int, steps: int, compiled: bool) -> None:
     random = np.random.default_rng(0)
     start, layers = Start(BASE, random_version(CONFIG, random), SERVER_RANK), range(CUT, CONFIG.layers)
-    shared = dict(zip(("cosine", "sine"), map(torch.tensor, rope_angles(CONFIG, 128)), strict=True))
+    shared = dict(
+        zip(
+            ("cosine", "sine"),
+            map(torch.tensor, rope_angles(CONFIG.attention[0].rope, CONFIG.head_dim, 128)),
+            strict=True,
+        )
+    )
     frozen = {
         i: {name: torch.tensor(start.frozen(i, name, portable.fold).matrix_IO) for name in PROJECTIONS}
-        | {"attention_norm": torch.tensor(BASE.attention_norm(i)), "mlp_norm": torch.tensor(BASE.mlp_norm(i))}
+        | {
+            "attention_norm": torch.tensor(BASE.gains(i)["attention_input"]),
+        }
+        | {"mlp_norm": torch.tensor(BASE.gains(i)["mlp_input"])}
         for i in layers
     }
 

@@ -30,10 +30,10 @@ def first_activations(folder, cut):
     ("change", "named"),
     [
         ({"model_type": "gpt2"}, "gpt2"),
-        ({"model_type": "qwen3"}, "qwen3"),
+        ({"model_type": "qwen3"}, "q_norm"),
         ({"hidden_act": "gelu"}, "gelu"),
         ({"rope_scaling": {"type": "yarn"}}, "yarn"),
-        ({"model_type": "mistral", "sliding_window": 64}, "sliding window"),
+        ({"model_type": "gemma3_text", "final_logit_softcapping": 30.0}, "softcapping"),
         ({"quantization_config": {"bits": 4}}, "quantized"),
         ({"eos_token_id": None}, "eos_token_id"),
         ({"hidden_size": "wide"}, "wide"),

@@ -10,8 +10,10 @@ from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.gguf import as_folder
 from fleettune.model.tokens import Encoder
+from tests.support.models import random_model
 
 TEXT = "In 1851 the whale's 3 sisters swam north, naïvely."
+TEMPLATE = "{{ bos_token }}{% for message in messages %}{{ message.role }} {{ message.content }}{% endfor %}"
 
 
 def write_gguf(path, kind=gguf.GGMLQuantizationType.F16, pre="smollm"):
@@ -46,6 +48,43 @@ def write_gguf(path, kind=gguf.GGMLQuantizationType.F16, pre="smollm"):
     return path
 
 
+def write_gemma_gguf(path, folder):
+    """With a SentencePiece vocabulary, in which "ab" outranks "bc"."""
+    base, kinds = BaseModel(folder), gguf.TokenType
+    config, writer = base.config, gguf.GGUFWriter(path, "gemma3")
+    writer.add_block_count(config.layers)
+    writer.add_context_length(256)
+    writer.add_embedding_length(config.width)
+    writer.add_feed_forward_length(config.mlp_width)
+    writer.add_head_count(config.heads)
+    writer.add_head_count_kv(config.kv_heads)
+    writer.add_key_length(config.head_dim)
+    writer.add_sliding_window(config.attention[0].window)
+    writer.add_rope_freq_base(1e6)
+    writer.add_layer_norm_rms_eps(config.norm_epsilon)
+    vocabulary = dict.fromkeys(["<eos>", "<bos>", "<unk>"], kinds.CONTROL) | {"  ": kinds.USER_DEFINED}
+    vocabulary |= {f"<0x{byte:02X}>": kinds.BYTE for byte in range(256)}
+    vocabulary |= dict.fromkeys(["ab", "bc", "▁ab", "a", "b", "c", "▁"], kinds.NORMAL)
+    writer.add_tokenizer_model("llama")
+    writer.add_token_list(list(vocabulary))
+    writer.add_token_types(list(vocabulary.values()))
+    writer.add_token_scores([-float(index) for index in range(len(vocabulary))])
+    writer.add_eos_token_id(0)
+    writer.add_bos_token_id(1)
+    writer.add_unk_token_id(2)
+    writer.add_add_bos_token(True)
+    writer.add_add_space_prefix(False)
+    writer.add_chat_template(TEMPLATE)
+    names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.GEMMA3, config.layers)
+    for name, weight in base.tensors.items():
+        writer.add_tensor(names.get_name(name, [".weight"]), weight.values + ("norm" in name))
+    writer.write_header_to_file()
+    writer.write_kv_data_to_file()
+    writer.write_tensors_to_file()
+    writer.close()
+    return path
+
+
 def logits(folder):
     ids = AutoTokenizer.from_pretrained(folder)(TEXT, return_tensors="pt").input_ids
     return AutoModelForCausalLM.from_pretrained(folder)(ids).logits
@@ -55,6 +94,19 @@ def test_the_folder_computes_what_the_original_does(tmp_path):
     folder = as_folder(write_gguf(tmp_path / "small.gguf"), tmp_path / "cache")
     torch.testing.assert_close(logits(folder), logits(SMALL_MODEL))
     assert Encoder(folder).encode(TEXT, TEXT) == Encoder(SMALL_MODEL).encode(TEXT, TEXT)
+
+
+def test_gemma_keeps_its_logits_its_start_token_and_its_chat_template(tmp_path):
+    shape = {"num_hidden_layers": 6, "head_dim": 16, "query_pre_attn_scalar": 16, "sliding_window": 5}
+    original = random_model(tmp_path / "gemma", "gemma3_text", "float16", vocab_size=267, **shape)
+    folder = as_folder(write_gemma_gguf(tmp_path / "gemma.gguf", original), tmp_path / "cache")
+    ids, tokenizer = torch.arange(20)[None], AutoTokenizer.from_pretrained(folder)
+    ours, theirs = (AutoModelForCausalLM.from_pretrained(x, dtype=torch.float32)(ids) for x in (folder, original))
+    torch.testing.assert_close(ours.logits, theirs.logits, atol=1e-4, rtol=0)
+    assert BaseModel(folder).config.attention == BaseModel(original).config.attention
+    tokens = tokenizer.convert_ids_to_tokens(tokenizer("abc abc  é").input_ids)
+    assert tokens == ["<bos>", "ab", "c", "▁ab", "c", "▁▁", "<0xC3>", "<0xA9>"]
+    assert tokenizer.apply_chat_template([{"role": "user", "content": "hi"}], tokenize=False) == "<bos>user hi"
 
 
 def test_quantized_weights_are_widened(tmp_path):

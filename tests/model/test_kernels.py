@@ -145,7 +145,7 @@ def test_a_nan_is_not_laundered_into_a_number(build):
 )
 def test_a_layout_that_does_not_fit_its_tensors_is_refused(build, keys, queries):
     with pytest.raises(ValueError, match="a kernel needs"):
-        kernels.fastest.attend([noise(10, 128) for _ in "qkv"], Heads(keys, queries, *rope_angles(BASE.config, 16)))
+        kernels.fastest.attend([noise(10, 128) for _ in "qkv"], Heads(keys, queries, *rope_angles(None, 32, 16)))
 
 
 @native

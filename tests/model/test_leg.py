@@ -27,13 +27,26 @@ LLAMA_3_ROPE = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 64,
 }
-VARIANTS = {
+WINDOW = {"use_sliding_window": True, "sliding_window": 7}  # far shorter than the examples
+FAMILIES = {
+    "mistral": {"model_type": "mistral", "sliding_window": 7},
+    "qwen 2": {"model_type": "qwen2", "max_window_layers": 2} | WINDOW,
+    "qwen 3": {"model_type": "qwen3", "head_dim": 32, "max_window_layers": 1} | WINDOW,
+    "smollm 3": {"model_type": "smollm3", "no_rope_layer_interval": 2} | WINDOW,
+    "gemma 3": {
+        "model_type": "gemma3_text",
+        "head_dim": 32,
+        "query_pre_attn_scalar": 24,
+        "sliding_window": 7,
+        "layer_types": ["sliding_attention", "full_attention", "sliding_attention"],
+        "rope_scaling": {"rope_type": "linear", "factor": 8.0},
+    },
+}
+VARIANTS = FAMILIES | {
     "a key head for each query head": {"num_key_value_heads": 4},
     "one key head": {"num_key_value_heads": 1},
     "untied head": {"tie_word_embeddings": False},
     "llama 3 rope": {"rope_parameters": LLAMA_3_ROPE | {"rope_theta": 500.0}},
-    "qwen 2": {"model_type": "qwen2"},
-    "mistral": {"model_type": "mistral"},
     "all biases": {"attention_bias": True, "mlp_bias": True},
     "wide heads": {"head_dim": 64},
     "odd sizes": {"hidden_size": 60, "num_attention_heads": 6, "intermediate_size": 77, "vocab_size": 101},
@@ -123,6 +136,15 @@ def test_a_configuration_from_before_transformers_5(tmp_path):
     assert_matches_peft(tmp_path)
 
 
+def test_a_gemma_configuration_from_before_transformers_5(tmp_path):
+    path = random_model(tmp_path, **FAMILIES["gemma 3"]) / "config.json"
+    settings = json.loads(path.read_text())
+    del settings["rope_parameters"], settings["layer_types"], settings["_sliding_window_pattern"]
+    older = {"rope_theta": 900.0, "rope_local_base_freq": 50.0, "sliding_window_pattern": 2}
+    path.write_text(json.dumps(settings | older | {"rope_scaling": {"rope_type": "linear", "factor": 2.0}}))
+    assert_matches_peft(tmp_path)
+
+
 def test_matrices_too_large_to_keep(tmp_path, monkeypatch):
     monkeypatch.setattr(weights, "TILE", 1500)
     assert_matches_peft(random_model(tmp_path, "qwen2", "bfloat16", tie_word_embeddings=False))
@@ -157,7 +179,9 @@ def test_interleaved_legs_from_one_start_do_not_touch_each_other(folder):
         assert distance(products(device.change() | server.change()), products(alone)) == 0
 
 
-def test_an_exported_adapter_gives_peft_the_same_logits(folder, tmp_path):
+@pytest.mark.parametrize("family", ["untied head", *FAMILIES])
+def test_an_exported_adapter_gives_peft_the_same_logits(family, tmp_path):
+    folder = random_model(tmp_path / "base", **VARIANTS[family])
     base = BaseModel(folder)
     version, engine = random_adapter(base.config, 8), Engine(base)
     export_peft(version, base.config, tmp_path)

@@ -1,4 +1,4 @@
-"""Random Llama-family models, adapters and examples."""
+"""Random models, adapters and examples."""
 
 from pathlib import Path
 
@@ -18,6 +18,7 @@ TINY = {
     "vocab_size": 256,
     "bos_token_id": None,
     "eos_token_id": 0,
+    "pad_token_id": None,
     "tie_word_embeddings": True,
 }
 
@@ -31,7 +32,7 @@ def random_model(
     with torch.no_grad():
         for name, parameter in model.named_parameters():
             spread = 0.2 if parameter.ndim == 1 else parameter.shape[1] ** -0.5
-            parameter.normal_(1.0 if "norm" in name else 0.0, spread)
+            parameter.normal_(1.0 if "norm" in name and "gemma" not in model_type else 0.0, spread)
     model.to(getattr(torch, dtype)).save_pretrained(folder, max_shard_size=shard_size)
     return folder
 

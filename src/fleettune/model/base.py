@@ -4,7 +4,7 @@ from functools import cached_property
 from pathlib import Path
 
 from fleettune.errors import UserError
-from fleettune.model.arrays import Floats
+from fleettune.model.arrays import Floats, Indices
 from fleettune.model.config import ModelConfig, module_name
 from fleettune.model.tokens import Encoder
 from fleettune.model.weights import Weight, read_index
@@ -37,7 +37,11 @@ class BaseModel:
 
     @property
     def final_norm(self) -> Floats:
-        return self._tensor("model.norm.weight", self.config.width).values
+        return self._gain("model.norm.weight", self.config.width)
+
+    def embed(self, ids: Indices) -> Floats:
+        """The first layer's input."""
+        return self.embedding.rows(ids) * self.config.embedding_scale
 
     def matrix(self, layer: int, projection: str) -> Weight:
         return self._tensor(f"{module_name(layer, projection)}.weight", *self.config.shape(projection))
@@ -47,11 +51,20 @@ class BaseModel:
             return None
         return self._tensor(f"{module_name(layer, projection)}.bias", self.config.shape(projection)[0]).values
 
-    def attention_norm(self, layer: int) -> Floats:
-        return self._tensor(f"model.layers.{layer}.input_layernorm.weight", self.config.width).values
+    def gains(self, layer: int) -> dict[str, Floats]:
+        """Of those norms that the layer has, by what they norm."""
+        config = self.config
+        names = {"attention_input": "input_layernorm", "mlp_input": "post_attention_layernorm"}
+        if config.output_norms:
+            names["attention_output"] = "post_attention_layernorm"
+            names |= {"mlp_input": "pre_feedforward_layernorm", "mlp_output": "post_feedforward_layernorm"}
+        gains = {role: self._gain(f"model.layers.{layer}.{name}.weight", config.width) for role, name in names.items()}
+        for side in "qk" if config.head_norms else "":
+            gains[side] = self._gain(f"model.layers.{layer}.self_attn.{side}_norm.weight", config.head_dim)
+        return gains
 
-    def mlp_norm(self, layer: int) -> Floats:
-        return self._tensor(f"model.layers.{layer}.post_attention_layernorm.weight", self.config.width).values
+    def _gain(self, name: str, width: int) -> Floats:
+        return self._tensor(name, width).values + self.config.gain_offset
 
     def _tensor(self, name: str, *shape: int) -> Weight:
         weight = self.tensors.get(name)

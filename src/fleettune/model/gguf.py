@@ -1,4 +1,4 @@
-"""A Llama model in one GGUF file, such as SmolLM2's, turned into the Hugging Face folder that everything else reads."""
+"""A Llama or Gemma 3 model in one GGUF file, turned into the Hugging Face folder that everything else reads."""
 
 import hashlib
 import json
@@ -9,9 +9,9 @@ from typing import Any
 import gguf
 import numpy as np
 from safetensors.numpy import save_file
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from fleettune.errors import UserError
+from fleettune.model import gguf_tokenizer
 
 _MODULES = {
     "token_embd": "model.embed_tokens",
@@ -27,12 +27,15 @@ _MODULES = {
     "ffn_up": "mlp.up_proj",
     "ffn_down": "mlp.down_proj",
 }
-_SUPPORTED = {
-    "general.architecture": ("llama",),
-    "llama.rope.scaling.type": (None, "none"),
-    "tokenizer.ggml.model": ("gpt2",),
-    "tokenizer.ggml.pre": ("smollm", "gpt-2"),
+_GEMMA_MODULES = _MODULES | {
+    "attn_q_norm": "self_attn.q_norm",
+    "attn_k_norm": "self_attn.k_norm",
+    "post_attention_norm": "post_attention_layernorm",
+    "ffn_norm": "pre_feedforward_layernorm",
+    "post_ffw_norm": "post_feedforward_layernorm",
 }
+_FORMAT = 2
+"""In a converted folder's name, so that one from an older conversion is not taken for it."""
 
 
 def as_folder(path: Path, cache: Path) -> Path:
@@ -41,7 +44,7 @@ def as_folder(path: Path, cache: Path) -> Path:
         return path
     try:
         with path.open("rb") as file:
-            folder = cache / f"{path.stem}-{hashlib.file_digest(file, 'sha256').hexdigest()[:16]}"
+            folder = cache / f"{path.stem}-{hashlib.file_digest(file, 'sha256').hexdigest()[:16]}-{_FORMAT}"
         if not folder.exists():
             cache.mkdir(parents=True, exist_ok=True)
             with tempfile.TemporaryDirectory(dir=cache) as scratch:
@@ -60,33 +63,38 @@ def as_folder(path: Path, cache: Path) -> Path:
 def _convert(path: Path, folder: Path) -> None:
     reader = gguf.GGUFReader(path)
     fields = {name: field.contents() for name, field in reader.fields.items()}
-    for name, supported in _SUPPORTED.items():
-        if fields.get(name) not in supported:
-            raise UserError(f"{path} has the {name} {fields.get(name)!r}: use its Hugging Face folder instead.")
-    head_dim = fields.get("llama.attention.key_length") or (
-        fields["llama.embedding_length"] // fields["llama.attention.head_count"]
-    )
-    tensors = {_hub_name(tensor.name): _values(tensor, head_dim) for tensor in reader.tensors}
+    family = fields["general.architecture"]
+    own = {name.removeprefix(f"{family}."): value for name, value in fields.items()}
+    for what, found, known in (
+        ("architecture", family, ("llama", "gemma3")),
+        ("RoPE scaling", own.get("rope.scaling.type", "none"), ("none",)),
+        ("tokenizer", (own["tokenizer.ggml.model"], own.get("tokenizer.ggml.pre", "default")), gguf_tokenizer.KINDS),
+    ):
+        if found not in known:
+            raise UserError(f"{path} has the {what} {found!r}: use its Hugging Face folder instead.")
+    config = _config(own)
+    if family == "gemma3":
+        config |= _gemma_config(own)
+        tensors = {_hub_name(each.name, _GEMMA_MODULES): _gemma_values(each) for each in reader.tensors}
+    else:
+        tensors = {_hub_name(each.name, _MODULES): _llama_values(each, config["head_dim"]) for each in reader.tensors}
     save_file(tensors, folder / "model.safetensors", metadata={"format": "pt"})
     (folder / "model.safetensors").chmod(0o644)
-    config = _config(fields) | {"head_dim": head_dim, "tie_word_embeddings": "lm_head.weight" not in tensors}
+    config["tie_word_embeddings"] = "lm_head.weight" not in tensors
     (folder / "config.json").write_text(json.dumps(config, indent=2))
-    _tokenizer(fields).save(str(folder / "tokenizer.json"))
-    eos = fields["tokenizer.ggml.tokens"][config["eos_token_id"]]
-    settings = {"tokenizer_class": "PreTrainedTokenizerFast", "eos_token": eos}
-    (folder / "tokenizer_config.json").write_text(json.dumps(settings, indent=2))
+    gguf_tokenizer.save_tokenizer(fields, folder)
 
 
-def _hub_name(name: str) -> str:
+def _hub_name(name: str, modules: dict[str, str]) -> str:
     match name.split("."):
         case ["blk", layer, module, "weight"]:
-            return f"model.layers.{layer}.{_MODULES[module]}.weight"
+            return f"model.layers.{layer}.{modules[module]}.weight"
         case [module, "weight"]:
-            return f"{_MODULES[module]}.weight"
+            return f"{modules[module]}.weight"
     raise KeyError(name)
 
 
-def _values(tensor: gguf.ReaderTensor, head_dim: int) -> np.ndarray:
+def _llama_values(tensor: gguf.ReaderTensor, head_dim: int) -> np.ndarray:
     values = gguf.dequantize(tensor.data, tensor.tensor_type)
     if tensor.name.endswith(("attn_q.weight", "attn_k.weight")):
         # GGUF rotates neighbouring rows of a head together, and transformers the head's two halves.
@@ -94,31 +102,38 @@ def _values(tensor: gguf.ReaderTensor, head_dim: int) -> np.ndarray:
     return values.astype(np.float16)
 
 
-def _config(fields: dict[str, Any]) -> dict[str, Any]:
+def _gemma_values(tensor: gguf.ReaderTensor) -> np.ndarray:
+    """GGUF stores a norm's gain, and transformers that less one."""
+    values = gguf.dequantize(tensor.data, tensor.tensor_type)
+    return values - 1 if tensor.name.endswith("norm.weight") else values.astype(np.float16)
+
+
+def _config(own: dict[str, Any]) -> dict[str, Any]:
+    width, heads = own["embedding_length"], own["attention.head_count"]
     return {
         "architectures": ["LlamaForCausalLM"],
         "model_type": "llama",
         "dtype": "float32",
-        "num_hidden_layers": fields["llama.block_count"],
-        "hidden_size": fields["llama.embedding_length"],
-        "intermediate_size": fields["llama.feed_forward_length"],
-        "num_attention_heads": fields["llama.attention.head_count"],
-        "num_key_value_heads": fields.get("llama.attention.head_count_kv", fields["llama.attention.head_count"]),
-        "max_position_embeddings": fields["llama.context_length"],
-        "rms_norm_eps": fields["llama.attention.layer_norm_rms_epsilon"],
-        "rope_theta": fields.get("llama.rope.freq_base", 10_000.0),
-        "vocab_size": len(fields["tokenizer.ggml.tokens"]),
-        "bos_token_id": fields.get("tokenizer.ggml.bos_token_id"),
-        "eos_token_id": fields["tokenizer.ggml.eos_token_id"],
+        "num_hidden_layers": own["block_count"],
+        "hidden_size": width,
+        "intermediate_size": own["feed_forward_length"],
+        "num_attention_heads": heads,
+        "num_key_value_heads": own.get("attention.head_count_kv", heads),
+        "head_dim": own.get("attention.key_length") or width // heads,
+        "max_position_embeddings": own["context_length"],
+        "rms_norm_eps": own["attention.layer_norm_rms_epsilon"],
+        "rope_theta": own.get("rope.freq_base", 10_000.0),
+        "vocab_size": len(own["tokenizer.ggml.tokens"]),
+        "bos_token_id": own.get("tokenizer.ggml.bos_token_id"),
+        "eos_token_id": own["tokenizer.ggml.eos_token_id"],
     }
 
 
-def _tokenizer(fields: dict[str, Any]) -> Tokenizer:
-    tokens, kinds = fields["tokenizer.ggml.tokens"], fields["tokenizer.ggml.token_type"]
-    merges = [tuple(merge.split(" ")) for merge in fields["tokenizer.ggml.merges"]]
-    tokenizer = Tokenizer(models.BPE({token: index for index, token in enumerate(tokens)}, merges))
-    digits = [pre_tokenizers.Digits(individual_digits=True)] if fields["tokenizer.ggml.pre"] == "smollm" else []
-    tokenizer.pre_tokenizer = pre_tokenizers.Sequence([*digits, pre_tokenizers.ByteLevel(add_prefix_space=False)])
-    tokenizer.decoder = decoders.ByteLevel()
-    tokenizer.add_special_tokens([t for t, kind in zip(tokens, kinds, strict=True) if kind == gguf.TokenType.CONTROL])
-    return tokenizer
+def _gemma_config(own: dict[str, Any]) -> dict[str, Any]:
+    """The file does not state the queries' scale. It is the usual one in every size that has no RoPE scaling."""
+    return {
+        "architectures": ["Gemma3ForCausalLM"],
+        "model_type": "gemma3_text",
+        "query_pre_attn_scalar": own["attention.key_length"],
+        "sliding_window": own["attention.sliding_window"],
+    }

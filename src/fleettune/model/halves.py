@@ -35,7 +35,7 @@ class DeviceHalf:
 
     def forward(self, batch: Batch) -> Floats:
         self._batch = batch
-        hidden_TD, self._graphs = self._stack.forward(self._base.embedding.rows(batch.inputs_T), batch.layout)
+        hidden_TD, self._graphs = self._stack.forward(self._base.embed(batch.inputs_T), batch.layout)
         return hidden_TD
 
     def loss(self, prediction: Prediction) -> tuple[float, Floats]:

@@ -27,7 +27,7 @@ _UNFRAGMENTED_SHARE = 0.85
 
 
 def suits(config: ModelConfig) -> bool:
-    return all(size % ALIGNMENT == 0 for name in PROJECTIONS for size in config.shape(name))
+    return config.is_plain and all(size % ALIGNMENT == 0 for name in PROJECTIONS for size in config.shape(name))
 
 
 class GpuEngine:
@@ -38,7 +38,9 @@ class GpuEngine:
     def __init__(self, base: BaseModel, token_limit: int, device: str, dtype: torch.dtype = torch.bfloat16) -> None:
         self.base, self._device, self._dtype = base, torch.device(device), dtype
         self._pinned = self._device.type == "cuda"
-        cosine, sine = rope_angles(base.config, aligned(token_limit + ALIGNMENT))
+        cosine, sine = rope_angles(
+            base.config.attention[0].rope, base.config.head_dim, aligned(token_limit + ALIGNMENT)
+        )
         turns = torch.tensor(np.stack([np.hstack([cosine, cosine]), np.hstack([-sine, sine])])[:, :, None]).to(device)
         self._layers = {index: Layer(base, index, turns, dtype) for index in range(1, base.config.layers)}
         self._norm = torch.tensor(base.final_norm, device=device), base.config.norm_epsilon

@@ -44,8 +44,8 @@ class Layer:
         device, config = turns.device, base.config
         self._matrices = {name: load_weight(base.matrix(index, name), device, dtype) for name in PROJECTIONS}
         self._biases = {name: torch.tensor(base.bias(index, name), device=device) for name in config.biased}
-        self._attention_norm = torch.tensor(base.attention_norm(index), device=device), config.norm_epsilon
-        self._mlp_norm = torch.tensor(base.mlp_norm(index), device=device), config.norm_epsilon
+        self._attention_norm = torch.tensor(base.gains(index)["attention_input"], device=device), config.norm_epsilon
+        self._mlp_norm = torch.tensor(base.gains(index)["mlp_input"], device=device), config.norm_epsilon
         self._turns, self._is_last = turns, index == config.layers - 1
 
     def forward(self, input_TD: Tensor, packing: Packing, factors: Stacked) -> tuple[Tensor, Graph]:

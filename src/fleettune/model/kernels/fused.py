@@ -21,7 +21,7 @@ _WORDS = 128  # as in head.h
 def suits(config: ModelConfig) -> bool:
     """The C reads weights from memory and rows in whole vectors."""
     whole = all(size % _WIDEST_VECTOR == 0 for size in (config.width, config.mlp_width, config.head_dim))
-    return whole and folds(config) and is_kept((config.vocab, config.width))
+    return config.is_plain and whole and folds(config) and is_kept((config.vocab, config.width))
 
 
 def runnable() -> dict[str, "Fused"]:
@@ -50,7 +50,7 @@ class Fused:
 
     def project(self, group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], bytes]:
         outputs = tuple([self._empty(len(x), each.trained.b_RO.shape[1]) for each in group.projections])
-        return outputs, self._native.project(group, x, start, outputs)
+        return outputs, self._native.project(group[:2], x, start, outputs)
 
     def project_gradient(
         self,
@@ -63,23 +63,23 @@ class Fused:
         wanted: bool,
     ) -> Floats:
         out = self._empty(*x.shape) if wanted else None
-        self._native.project_gradient((group, into), x, saved, tuple(gradients), start, out)
+        self._native.project_gradient((group[:2], into), x, saved, tuple(gradients), start, out)
         return x[:0] if out is None else out
 
     def mlp(self, group: Group, x_TD: Floats) -> tuple[Floats, bytes]:
         out_TD = self._empty(*x_TD.shape)
-        return out_TD, self._native.mlp(group, x_TD, out_TD)
+        return out_TD, self._native.mlp(group[:2], x_TD, out_TD)
 
     def mlp_gradient(self, group: Group, x_TD: Floats, saved: bytes, gradient_TD: Floats, into: Adapter) -> Floats:
-        self._native.mlp_gradient((group, into), x_TD, saved, gradient_TD, out_TD := self._empty(*x_TD.shape))
+        self._native.mlp_gradient((group[:2], into), x_TD, saved, gradient_TD, out_TD := self._empty(*x_TD.shape))
         return out_TD
 
     def attend(self, qkv: Sequence[Floats], heads: Heads) -> Floats:
-        self._native.attend(tuple(qkv), heads, out := self._empty(*qkv[0].shape))
+        self._native.attend(tuple(qkv), heads[:4], out := self._empty(*qkv[0].shape))
         return out
 
     def attend_gradient(self, qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
-        self._native.attend(tuple(qkv), heads, gradient, gradients := tuple(self._empty(*x.shape) for x in qkv))
+        self._native.attend(tuple(qkv), heads[:4], gradient, gradients := tuple(self._empty(*x.shape) for x in qkv))
         return gradients
 
     def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:

@@ -18,6 +18,8 @@ class Group(NamedTuple):
 
     norm: Norm | None
     projections: tuple[Projection, ...]
+    activation: str = "silu"
+    output_norm: Norm | None = None  # of an MLP
 
 
 class Heads(NamedTuple):
@@ -27,6 +29,8 @@ class Heads(NamedTuple):
     queries: tuple[int, ...]
     cosine: Floats  # RoPE's, for each place in an example and each pair of a head's values
     sine: Floats
+    scale: float = 1.0
+    window: int | None = None
 
     @property
     def width(self) -> int:
@@ -62,7 +66,7 @@ class Kernels(Protocol):
         """Writes the factors' gradients, and returns `start` plus the input's, or no rows if that is not wanted."""
 
     def mlp(self, group: Group, x_TD: Floats) -> tuple[Floats, Any]:
-        """The input plus down(silu(gate) * up)."""
+        """The input plus down(activation(gate) * up)."""
 
     def mlp_gradient(self, group: Group, x_TD: Floats, saved: Any, gradient_TD: Floats, into: Adapter) -> Floats:
         """Writes the factors' gradients, and returns the input's."""

@@ -10,6 +10,8 @@ from fleettune.model.projection import Folded, Projection
 from fleettune.model.weights import Weight
 
 _WORDS_AT_ONCE = 512
+_LOGIT = {"silu": (1.0, 0.0), "gelu_pytorch_tanh": (1.5957691216, 0.0713548163)}
+"""An activation is x * sigmoid(ax + bx³), with these a and b."""
 
 
 def fold(matrix_OI: Floats) -> Folded:
@@ -40,27 +42,31 @@ def project_gradient(
 
 def mlp(group: Group, x_TD: Floats) -> tuple[Floats, Sequence[Floats]]:
     (gate_TF, up_TF), _ = project(Group(group.norm, group.projections[:2]), x_TD, None)
-    product_TF = _sigmoid(gate_TF)
+    product_TF = _sigmoid(gate_TF, group.activation)
     product_TF *= gate_TF
     product_TF *= up_TF
-    return x_TD + _forward(group.projections[2], product_TF), (gate_TF, up_TF)
+    y_TD = _forward(group.projections[2], product_TF)
+    if group.output_norm:
+        return x_TD + rms_norm(y_TD, group.output_norm), (gate_TF, up_TF, y_TD)
+    return x_TD + y_TD, (gate_TF, up_TF)
 
 
 def mlp_gradient(group: Group, x_TD: Floats, saved: Sequence[Floats], gradient_TD: Floats, into: Adapter) -> Floats:
     """Works in the memory of what was saved: these are a step's widest tensors."""
-    (gate_TF, up_TF), down = saved, group.projections[2]
-    silu_TF = _sigmoid(gate_TF)
-    silu_TF *= gate_TF
-    gradient_TR = _factor_gradients(down, silu_TF * up_TF, gradient_TD, into)
-    up_TF *= _sigmoid(gate_TF)
-    gate_TF += 1
-    gate_TF -= silu_TF
+    (gate_TF, up_TF), down = saved[:2], group.projections[2]
+    y_TD = rms_norm_gradient(saved[2], group.output_norm, gradient_TD) if group.output_norm else gradient_TD
+    active_TF = _sigmoid(gate_TF, group.activation)
+    active_TF *= gate_TF
+    gradient_TR = _factor_gradients(down, active_TF * up_TF, y_TD, into)
+    up_TF *= _sigmoid(gate_TF, group.activation)
+    linear, cubic = _LOGIT[group.activation]
+    gate_TF[:] = 1 + (gate_TF - active_TF) * (linear + 3 * cubic * gate_TF**2) if cubic else gate_TF - active_TF + 1
     gate_TF *= up_TF
-    product_TF = _backward(down, gradient_TD, gradient_TR)
+    product_TF = _backward(down, y_TD, gradient_TR)
     gate_TF *= product_TF
-    np.multiply(silu_TF, product_TF, out=up_TF)
-    del silu_TF, product_TF
-    return project_gradient(Group(group.norm, group.projections[:2]), x_TD, None, saved, into, gradient_TD, True)
+    np.multiply(active_TF, product_TF, out=up_TF)
+    del active_TF, product_TF
+    return project_gradient(Group(group.norm, group.projections[:2]), x_TD, None, saved[:2], into, gradient_TD, True)
 
 
 def rms_norm(x_TD: Floats, norm: Norm) -> Floats:
@@ -78,18 +84,18 @@ def attend(qkv: Sequence[Floats], heads: Heads) -> Floats:
     (q, k, v), out = qkv, np.empty_like(qkv[0])
     _rotate(q, k, heads, heads.sine)
     for q_LK, out_LK, k_LK, v_LK in _by_example((q, out), (k, v), heads):
-        out_LK[:] = _attention_weights(q_LK, k_LK) @ v_LK
+        out_LK[:] = _attention_weights(q_LK, k_LK, heads) @ v_LK
     return out
 
 
 def attend_gradient(qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
     (q, k, v), (dq, dk, dv) = qkv, map(np.empty_like, qkv)
     for q_LK, gradient_LK, dq_LK, k_LK, v_LK, dk_LK, dv_LK in _by_example((q, gradient, dq), (k, v, dk, dv), heads):
-        weights_LL = _attention_weights(q_LK, k_LK)
+        weights_LL = _attention_weights(q_LK, k_LK, heads)
         slopes_LL = gradient_LK @ v_LK.mT
         slopes_LL -= np.vecdot(slopes_LL, weights_LL)[..., None]
         slopes_LL *= weights_LL
-        slopes_LL *= heads.width**-0.5
+        slopes_LL *= heads.scale
         dq_LK[:] = slopes_LL @ k_LK
         dk_LK[:] = (slopes_LL.mT @ q_LK).sum(axis=1, keepdims=True)
         dv_LK[:] = (weights_LL.mT @ gradient_LK).sum(axis=1, keepdims=True)
@@ -184,18 +190,20 @@ def _by_example(asked: Sequence[Floats], keyed: Sequence[Floats], heads: Heads) 
         query, key = query + queries, key + keys
 
 
-def _attention_weights(q_LK: Floats, k_LK: Floats) -> Floats:
-    (queries, head_dim), keys = q_LK.shape[-2:], k_LK.shape[-2]
-    scores_LL = (q_LK * head_dim**-0.5) @ k_LK.mT
-    scores_LL += np.triu(np.full((queries, keys), -np.inf, np.float32), 1 + keys - queries)
+def _attention_weights(q_LK: Floats, k_LK: Floats, heads: Heads) -> Floats:
+    queries, keys = q_LK.shape[-2], k_LK.shape[-2]
+    scores_LL = (q_LK * heads.scale) @ k_LK.mT
+    behind_LL = np.arange(keys - queries, keys)[:, None] - np.arange(keys)
+    scores_LL += np.where((behind_LL >= 0) & (behind_LL < (heads.window or keys)), np.float32(0), -np.inf)
     scores_LL -= scores_LL.max(axis=-1, keepdims=True)
     np.exp(scores_LL, out=scores_LL)
     scores_LL /= scores_LL.sum(axis=-1, keepdims=True)
     return scores_LL
 
 
-def _sigmoid(x: Floats) -> Floats:
-    y = x * np.float32(0.5)  # by way of tanh, which cannot overflow
+def _sigmoid(x: Floats, activation: str) -> Floats:
+    linear, cubic = _LOGIT[activation]
+    y = x * (linear / 2 + cubic / 2 * x * x if cubic else 0.5)  # by way of tanh, which cannot overflow
     np.tanh(y, out=y)
     y += 1
     y *= 0.5

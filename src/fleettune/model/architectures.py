@@ -1,0 +1,108 @@
+"""How each family of models departs from Llama. To add one, write its function and list it at the end.
+
+A function takes the settings of a config.json, and returns the fields of `ModelConfig` that it decides.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from fleettune.model.rope import Llama3Scaling, Rope
+
+Settings = dict[str, Any]
+
+
+class Unsupported(Exception):
+    """Names a feature that the layers here do not compute."""
+
+
+class Attention(NamedTuple):
+    """One layer's."""
+
+    rope: Rope | None = Rope()
+    window: int | None = None  # how many positions a query sees, its own included
+
+
+def llama(settings: Settings) -> Settings:
+    attention = ("q", "k", "v", "o") if settings.get("attention_bias") else ()
+    return {
+        "attention": (Attention(_rope(settings)),),
+        "activation": _activation(settings.get("hidden_act", "silu")),
+        "biased": attention + (("gate", "up", "down") if settings.get("mlp_bias") else ()),
+    }
+
+
+def mistral(settings: Settings) -> Settings:
+    return llama(settings) | {"attention": (Attention(_rope(settings), settings.get("sliding_window", 4096)),)}
+
+
+def qwen2(settings: Settings) -> Settings:
+    window = settings.get("sliding_window", 4096) if settings.get("use_sliding_window") else None
+    sliding = _sliding(settings, lambda layer: layer >= settings.get("max_window_layers", 28))
+    attention = tuple(Attention(_rope(settings), window if slides else None) for slides in sliding)
+    return llama(settings) | {"attention": attention, "biased": ("q", "k", "v")}
+
+
+def qwen3(settings: Settings) -> Settings:
+    return qwen2(settings) | {"biased": llama(settings)["biased"], "head_norms": True}
+
+
+def smollm3(settings: Settings) -> Settings:
+    layers, interval = range(settings["num_hidden_layers"]), settings.get("no_rope_layer_interval", 4)
+    rotates = settings.get("no_rope_layers") or [(layer + 1) % interval for layer in layers]
+    sliding = _sliding(settings, lambda layer: bool(settings.get("use_sliding_window")) and not rotates[layer])
+    rope, window = _rope(settings, 2_000_000), settings.get("sliding_window")
+    return llama(settings) | {
+        "attention": tuple(Attention(rope if rotates[i] else None, window if sliding[i] else None) for i in layers),
+        "tied_head": settings.get("tie_word_embeddings", True),
+    }
+
+
+def gemma3_text(settings: Settings) -> Settings:
+    for name in "final_logit_softcapping", "attn_logit_softcapping", "use_bidirectional_attention":
+        if settings.get(name):
+            raise Unsupported(name)
+    ropes = settings.get("rope_parameters") or {}
+    near_rope = _rope({"rope_parameters": ropes.get("sliding_attention")}, settings.get("rope_local_base_freq", 10_000))
+    near = Attention(near_rope, settings.get("sliding_window", 4096))
+    far = Attention(_rope(settings | {"rope_parameters": ropes.get("full_attention")}, 1_000_000))
+    sliding = _sliding(settings, lambda layer: (layer + 1) % settings.get("sliding_window_pattern", 6) > 0)
+    return llama(settings) | {
+        "attention": tuple(near if slides else far for slides in sliding),
+        "activation": _activation(settings.get("hidden_activation", "gelu_pytorch_tanh")),
+        "tied_head": settings.get("tie_word_embeddings", True),
+        "head_norms": True,
+        "output_norms": True,
+        "gain_offset": 1.0,
+        "embedding_scale": settings["hidden_size"] ** 0.5,
+        "query_scale": settings.get("query_pre_attn_scalar", 256) ** -0.5,
+    }
+
+
+def _sliding(settings: Settings, by_default: Callable[[int], bool]) -> list[bool]:
+    layers, kinds = range(settings["num_hidden_layers"]), settings.get("layer_types")
+    return [kinds[layer] == "sliding_attention" if kinds else by_default(layer) for layer in layers]
+
+
+def _activation(name: str) -> str:
+    if name not in ("silu", "gelu_pytorch_tanh"):
+        raise Unsupported(f"the activation {name!r}")
+    return name
+
+
+def _rope(settings: Settings, usual_theta: float = 10_000) -> Rope:
+    rope = settings.get("rope_scaling") or settings.get("rope_parameters") or {}
+    theta = float(rope.get("rope_theta") or settings.get("rope_theta") or usual_theta)
+    match rope.get("rope_type") or rope.get("type") or "default":
+        case "default":
+            return Rope(theta)
+        case "linear":
+            return Rope(theta, float(rope["factor"]))
+        case "llama3":
+            band = (float(rope[f"{end}_freq_factor"]) for end in ("low", "high"))
+            scaling = Llama3Scaling(int(rope["original_max_position_embeddings"]), *band)
+            return Rope(theta, float(rope["factor"]), scaling)
+        case kind:
+            raise Unsupported(f"the RoPE scaling {kind!r}")
+
+
+ARCHITECTURES = {family.__name__: family for family in (llama, mistral, qwen2, qwen3, smollm3, gemma3_text)}
