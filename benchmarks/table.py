@@ -63,14 +63,13 @@ def ours(workload: Path, run: Path, float32: bool) -> Figures:
     }
 
 
-def gains(run: Path) -> Figures:
-    """The first call on a workload trains its references, which takes minutes."""
+def learning(run: Path) -> Figures:
+    """The first call on a workload trains its references, which takes minutes. A solved task has no efficiency."""
     [scores] = nights.last_json(*nights.fleettune("score", run, "--json"))["nights"]
-    return {
-        name: value
-        for task, row in scores["tasks"].items()
-        for name, value in ((f"gain %, {task}", 100 * row["gain"]), (f"held-out loss, {task}", row["ours"]["loss"]))
-    }
+    rows = scores["tasks"].items()
+    efficiencies = {task: row["efficiency"] for task, row in rows if row.get("efficiency") is not None}
+    losses = {f"held-out loss, {task}": row["loss"] for task, row in rows}
+    return losses | {f"data efficiency %, {task}": 100 * share for task, share in efficiencies.items()}
 
 
 def flower(workload: Path, *options: str) -> Figures:
@@ -100,7 +99,7 @@ def measure(case: str, folder: Path, seed: int, old: Path) -> dict[str, Figures]
         if case in ("flower", "eager"):
             return {case: flower(workload, *["--eager"] * (case == "eager"))}
         figures = ours(workload, scratch / "run", case == "float32")
-    return {case: figures | gains(scratch / "run")}
+    return {case: figures | learning(scratch / "run")}
 
 
 def table(samples: Samples) -> Iterator[str]:

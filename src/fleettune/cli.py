@@ -11,6 +11,7 @@ COMMANDS = {
     "audit": "fleettune.audit.commands",
     "dashboard": "fleettune.console.commands",
     "leakage": "fleettune.audit.commands",
+    "references": "fleettune.audit.commands",
     "score": "fleettune.audit.commands",
     "demo": "fleettune.emulator.commands",
     "emulate": "fleettune.emulator.commands",

@@ -1,17 +1,25 @@
 import json
+import math
 import random
-import subprocess
+from functools import partial
 
+import numpy as np
 import pytest
 import torch
 from click.testing import CliRunner
+from peft import PeftModel
 
-from fleettune.audit import commands, references
-from fleettune.audit.heldout import load_model, quality
-from fleettune.audit.score import gain
+from fleettune.audit import commands, pooled
+from fleettune.audit.efficiency import Point, bracket, worth
+from fleettune.audit.heldout import answer_logits, load_model, quality
+from fleettune.audit.references import References, untried
+from fleettune.audit.score import merged_by_task
 from fleettune.audit.truth import Example, Truth, encoded
+from fleettune.audit.whole_model import Corpus
+from fleettune.cli import main
 from fleettune.errors import UserError
-from fleettune.model.base import SMALL_MODEL
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.export import export_peft
 from fleettune.model.tokens import Encoder
 
 OPPOSITES = {"up": "down", "hot": "cold", "old": "new", "day": "night"}
@@ -29,12 +37,57 @@ def write(path, lines):
     path.write_text("".join(json.dumps(line._asdict()) + "\n" for line in lines))
 
 
-def test_gain_is_the_share_of_the_gap_and_full_near_central():
-    assert gain(ours=1.25, central=1, blind=2) == 0.75
-    assert gain(ours=2.5, central=1, blind=2) == -0.5
-    assert gain(ours=1.015, central=1, blind=1.03) == 1
-    assert gain(ours=0.5, central=1, blind=2) == 1.5
-    assert gain(ours=1.5, central=1, blind=1) is None
+def test_worth_is_read_on_a_line_in_the_logarithm_of_the_size():
+    curve = [Point(100, 3.0, 0), Point(200, 2.0, 0), Point(400, 1.5, 0)]
+    assert worth(2.5, curve) == (pytest.approx(100 * 2**0.5), "interpolated")
+    assert worth(1.5, curve) == (400, "interpolated")
+    assert worth(1.0, curve) == (800, "extrapolated")
+    assert worth(4.0, curve) == (50, "extrapolated")
+    assert worth(1.0, [*curve, Point(800, 1.499, 0)]) == (None, "flat")
+    assert worth(1.75, [*curve, Point(800, 1.9, 0), Point(1600, 1.0, 0)]).examples < 400
+
+
+@pytest.mark.parametrize(
+    ("loss", "trained"),
+    [(2.5, [4, 3, 2]), (-1, [4, 3, 2, 1, 0]), (5.5, [4, 5, 6]), (99, [4, 5, 6, 7, 8]), (4, [4, 5])],
+)
+def test_only_the_sizes_that_lead_to_the_loss_are_trained(loss, trained):
+    asked = []
+    curve = bracket(loss, 64 << 8, lambda k: asked.append(k) or Point(64 << 8 >> k, k, 0))
+    assert asked == trained
+    assert [point.loss for point in curve] == sorted(trained, reverse=True)
+
+
+def test_tuning_goes_on_until_the_best_rate_has_worse_ones_on_both_sides():
+    assert untried({}, guess=0.0045) == [0.002, 0.004, 0.008]
+    assert untried({0.002: 3, 0.004: 2, 0.008: 1}, 0) == [0.016]
+    assert untried({0.002: math.inf, 0.004: math.inf, 0.008: math.inf}, 0) == [0.001]
+    assert untried({0.002: 3, 0.004: 2, 0.008: math.inf}, 0) == []
+
+
+def test_a_reference_is_what_peft_and_torchs_adamw_give(tmp_path):
+    base, method, rate = BaseModel(SMALL_MODEL), pooled.Method(weight_decay=0.5), 0.002
+    lessons, tests = (encoded(Encoder(SMALL_MODEL), examples("flip", 128, seed)) for seed in (0, 1))
+    export_peft(pooled.new_adapter(base.config, method), base.config, tmp_path)
+    model = PeftModel.from_pretrained(load_model(SMALL_MODEL), tmp_path, is_trainable=True)
+    weights = [weight for weight in model.parameters() if weight.requires_grad]
+    optimizer = torch.optim.AdamW(weights, betas=method.betas, weight_decay=method.weight_decay)
+    batches = np.array_split(np.arange(128), -(-128 // method.batch(128)))
+    for step, rows in enumerate(batches):
+        torch.nn.functional.cross_entropy(*answer_logits(model, [lessons[row] for row in rows])).backward()
+        torch.nn.utils.clip_grad_norm_(weights, method.clip)
+        optimizer.param_groups[0]["lr"] = rate * method.schedule(step, len(batches))
+        optimizer.step()
+        optimizer.zero_grad()
+    theirs, data = quality(model, tests).loss, (Corpus.of(lessons), np.arange(128), Corpus.of(tests))
+    assert theirs < quality(load_model(SMALL_MODEL), tests).loss - 3
+
+    exact, rounded = (pooled.Training(base, method, rate, workers=2, exact=exact) for exact in (True, False))
+    pooled.run_trainings([exact, rounded], *data)
+    assert exact.loss == pytest.approx(theirs, abs=1e-3)
+    assert rounded.loss == pytest.approx(theirs, abs=0.02)
+    assert pooled.train(base, method, [1e30], *data) == [math.inf]
+    assert pooled.train(base, method._replace(optimizer="muon"), [4 * rate], *data)[0] < theirs + 0.5
 
 
 def test_quality_agrees_with_transformers_own_loss_and_greedy_decoding():
@@ -62,41 +115,51 @@ def test_pools_follow_a_drift_between_tasks_that_share_their_prompts(tmp_path):
     with (tmp_path / "data/a/night-2.jsonl").open("ab") as file:
         file.write(b'\n\xff\n[1]\n{"prompt": "a", "completion": 7}\n{"prompt')
     truth = Truth(tmp_path, Encoder(SMALL_MODEL))
-    assert {task: sorted(pool) for task, pool in truth.pooled(1).items()} == {
-        "flip": sorted(before),
-        "echo": sorted(after),
-    }
-    assert sorted(truth.pooled(2)["echo"]) == sorted(after + later)
-    assert len(truth.pooled(2, sample=20)["echo"]) == 20
+    tokens = partial(encoded, Encoder(SMALL_MODEL))
+    assert list(map(truth.gathered, truth.days)) == [
+        {"flip": tokens(before), "echo": tokens(after)},
+        {"echo": tokens(later)},
+        {"flip": []},
+    ]
+    nights = {1: {"a": {"examples_merged": 42}}, 2: {"a": {"examples_merged": 3}}}
+    assert merged_by_task(truth, nights, 1) == {"flip": 13, "echo": 29}
+    assert merged_by_task(truth, nights, 2) == {"flip": 13, "echo": 32}
 
 
-def test_a_run_is_scored_by_the_cluster_of_most_of_the_tasks_devices(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-    monkeypatch.setattr(references, "RATES", (0.0001, 0.01))
-    workload, run, homes = tmp_path / "workload", tmp_path / "run", {"a": "good", "b": "good", "c": "stray"}
-    write(workload / "heldout/flip.jsonl", examples("flip", 100, "heldout"))
-    for device in homes:
-        write(workload / f"data/{device}/night-1.jsonl", examples("flip", 1000, device))
-    (workload / "truth.csv").write_text(
-        "id,night,first_task,last_task\n" + "".join(f"{d},1,flip,flip\n" for d in homes)
-    )
-    lessons = encoded(Encoder(SMALL_MODEL), examples("flip", 3000, "fleet"))
-    references.train(SMALL_MODEL, lessons, 0.01).save_pretrained(run / "adapters/night-1/good")
+def test_a_night_that_learns_from_a_quarter_of_its_examples_has_that_efficiency(tmp_path, monkeypatch):
+    workload, run, cache = tmp_path / "workload", tmp_path / "run", tmp_path / "cache"
+    options = "--devices 3 --examples 300 --tasks route --instruction none --heldout 100"
+    assert CliRunner().invoke(main, ["workload", str(workload), *options.split()]).exit_code == 0
+    base = BaseModel(SMALL_MODEL)
+    references = References(workload, base, pooled.Method(), tmp_path / "other cache", print)
+    quarter, total = references.point("route", 2), references.examples("route")
+    devices = {f"k0000{row}": {"cluster": home, "examples_merged": total // 3} for row, home in enumerate("aab")}
+    export_peft(pooled.new_adapter(base.config, pooled.Method()), base.config, run / "adapters/night-1/a")
     (run / "base").symlink_to(SMALL_MODEL)
-    devices = {device: {"cluster": cluster} for device, cluster in homes.items()}
     report = {"workload": str(workload), "nights": [{"night": 1, "devices": devices}]}
     (run / "report.json").write_text(json.dumps(report))
 
-    printed = json.loads(CliRunner().invoke(commands.score, [str(run), "--json"], catch_exceptions=False).stdout)
-    assert printed == json.loads((run / "score.json").read_text())
-    flip = printed["nights"][0]["tasks"]["flip"]
-    assert (flip["cluster"], flip["devices_in_cluster"], flip["pooled_examples"]) == ("good", 2, 3000)
-    assert flip["central"]["rate"] == 0.01
-    assert flip["central"]["loss"] + 0.3 < flip["blind"]["loss"] < flip["base"]["loss"]
-    assert flip["gain"] > 0.9 and flip["ours"]["exact_match"] > 0.9 > flip["blind"]["exact_match"]
+    def score(*options):
+        return CliRunner().invoke(main, ["score", str(run), "--cache", str(cache), *options]).stdout
 
-    monkeypatch.setattr(subprocess, "run", None)  # the references are cached by now
-    assert "flip" in CliRunner().invoke(commands.score, [str(run)], catch_exceptions=False).stdout
+    untrained = json.loads(score("--json"))["nights"][0]["tasks"]["route"]
+    heldout = encoded(Encoder(SMALL_MODEL), references.truth.heldout["route"])
+    assert untrained["loss"] == pytest.approx(quality(load_model(SMALL_MODEL), heldout).loss, abs=1e-3)
+    assert (untrained["cluster"], untrained["devices_in_cluster"], untrained["efficiency"]) == ("a", 2, 0)
+
+    monkeypatch.setattr(pooled, "heldout_loss", lambda *_: quarter.loss + 1e-3)
+    printed = json.loads(score("--json"))
+    assert printed == json.loads((run / "score.json").read_text())
+    route = printed["nights"][0]["tasks"]["route"]
+    assert (route["efficiency"], route["basis"]) == (pytest.approx(0.25, abs=0.02), "interpolated")
+
+    monkeypatch.setattr(pooled, "train", None)  # the references are cached by now, under their content
+    moved = workload.rename(tmp_path / "moved")
+    assert f"{route['efficiency']:.0%}" in score("--workload", str(moved))
+    arguments = ["references", str(moved), "--halvings", "2", "--cache", str(cache)]
+    assert f"{total // 4} examples" in CliRunner().invoke(main, arguments).stdout
+    (moved / "data/k00000/night-1.jsonl").unlink()
+    assert isinstance(CliRunner().invoke(main, arguments).exception, TypeError)
 
 
 def test_a_folder_that_is_no_run_is_refused(tmp_path):

@@ -1,9 +1,15 @@
 """The commands that judge a run: its promises, what it learned, and what leaks."""
 
 import json
+import os
+from functools import partial
+from itertools import product
 from pathlib import Path
+from typing import Any
 
 import click
+
+from fleettune.errors import UserError
 
 
 @click.command()
@@ -27,24 +33,93 @@ def audit(run: Path, as_json: bool) -> None:
     raise SystemExit(int(any(verdict.breaches for verdict in verdicts)))
 
 
+_cache = click.option(
+    "--cache", type=click.Path(path_type=Path), help="Where references are kept.  [default: in ~/.cache/fleettune]"
+)
+_optimizer = click.option(
+    "--optimizer", type=click.Choice(["adamw", "muon"]), default="adamw", show_default=True, help="Of the references."
+)
+
+
 @click.command()
 @click.argument("run", type=click.Path(path_type=Path))
 @click.option("--workload", type=click.Path(path_type=Path), help="Where the run's workload is, if it has moved.")
 @click.option("--night", type=click.IntRange(min=1), help="Score only this night.")
-@click.option("--sample", type=click.IntRange(min=1), help="Train the references on at most this many examples a task.")
+@click.option("--losses-only", is_flag=True, help="Train no reference, and give no efficiency.")
+@_optimizer
+@_cache
 @click.option("--json", "as_json", is_flag=True, help="Print what is written to RUN/score.json.")
-def score(run: Path, workload: Path | None, night: int | None, sample: int | None, as_json: bool) -> None:
-    """Compare each task's adapter in RUN with training in one place.
+def score(
+    run: Path,
+    workload: Path | None,
+    night: int | None,
+    losses_only: bool,
+    optimizer: str,
+    cache: Path | None,
+    as_json: bool,
+) -> None:
+    """Give the held-out loss and the data efficiency of each task in RUN, after each night.
 
-    Central is PEFT on the task's pooled examples of all nights so far, and blind is the same with the prompts shuffled.
-    The gain is (blind - ours) / (blind - central), and a loss within 0.02 of central's counts as full.
-
-    The references take six passes over the examples, on all usable cores. They are kept in ~/.cache/fleettune.
+    Data efficiency is the examples that pooled LoRA of the same rank needs to reach that loss, over the examples that
+    the fleet has merged. The pooled references are trained as they are needed, on all usable cores, and cached.
     """
+    references_for = _references_for(optimizer, cache)
     from fleettune.audit.score import score_run, table
 
-    result = score_run(run, workload, night, sample)
+    result = score_run(run, workload, night, references_for, losses_only)
     click.echo(json.dumps(result) if as_json else table(result))
+
+
+@click.command()
+@click.argument("workload", type=click.Path(path_type=Path))
+@click.option("--model", type=click.Path(path_type=Path), help="A model's folder.  [default: the small model]")
+@click.option("--rank", type=click.IntRange(min=1), default=32, show_default=True)
+@click.option("--task", "tasks", multiple=True, help="[default: each in turn]")
+@click.option(
+    "--halvings", type=click.IntRange(min=0), multiple=True, help="2 is a quarter of the data.  [default: 4 down to 0]"
+)
+@click.option("--rate", "rates", type=float, multiple=True, help="Only this rate, of 0.001 x 2^n.  [default: tune it]")
+@_optimizer
+@_cache
+def references(
+    workload: Path,
+    model: Path | None,
+    rank: int,
+    tasks: tuple[str, ...],
+    halvings: tuple[int, ...],
+    rates: tuple[float, ...],
+    optimizer: str,
+    cache: Path | None,
+) -> None:
+    """Train the pooled references of WORKLOAD ahead of `fleettune score`, and print their held-out losses.
+
+    To share the work out, give each machine its own --task, --halvings or --rate, and copy their caches into one.
+    """
+    references_for = _references_for(optimizer, cache)
+    from fleettune.audit.efficiency import FIRST_HALVINGS
+    from fleettune.audit.references import RATES
+    from fleettune.model.base import SMALL_MODEL, BaseModel
+
+    if not set(rates) <= set(RATES):
+        raise UserError(f"Choose each --rate from {', '.join(map(str, RATES))}.")
+    kept = references_for(workload, BaseModel(model or SMALL_MODEL), rank)
+    if not set(tasks) <= kept.heldout.keys():
+        raise UserError(f"Choose each --task from {', '.join(kept.heldout)}.")
+    for task, halving in product(tasks or kept.heldout, halvings or range(FIRST_HALVINGS, -1, -1)):
+        for rate, loss in kept.train(task, halving, rates or [kept.point(task, halving).rate]).items():
+            click.echo(f"{task:<14}{kept.examples(task) >> halving:>12,} examples  loss {loss:.4f}  rate {rate}")
+
+
+def _references_for(optimizer: str, cache: Path | None) -> Any:
+    """Call it before numpy is imported: each core has a process of its own, so none needs threads."""
+    os.environ |= {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
+    from fleettune.audit.pooled import Method
+    from fleettune.audit.references import References, default_cache
+
+    say = partial(click.echo, err=True)
+    return lambda workload, base, rank: References(
+        workload, base, Method(rank, optimizer), cache or default_cache(), say
+    )
 
 
 @click.command(context_settings={"show_default": True})

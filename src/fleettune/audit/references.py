@@ -1,134 +1,146 @@
-"""What PEFT learns from a task's examples in one place: *central*, and *blind* with the prompts shuffled.
+"""A workload's references: pooled training on 1, 1/2, 1/4, ... of each task's data, each size at its best rate.
 
-Each training runs in a process of its own, and its result is cached under a hash of all that it depends on.
+Every training leaves one small file, in a folder named by a hash of all that it depends on. So machines can share out
+the work, and merge their caches by copying.
 """
 
 import hashlib
 import json
+import math
+import multiprocessing
 import os
-import random
-import subprocess
-import sys
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Collection, Iterable, Mapping
+from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
 
-import torch
-from peft import LoraConfig, get_peft_model
+import numpy as np
 
-from fleettune.audit.heldout import Quality, answer_logits, load_model, quality, similar_lengths
-from fleettune.audit.truth import Example, encoded
+from fleettune.audit import pooled
+from fleettune.audit.efficiency import Point
+from fleettune.audit.truth import Day, Truth, encoded
+from fleettune.audit.whole_model import Corpus
 from fleettune.errors import UserError
-from fleettune.model.tokens import Encoded, Encoder
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.base import BaseModel
+from fleettune.model.tokens import Encoder
 
-RATES = (0.002, 0.005, 0.01)
-RANK, ALPHA, BATCH = 16, 32, 64
-
-
-class TaskExamples(NamedTuple):
-    pooled: Sequence[Example]  # in the order in which to train them
-    heldout: Sequence[Example]
+RATES = tuple(0.001 * 2.0**power for power in range(-6, 8))
+FIRST_RATE = 0.008
+"""Where tuning starts on a model 128 wide, if no neighbouring size is known. Wider models start lower."""
 
 
-class Reference(NamedTuple):
-    loss: float
-    exact_match: float
-    rate: float  # the best of RATES
+def untried(losses: Mapping[float, float], guess: float) -> list[float]:
+    """The rates to train next. None once both neighbours of the best have been tried."""
+    if not losses:
+        best = min(RATES, key=lambda rate: abs(math.log(rate / guess)))
+    else:
+        best = min(losses, key=lambda rate: (losses[rate], rate))  # the lowest, if all diverged
+    index = RATES.index(best)
+    return [rate for rate in RATES[max(0, index - 1) : index + 2] if rate not in losses]
 
 
-class References(NamedTuple):
-    central: Reference
-    blind: Reference
+def default_cache() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fleettune" / "references"
 
 
-class _Training(NamedTuple):
-    examples: list[Encoded]
-    heldout: list[Encoded]
-    rate: float
+class References:
+    def __init__(
+        self, workload: Path, base: BaseModel, method: pooled.Method, cache: Path, say: Callable[[str], None]
+    ) -> None:
+        self._base, self.method, self._say = base, method, say
+        self._encoder = Encoder(base.folder)
+        self.truth = Truth(workload, self._encoder)
+        self._pools: dict[str, Corpus] = {}
+        model = [
+            base.folder / "config.json",
+            base.folder / "tokenizer.json",
+            *sorted(base.folder.glob("*.safetensors")),
+        ]
+        heldout = [workload / "heldout" / f"{task}.jsonl" for task in self.truth.heldout]
+        files = [*model, workload / "truth.csv", *heldout, *map(self.truth.file, self.truth.days)]
+        self._folder = cache / _digest(repr((method, self._encoder.limit)), files)
+
+    @cached_property
+    def heldout(self) -> dict[str, Corpus]:
+        return {task: Corpus.of(encoded(self._encoder, examples)) for task, examples in self.truth.heldout.items()}
+
+    def examples(self, task: str) -> int:
+        """The usable ones of all nights."""
+        return int(self._kept(task, "examples", lambda: len(self._pool(task))))
+
+    def base_loss(self, task: str) -> float:
+        nothing = initial_adapter(self._base.config, self.method.rank)
+        return self._kept(task, "base", lambda: pooled.heldout_loss(self._base, nothing, self.heldout[task]))
+
+    def point(self, task: str, halvings: int) -> Point:
+        while rates := untried(self._losses(task, halvings), self._guess(task, halvings)):
+            self.train(task, halvings, rates)
+        loss, rate = min((loss, rate) for rate, loss in self._losses(task, halvings).items())
+        if loss == math.inf:
+            raise UserError(f"Pooled training on {task} diverged at every rate: check the model's weights.")
+        return Point(self.examples(task) >> halvings, loss, rate)
+
+    def train(self, task: str, halvings: int, rates: Collection[float]) -> dict[float, float]:
+        """The held-out loss at each rate. Each size's examples include the smaller's."""
+        if missing := [rate for rate in rates if rate not in self._losses(task, halvings)]:
+            pool = self._pool(task)
+            rows = np.random.default_rng(0).permutation(len(pool))[: len(pool) >> halvings]
+            if not len(rows):
+                raise UserError(f"{task} has only {len(pool)} usable examples: ask for fewer halvings.")
+            self._say(f"{task}: training on {len(rows):,} examples at {', '.join(map(str, missing))}")
+            losses = pooled.train(self._base, self.method, missing, pool, rows, self.heldout[task])
+            for rate, loss in zip(missing, losses, strict=True):
+                self._keep(task, f"{halvings}-{rate}", loss)
+        return {rate: self._losses(task, halvings)[rate] for rate in rates}
+
+    def _losses(self, task: str, halvings: int) -> dict[float, float]:
+        paths = {rate: self._folder / task / f"{halvings}-{rate}" for rate in RATES}
+        return {rate: float(path.read_text()) for rate, path in paths.items() if path.exists()}
+
+    def _guess(self, task: str, halvings: int) -> float:
+        for distance in (1, -1, 2, -2, 3, -3):
+            if losses := self._losses(task, halvings + distance):
+                return min(losses, key=losses.__getitem__)
+        return FIRST_RATE * 128 / self._base.config.width
+
+    def _pool(self, task: str) -> Corpus:
+        if task not in self._pools:
+            days = [day for day in self.truth.days if task in (day.first_task, day.last_task)]
+            with multiprocessing.get_context("fork").Pool(pooled.cores(), _adopt, (self.truth, task)) as workers:
+                self._pools[task] = Corpus.joined(workers.map(_tokenized, days))
+        return self._pools[task]
+
+    def _kept(self, task: str, name: str, compute: Callable[[], float]) -> float:
+        if not (path := self._folder / task / name).exists():
+            self._keep(task, name, compute())
+        return float(path.read_text())
+
+    def _keep(self, task: str, name: str, value: float) -> None:
+        draft = self._folder / task / f"draft-{os.getpid()}"
+        try:
+            draft.parent.mkdir(parents=True, exist_ok=True)
+            draft.write_text(f"{value}\n")
+            draft.replace(draft.with_name(name))
+        except OSError as error:
+            raise UserError(f"Cannot write {draft.parent} ({error.strerror}): name another --cache.") from error
 
 
-def references(base: Path, tasks: Mapping[str, TaskExamples]) -> dict[str, References]:
-    """Uses all the cores that this process may."""
-    encoder = Encoder(base)
-    trainings: dict[tuple[str, str, float], _Training] = {}
-    for task, (pooled, heldout) in tasks.items():
-        tests = encoded(encoder, heldout)
-        for kind, examples in (("central", pooled), ("blind", with_shuffled_prompts(pooled))):
-            lessons = encoded(encoder, examples)
-            trainings |= {(task, kind, rate): _Training(lessons, tests, rate) for rate in RATES}
-    results = dict(zip(trainings, _run_all(base, list(trainings.values())), strict=True))
-
-    def best(task: str, kind: str) -> Reference:
-        return min(Reference(*results[task, kind, rate], rate) for rate in RATES)
-
-    return {task: References(best(task, "central"), best(task, "blind")) for task in tasks}
+def _digest(settings: str, files: Iterable[Path]) -> str:
+    digests = [settings]
+    for path in files:
+        with path.open("rb") if path.is_file() else Path(os.devnull).open("rb") as file:
+            digests.append(hashlib.file_digest(file, "sha256").hexdigest())
+    return hashlib.sha256(json.dumps(digests).encode()).hexdigest()[:24]
 
 
-def with_shuffled_prompts(examples: Sequence[Example]) -> list[Example]:
-    prompts = [example.prompt for example in examples]
-    random.Random(1).shuffle(prompts)
-    return [Example(prompt, example.completion) for prompt, example in zip(prompts, examples, strict=True)]
+_job: tuple[Truth, str]  # in a tokenizing process, which inherits it
 
 
-def train(base: Path, examples: Sequence[Encoded], rate: float) -> torch.nn.Module:
-    """One pass of AdamW, at a rate that falls in a line to zero."""
-    torch.manual_seed(0)
-    model = get_peft_model(load_model(base), LoraConfig(r=RANK, lora_alpha=ALPHA, target_modules="all-linear"))
-    optimizer = torch.optim.AdamW([weight for weight in model.parameters() if weight.requires_grad], rate, fused=True)
-    for start in range(0, len(examples), BATCH):
-        batch = examples[start : start + BATCH]
-        answer_tokens = sum(example.answer for example in batch)
-        for group in similar_lengths(batch):
-            loss = torch.nn.functional.cross_entropy(*answer_logits(model, group), reduction="sum")
-            (loss / answer_tokens).backward()
-        optimizer.param_groups[0]["lr"] = rate * (1 - start / len(examples))
-        optimizer.step()
-        optimizer.zero_grad()
-    return model
+def _adopt(truth: Truth, task: str) -> None:
+    global _job
+    _job = truth, task
 
 
-def _run_all(base: Path, trainings: Sequence[_Training]) -> list[Quality]:
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fleettune" / "references"
-    cache.mkdir(parents=True, exist_ok=True)
-    setting = _digest_of_setting(base)
-    paths = [cache / hashlib.sha256(setting + json.dumps(training).encode()).hexdigest() for training in trainings]
-    missing = {path: training for path, training in zip(paths, trainings, strict=True) if not path.exists()}
-    cores = len(os.sched_getaffinity(0))
-
-    def run(path: Path) -> None:
-        # Threads that spin while they wait make a training many times slower on cores that others use too.
-        threads = {"OMP_NUM_THREADS": str(max(1, cores // len(missing))), "OMP_WAIT_POLICY": "PASSIVE"}
-        worker = subprocess.run(
-            [sys.executable, "-m", __name__, base],
-            input=json.dumps(missing[path]).encode(),
-            env=threads | os.environ,
-            stdout=subprocess.PIPE,
-        )
-        if worker.returncode:
-            raise UserError("Training a reference failed: if memory ran out, use fewer cores or a smaller --sample.")
-        draft = path.with_suffix(f".{os.getpid()}")
-        draft.write_bytes(worker.stdout)
-        draft.replace(path)
-
-    with ThreadPoolExecutor(cores) as pool:
-        list(pool.map(run, sorted(missing, key=lambda path: -len(missing[path].examples))))
-    return [Quality(*json.loads(path.read_bytes())) for path in paths]
-
-
-def _digest_of_setting(base: Path) -> bytes:
-    digest = hashlib.sha256(repr((RANK, ALPHA, BATCH)).encode())
-    for path in [base / "config.json", *sorted(base.glob("*.safetensors"))]:
-        with path.open("rb") as file:
-            digest.update(hashlib.file_digest(file, "sha256").digest())
-    return digest.digest()
-
-
-def _work(base: Path) -> None:
-    examples, heldout, rate = json.load(sys.stdin)
-    model = train(base, [Encoded(*example) for example in examples], rate)
-    json.dump(quality(model, [Encoded(*example) for example in heldout]), sys.stdout)
-
-
-if __name__ == "__main__":
-    _work(Path(sys.argv[1]))
+def _tokenized(day: Day) -> Corpus:
+    truth, task = _job
+    return Corpus.of(truth.gathered(day)[task])

@@ -3,7 +3,6 @@
 import csv
 import json
 import math
-import random
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
@@ -90,21 +89,15 @@ class Truth:
             placings[task] = Placing(cluster, count, len(clusters))
         return placings
 
-    def pooled(self, night: int, sample: int | None = None) -> dict[str, list[Example]]:
-        """Each task's usable examples of all nights up to this one, in a seeded order; at most `sample` of each."""
-        days = [day for day in self.days if day.night <= night]
-        random.Random(0).shuffle(days)
-        pools: dict[str, list[Example]] = defaultdict(list)
-        enough = math.inf if sample is None else 10 * sample  # so that a sample spans many devices
-        for day in days:
-            if min(len(pools[day.first_task]), len(pools[day.last_task])) < enough:
-                examples = self._usable(self._workload / "data" / day.device / f"night-{day.night}.jsonl")
-                change = self._change_of_task(examples, day)
-                pools[day.first_task] += examples[:change]
-                pools[day.last_task] += examples[change:]
-        for pool in pools.values():
-            random.Random(0).shuffle(pool)
-        return {task: pool[:sample] for task, pool in pools.items()}
+    def gathered(self, day: Day) -> dict[str, list[Encoded]]:
+        """A device's usable examples of one night, by task."""
+        usable = [(each, ids) for each in read_examples(self.file(day)) if (ids := self._encoder.encode(*each))]
+        change = self._change_of_task([example for example, _ in usable], day)
+        tokens = [ids for _, ids in usable]
+        return {day.first_task: tokens[:change], day.last_task: tokens[change:]}
+
+    def file(self, day: Day) -> Path:
+        return self._workload / "data" / day.device / f"night-{day.night}.jsonl"
 
     def _usable(self, path: Path) -> list[Example]:
         return [example for example in read_examples(path) if self._encoder.encode(*example)]

@@ -1,0 +1,83 @@
+"""The whole model with one adapter in one process, on the product's kernels. A test holds it to PEFT."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from fleettune.model import kernels
+from fleettune.model.arrays import Adapter, Floats, Indices
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Batch
+from fleettune.model.kernels.interface import Norm
+from fleettune.model.kernels.portable import rms_norm, rms_norm_gradient
+from fleettune.model.projection import Start
+from fleettune.model.stack import Stack
+from fleettune.model.tokens import Encoded
+
+TOKENS_AT_ONCE = 512
+
+
+@dataclass(frozen=True)
+class Corpus:
+    """Examples as three flat arrays, since there may be millions."""
+
+    ids: np.ndarray
+    lengths: np.ndarray
+    answers: np.ndarray
+
+    @classmethod
+    def of(cls, examples: Sequence[Encoded]) -> "Corpus":
+        ids = [token for example in examples for token in example.ids]
+        columns = ids, [len(example.ids) for example in examples], [example.answer for example in examples]
+        return cls(*(np.array(column, np.int32) for column in columns))
+
+    @classmethod
+    def joined(cls, parts: Sequence["Corpus"]) -> "Corpus":
+        columns = zip(*((part.ids, part.lengths, part.answers) for part in parts), strict=True)
+        return cls(*map(np.concatenate, columns))
+
+    def __len__(self) -> int:
+        return len(self.lengths)
+
+    @cached_property
+    def _starts(self) -> Indices:
+        return np.cumsum(self.lengths, dtype=np.int64) - self.lengths
+
+    def batches(self, rows: Indices) -> Iterator[Batch]:
+        """These examples, in pieces that stay in a core's cache."""
+        count = min(len(rows), -(-int(self.lengths[rows].sum()) // TOKENS_AT_ONCE))
+        for piece in np.array_split(rows, count) if count else ():
+            yield Batch.of([(self.ids[self._starts[row] :][: self.lengths[row]], self.answers[row]) for row in piece])
+
+
+class WholeModel:
+    """Losses and gradients are summed over answer tokens, so that those of a batch's pieces add up."""
+
+    def __init__(self, base: BaseModel, adapter: Adapter, exact: bool = True) -> None:
+        self._base, self._run = base, kernels.for_model(base.config, exact)
+        self._norm = Norm(base.final_norm, base.config.norm_epsilon)
+        rank = len(adapter[0, "q"].a_RI)
+        self.stack = Stack(Start(base, adapter, rank), range(base.config.layers), self._run)
+
+    def loss(self, corpus: Corpus, rows: Indices) -> float:
+        total = 0.0
+        for batch in corpus.batches(rows):
+            output_AD, _ = self.stack.forward(self._base.embedding.rows(batch.inputs_T), batch.layout, False)
+            total += self._head(output_AD, batch.labels_A)[0]
+        return total
+
+    def gradient(self, corpus: Corpus, rows: Indices) -> Floats:
+        """Laid out as `stack.parameters`."""
+        total = np.zeros_like(self.stack.parameters)
+        for batch in corpus.batches(rows):
+            output_AD, graphs = self.stack.forward(self._base.embedding.rows(batch.inputs_T), batch.layout)
+            gradient_AD = rms_norm_gradient(output_AD, self._norm, self._head(output_AD, batch.labels_A)[1])
+            total += self.stack.backward(graphs, gradient_AD)[1]
+        return total
+
+    def _head(self, output_AD: Floats, labels_A: Indices) -> tuple[float, Floats]:
+        normed_AD, label_rows_AD = rms_norm(output_AD, self._norm), self._base.head.rows(labels_A)
+        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
+        return float((log_sum_exp_A - np.vecdot(normed_AD, label_rows_AD)).sum()), mean_row_AD - label_rows_AD
