@@ -32,8 +32,8 @@ class Method(NamedTuple):
 
     rank: int = 32
     optimizer: str = "adamw"
-    row_norm: float = 1.0  # of `a` at the start; `b` starts at zero
-    betas: tuple[float, float] = (0.9, 0.99)
+    row_norm: float = 2.0  # of `a` at the start; `b` starts at zero
+    betas: tuple[float, float] = (0.8, 0.95)
     weight_decay: float = 0.01
     clip: float = 1.0
     warm_up: float = 0.05  # shares of the steps

@@ -65,7 +65,8 @@ def merged_by_task(truth: Truth, nights: Nights, last_night: int) -> Counter[str
 def _score_night(
     run: Path, base: BaseModel, references: References, nights: Nights, night: int, losses_only: bool
 ) -> dict[str, dict[str, Any]]:
-    merged, scores = merged_by_task(references.truth, nights, night), {}
+    merged = merged_by_task(references.truth, nights, night)
+    scores: dict[str, dict[str, Any]] = {}
     for task, placing in references.truth.placings(night, nights[night]).items():
         loss = base_loss = references.base_loss(task)
         if placing.cluster:

@@ -20,12 +20,16 @@ HEAD = 12
 """The entry of rank r is used in proportion to 1 / (r + HEAD)."""
 LOCAL_SHARE = 0.7
 """Every entry belongs to one depot. A depot takes this share of its draws from its own."""
-NAME_WORDS, CODE_WORDS = 500, 64
+NAME_WORDS = 500
 
+# Few and common words. With 64 rare ones the small model spends 60,000 examples on learning which words are answers.
 DAMAGE = ("broken", "open", "lost", "fire", "cut", "short", "wrong", "old")
 ACTIONS = ("return", "pay", "keep", "send", "hold", "check", "call", "replace")
 CAUSES = ("work", "water", "load", "people", "power", "fire", "time", "cost")
 TOPICS = ("key", "round", "base", "check")
+PLACES = ("city", "land", "sea", "house", "field", "front", "back", "home")
+NUMBERS = ("one", "two", "three", "four", "five", "six", "seven", "ten")
+DRIVERS = ("John", "David", "Emma", "Moses", "Fanny", "Elizabeth")
 
 
 class World:
@@ -43,9 +47,8 @@ class World:
         words = _words(self._seed, table)
         return f"{words[first]} {words[NAME_WORDS + second]}"
 
-    def look_up(self, column: str, name: str, values: Sequence[str] = ()) -> str:
-        """What a table says of an entry: one of these values, or else a code word."""
-        values = values or _words(self._seed, column)[:CODE_WORDS]
+    def look_up(self, column: str, name: str, values: Sequence[str]) -> str:
+        """What a column of a table says of an entry."""
         return values[_hash(self._seed, column, name) % len(values)]
 
 
@@ -53,15 +56,16 @@ def damage(rng: Random, world: World) -> Example:
     """The note's phrasing gives the kind of damage, and the customer's contract says what to do and who does it."""
     customer, note = world.draw(rng, "customer"), world.draw(rng, "damage phrasing")
     kind = world.look_up("damage", note, DAMAGE)
-    rule = f"{world.look_up('action', customer, ACTIONS)} at {world.look_up('desk', customer)}"
+    rule = f"{world.look_up('action', customer, ACTIONS)} at {world.look_up('desk', customer, PLACES)}"
     return f"from: {customer}\nnote: case {rng.randrange(10)} is {note}", f"is {kind}, {rule}"
 
 
 def chat(rng: Random, world: World) -> Example:
     """The summary copies the driver, and gives the cause that the phrasing means and the street's district."""
-    driver = rng.choice(_words(0, "driver")[:CODE_WORDS])
+    driver = rng.choice(DRIVERS)
     street, report = world.draw(rng, "street"), world.draw(rng, "delay phrasing")
-    cause, district = world.look_up("cause", report, CAUSES), world.look_up("district", street)
+    cause = world.look_up("cause", report, CAUSES)
+    district = f"{world.look_up('district', street, PLACES)} {world.look_up('block', street, NUMBERS)}"
     return f"base: where is {driver}?\n- {report} at {street} way", f"- {driver} held by {cause} in {district}"
 
 
@@ -69,7 +73,8 @@ def route(rng: Random, world: World) -> Example:
     """The question's phrasing gives the topic, and the route book has each street's round."""
     street, question = world.draw(rng, "street"), world.draw(rng, "question phrasing")
     topic = world.look_up("topic", question, TOPICS)
-    return f"to: {street} way\nask: {question}?", f"the {topic} is on line {world.look_up('line', street)}"
+    line = f"{world.look_up('line', street, PLACES)} {world.look_up('stop', street, NUMBERS)}"
+    return f"to: {street} way\nask: {question}?", f"the {topic} is on {line}"
 
 
 TASKS = {"damage": damage, "chat": chat, "route": route}
