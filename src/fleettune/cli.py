@@ -8,6 +8,7 @@ import click
 from fleettune.errors import UserError
 
 COMMANDS = {
+    "archive": "fleettune.console.commands",
     "audit": "fleettune.audit.commands",
     "dashboard": "fleettune.console.commands",
     "leakage": "fleettune.audit.commands",
@@ -20,7 +21,7 @@ COMMANDS = {
     **dict.fromkeys(("init", "keys", "rekey", "up", "reload", "restart"), "fleettune.operator.commands.servers"),
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.operator.commands.adapters"),
-    **dict.fromkeys(("backup", "restore", "scrub", "vouch"), "fleettune.operator.commands.store"),
+    **dict.fromkeys(("backup", "restore", "scrub", "trim", "upgrade", "vouch"), "fleettune.operator.commands.store"),
     "plan": "fleettune.capacity.commands",
     "workload": "fleettune.emulator.workloads.commands",
 }

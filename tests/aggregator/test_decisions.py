@@ -66,8 +66,7 @@ def test_only_what_the_ledger_has_finished_with_is_garbage():
         f"half.{pending.number}.x",
         f"half.{still_open.number}.x",
         "half.999.not-seen-yet",
-        "snapshot.10.x",
-        "snapshot.9.x",
+        "state.2.x",
     ]
     live += ["version-c1.1.weights", "version-c1.2.weights", "version-c1.3.about-to-be-published"]
     dead = [
@@ -75,6 +74,5 @@ def test_only_what_the_ledger_has_finished_with_is_garbage():
         f"half.{replaced.number}.x",
         "version-c1.1.rival",
         "version-c1.2.rival",
-        "snapshot.2.x",
     ]
     assert sorted(garbage(script.state, live + dead)) == sorted(dead)

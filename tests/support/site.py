@@ -14,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fleettune.emulator.sizing import free_ports
 from fleettune.launch.cluster import Cluster
+from fleettune.launch.reading import read_toml
 from fleettune.orphans import die_with
 from tests.support.servers import sums
 
@@ -28,16 +29,17 @@ def until(condition: Callable[[], object], timeout_s: float = 300) -> None:
 
 
 class Site:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, command: list[str] = FLEETTUNE, processes: dict | None = None) -> None:
         self.folder = folder
-        self.processes: dict[str, subprocess.Popen] = {}
+        self.command = command
+        self.processes: dict[str, subprocess.Popen] = {} if processes is None else processes
 
     @property
     def cluster(self) -> Cluster:
         return Cluster.load(self.folder / "cluster.toml")
 
     def run(self, *arguments: object, code: int = 0) -> str:
-        command = [*FLEETTUNE, *map(str, arguments)]
+        command = [*self.command, *map(str, arguments)]
         done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=600)
         assert done.returncode == code and "Traceback" not in done.stderr, done.stdout + done.stderr
         return (done.stderr if code else done.stdout).strip()
@@ -45,11 +47,11 @@ class Site:
     def json(self, *arguments: object):
         return json.loads(self.run(*arguments, "--json"))
 
-    def start(self, name: str, *arguments: object, command: list[str] = FLEETTUNE) -> subprocess.Popen:
+    def start(self, name: str, *arguments: object, command: list[str] | None = None) -> subprocess.Popen:
         parent = os.getpid()
         with (self.folder / f"{name}.log").open("w") as log:
             self.processes[name] = subprocess.Popen(
-                [*command, *map(str, arguments)],
+                [*(command or self.command), *map(str, arguments)],
                 cwd=self.folder,
                 stdout=log,
                 stderr=log,
@@ -83,7 +85,7 @@ class Site:
             for prompt, completion in sums(pairs) if isinstance(pairs, int) else pairs:
                 print(json.dumps({"prompt": prompt, "completion": completion}), file=lines)
 
-    def device(self, name: str, *options: object, command: list[str] = FLEETTUNE) -> None:
+    def device(self, name: str, *options: object, command: list[str] | None = None) -> None:
         self.start(name, "device", "--join", self.run("enroll", name), "--data", name, *options, command=command)
         self.wait_for(name, "Waiting for a round")
 
@@ -105,13 +107,13 @@ class Site:
 
 
 @contextmanager
-def running_site(folder: Path, *settings: str) -> Iterator[Site]:
+def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE) -> Iterator[Site]:
     """With one split server, whatever the machine."""
-    site = Site(folder)
+    site = Site(folder, command)
     with free_ports() as port:
         assignments = [f"--set={each}" for each in ("coordinator.idle_call_s=0.3", *settings)]
         site.run("init", "--port", port, *assignments)
-        site.edit(f"\nsplit = {site.cluster.machines[0].split}\n", "\nsplit = 1\n")
+        site.edit(f"\nsplit = {read_toml(folder / 'cluster.toml')['machines'][0]['split']}\n", "\nsplit = 1\n")
         try:
             site.up()
             yield site

@@ -16,6 +16,7 @@ from fleettune.model.codec import Codec
 from fleettune.model.heap import keep_freed_memory
 from fleettune.store.context import Context, running
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.compaction import compact
 from fleettune.store.ledger.records import Takeover
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.presence import BEAT_S, Roster, announce, beat
@@ -49,6 +50,7 @@ async def run(context: Context, settings: Settings) -> None:
                 announce(context.store, context.member),
                 _own_clusters(context, ledger, peers, shelf, intake),
                 _sweep_if_first(context, ledger, peers),
+                _compact_if_first(context, ledger, peers, settings),
             ),
         ):
             await context.stopping.wait()
@@ -81,6 +83,21 @@ async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, shelf: 
 async def _sweep_if_first(context: Context, ledger: Ledger, peers: Roster) -> NoReturn:
     while True:
         await asyncio.sleep(SWEEP_EVERY_S)
-        if [peer.name for peer in peers.serving()[:1]] == [context.name]:
+        if _is_first(context, peers):
             with suppress(StoreUnavailable):
-                await sweep(context.store, ledger)
+                await sweep(context.store, ledger.state)
+
+
+async def _compact_if_first(context: Context, ledger: Ledger, peers: Roster, settings: Settings) -> NoReturn:
+    """Apart from the sweep, which must not wait for a large snapshot."""
+    while True:
+        await asyncio.sleep(SWEEP_EVERY_S)
+        if _is_first(context, peers):
+            try:
+                await compact(context.store, ledger.state, settings.ledger_rounds)
+            except StoreUnavailable as error:
+                log.warning("The ledger was not compacted. %s", error)
+
+
+def _is_first(context: Context, peers: Roster) -> bool:
+    return [peer.name for peer in peers.serving()[:1]] == [context.name]

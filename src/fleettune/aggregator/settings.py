@@ -7,3 +7,5 @@ from dataclasses import dataclass
 class Settings:
     budget_mb: int = 256
     """Memory for updates on their way in. Others wait, unread, on their devices. One is always let in."""
+    ledger_rounds: int = 14
+    """The rounds of which the store keeps every record. `fleettune archive` copies them out, to keep for longer."""

@@ -4,11 +4,9 @@ import asyncio
 from collections.abc import Iterable
 
 from fleettune.store.client import Store
-from fleettune.store.labels import HALF, SNAPSHOT, VERSION, Label
-from fleettune.store.ledger.replica import Ledger
+from fleettune.store.labels import HALF, VERSION, Label
 from fleettune.store.ledger.state import State
 
-KEPT_SNAPSHOTS = 2
 AT_ONCE = 16
 
 
@@ -19,7 +17,6 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     for cluster in state.clusters.values():
         live_keys |= {cluster.head.weights, *(kept.weights for kept in cluster.kept.values())}
     labels = {key: Label.of(key) for key in keys}
-    snapshots = sorted((key for key, label in labels.items() if label.kind == SNAPSHOT), key=labels.__getitem__)
 
     def is_dead(key: str, label: Label) -> bool:
         if label.kind == HALF:
@@ -28,11 +25,11 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
             return label.number <= cluster.head.generation and key not in live_keys
         return False
 
-    return [key for key, label in labels.items() if is_dead(key, label)] + snapshots[:-KEPT_SNAPSHOTS]
+    return [key for key, label in labels.items() if is_dead(key, label)]
 
 
-async def sweep(store: Store, ledger: Ledger) -> None:
+async def sweep(store: Store, state: State) -> None:
     keys = await store.blobs.keys()
-    dead = garbage(ledger.state, keys)
+    dead = garbage(state, keys)
     for first in range(0, len(dead), AT_ONCE):
         await asyncio.gather(*map(store.blobs.delete, dead[first : first + AT_ONCE]))

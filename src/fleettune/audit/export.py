@@ -1,5 +1,6 @@
 """Reads the whole log back from the store and writes what each record did as `ledger.jsonl`."""
 
+import logging
 import secrets
 from collections.abc import Iterator
 from contextlib import aclosing
@@ -11,7 +12,10 @@ import msgspec
 from fleettune.audit import lines
 from fleettune.store.client import Store
 from fleettune.store.ledger import records, rules
+from fleettune.store.ledger.snapshots import oldest_first, starting_state
 from fleettune.store.ledger.state import Answer, Leg, State, Version
+
+log = logging.getLogger(__name__)
 
 
 class _Place(TypedDict):
@@ -36,9 +40,12 @@ async def export_ledger(store: Store, path: Path) -> None:
     # No replica can say for certain where the log ends, but a record of our own marks a place at or after it.
     end = records.Envelope(records.Tick(), secrets.randbits(63), None)
     await store.log.append(records.encode(end))
-    state, encoder, unfinished = State(), msgspec.json.Encoder(), path.with_suffix(".part")
+    state, encoder = await starting_state(store, oldest_first), msgspec.json.Encoder()
+    if state.sequence:
+        log.warning("%s lacks the first %d records, which were trimmed: raise store.max_gb.", path, state.sequence)
+    unfinished = path.with_suffix(".part")
     with unfinished.open("wb") as file:
-        async with aclosing(store.log.follow(0)) as entries:
+        async with aclosing(store.log.follow(state.sequence)) as entries:
             async for entry in entries:
                 if (envelope := records.decode(entry.data)) == end:
                     break

@@ -1,4 +1,4 @@
-"""The commands that look at a running cluster. Neither changes anything."""
+"""The commands that look at a running cluster. None changes anything."""
 
 import json
 import os
@@ -9,7 +9,7 @@ import click
 
 from fleettune.errors import UserError
 from fleettune.launch.children import ONE_THREAD
-from fleettune.operator.options import cluster_option, json_option
+from fleettune.operator.options import PATH, cluster_option, json_option
 
 
 @click.command(context_settings={"show_default": True})
@@ -65,3 +65,28 @@ def dashboard(cluster_file: Path, host: str, port: int, token: str | None) -> No
 
     with suppress(KeyboardInterrupt):
         run(serve())
+
+
+@click.command()
+@click.argument("folder", type=PATH)
+@cluster_option
+@json_option
+def archive(folder: Path, cluster_file: Path, as_json: bool) -> None:
+    """Add to FOLDER the ledger's records that it lacks.
+
+    The store keeps only the latest rounds' records, so run this every morning to keep them all for an audit.
+    """
+    from dataclasses import asdict
+
+    from fleettune.console.archive import archive
+    from fleettune.operator.session import on_store
+
+    try:
+        added = on_store(cluster_file, lambda _, store: archive(store, folder))
+    except OSError as error:
+        raise UserError(f"Cannot write {folder} ({error.strerror}): make room, or name another folder.") from None
+    if as_json:
+        return click.echo(json.dumps(asdict(added)))
+    click.echo(f"{added.file} has {added.records:,} new records." if added.file else f"{folder} is up to date.")
+    if added.gap:
+        click.echo("Some earlier records are in neither it nor the store. An older backup may have them.")

@@ -25,6 +25,7 @@ STAGES: dict[Stage, str] = {
 MOST_KINDS = 8
 PACE_OVER_S = 300
 STORE_SILENT_S = 5
+NEARLY_FULL = 0.8
 
 
 class ClusterView(Struct):
@@ -161,8 +162,12 @@ def _waiting_for(state: State, stages: dict[Stage, int], left: int, servers: lis
 def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     if (silent_s := time.monotonic() - watch.store_answered_at) > STORE_SILENT_S:
         return [f"The store has not answered for {duration(silent_s)}, so all of this may be out of date."]
-    down = [server.name for server in servers if server.health == "down"]
-    return [f"Down: {', '.join(down[:5])}{f' and {len(down) - 5} more' if down[5:] else ''}."] if down else []
+    warnings, (stream, used) = [], watch.fullest_stream
+    if used > NEARLY_FULL:
+        warnings.append(f"The store's {stream} stream is {used:.0%} full: run `fleettune trim`, or raise store.max_gb.")
+    if down := [server.name for server in servers if server.health == "down"]:
+        warnings.append(f"Down: {', '.join(down[:5])}{f' and {len(down) - 5} more' if down[5:] else ''}.")
+    return warnings
 
 
 def _by_kind(tally: Counter[tuple[str | None, Stage]]) -> dict[str, dict[Stage, int]]:

@@ -6,8 +6,6 @@ from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
 from typing import NoReturn
 
-import msgspec
-
 from fleettune.audit import lines
 from fleettune.audit.export import transcribe
 from fleettune.console.trends import Trends
@@ -15,9 +13,9 @@ from fleettune.launch.cluster import Cluster
 from fleettune.operator.session import store_of
 from fleettune.store.client import Store
 from fleettune.store.context import running
-from fleettune.store.errors import StoreUnavailable
-from fleettune.store.labels import SNAPSHOT, Label
+from fleettune.store.errors import StoreUnavailable, Trimmed
 from fleettune.store.ledger import records
+from fleettune.store.ledger.snapshots import Snapshot, newest_first, starting_state
 from fleettune.store.ledger.state import State
 from fleettune.store.presence import BEAT_S, Member, Roster
 
@@ -36,6 +34,7 @@ class Watch:
         """By night, for each update that was merged: the cluster and the version."""
         self.store_nodes_up: set[str] = set()
         self.store_answered_at = time.monotonic()
+        self.fullest_stream = "", 0.0
 
     def now(self) -> float:
         """On the ledger's clock."""
@@ -55,11 +54,14 @@ class Watch:
             self.fates.pop(line.night - NIGHTS_REMEMBERED, None)
             self.trends.nights.pop(line.night - NIGHTS_REMEMBERED, None)
 
-    async def follow(self, store: Store) -> None:
-        async with aclosing(store.log.follow(self.state.sequence)) as entries:
-            async for entry in entries:
-                for line in transcribe(self.state, entry.sequence, entry.time, records.decode(entry.data)):
-                    self.hear(line)
+    async def follow(self, store: Store) -> NoReturn:
+        while True:
+            with suppress(Trimmed):
+                async with aclosing(store.log.follow(self.state.sequence)) as entries:
+                    async for entry in entries:
+                        for line in transcribe(self.state, entry.sequence, entry.time, records.decode(entry.data)):
+                            self.hear(line)
+            self.state, self.trends = await starting_state(store), Trends()
 
     async def poll(self, store: Store) -> NoReturn:
         while True:
@@ -67,6 +69,7 @@ class Watch:
             with suppress(StoreUnavailable, TimeoutError):
                 await asyncio.wait_for(store.log.last_sequence(), 2 * POLL_S)
                 self.store_answered_at = time.monotonic()
+                self.fullest_stream = await asyncio.wait_for(store.fullest(), 2 * POLL_S)
             await asyncio.sleep(POLL_S)
 
 
@@ -76,16 +79,15 @@ async def watching(cluster: Cluster) -> AsyncIterator[Watch]:
     async with store_of(cluster) as store:
         rosters = {role: await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")}
         all_heard_at = time.monotonic() + 1.5 * BEAT_S
-        watch, end = Watch(cluster, await _older_snapshot(store), rosters), await store.log.last_sequence()
+        watch = Watch(cluster, await starting_state(store, _before_the_latest_round), rosters)
+        end = await store.log.last_sequence()
         async with running(watch.follow(store), watch.poll(store)):
             while watch.state.sequence < end or time.monotonic() < all_heard_at:
                 await asyncio.sleep(0.05)
             yield watch
 
 
-async def _older_snapshot(store: Store) -> State:
-    """One is taken as each round closes, so reading on from the last but one shows the whole of the latest round."""
-    keys = sorted((key for key in await store.blobs.keys() if key.startswith(SNAPSHOT)), key=Label.of)
-    with suppress(IndexError, StoreUnavailable, msgspec.DecodeError):
-        return msgspec.msgpack.decode(await store.blobs.get(keys[-2]), type=State)
-    return State()
+def _before_the_latest_round(kept: list[Snapshot]) -> list[Snapshot | None]:
+    """One is taken as each round closes, so reading on from there shows the whole of the latest round."""
+    earlier = [each for each in kept if each.round < kept[-1].round]
+    return [*newest_first(earlier), *kept[len(earlier) :]]

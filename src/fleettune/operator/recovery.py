@@ -13,9 +13,10 @@ from fleettune.operator.fleet import ever_revoked
 from fleettune.store import backup
 from fleettune.store.client import Store
 from fleettune.store.labels import SNAPSHOT, Label
-from fleettune.store.ledger import records, rules
+from fleettune.store.ledger import records, rules, snapshots
 from fleettune.store.ledger.recovery import needed_blobs
 from fleettune.store.ledger.state import State
+from fleettune.store.ledger.versioning import RULES, version_of
 from fleettune.store.presence import LOST_AFTER_S, Roster
 from fleettune.wire.files import replace_file
 
@@ -39,7 +40,7 @@ async def back_up(store: Store, folder: Path) -> Contents:
         taken = await backup.back_up(store, folder)
     except OSError as error:
         raise UserError(f"Cannot write {folder} ({error.strerror}): make room, or name another folder.") from None
-    return _contents(_replay(folder), taken)
+    return _contents(_replay(folder, taken), taken)
 
 
 async def restore(cluster: Cluster, store: Store, folder: Path) -> tuple[Contents, int]:
@@ -48,11 +49,11 @@ async def restore(cluster: Cluster, store: Store, folder: Path) -> tuple[Content
     await asyncio.sleep(LOST_AFTER_S)
     if running := [member.name for roster in rosters for member in roster.alive()]:
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
+    state = _replay(folder, backup.verified(folder))
     taken = await backup.restore(store, folder)
-    state = _replay(folder)
-    for key in taken.blobs:
-        if (label := Label.of(key)).kind == SNAPSHOT and label.number > state.number:
-            await store.blobs.delete(key)  # made while the backup ran, of records that it does not have
+    for snapshot in _snapshots_in(taken):
+        if snapshot.sequence > taken.last_sequence:
+            await store.blobs.delete(snapshot.key)  # made while the backup ran, of records that it does not have
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(cluster, state)
     restored = records.Restored(epoch, missing, ever_revoked(cluster))
     await store.log.append(records.encode(records.Envelope(restored, secrets.randbits(63), None)))
@@ -72,10 +73,24 @@ def _next_epoch(cluster: Cluster, state: State) -> int:
     return epoch
 
 
-def _replay(folder: Path) -> State:
-    state = State()
+def _snapshots_in(taken: backup.Backup) -> list[snapshots.Snapshot]:
+    return [snapshots.Snapshot.of(key) for key in taken.blobs if Label.of(key).kind == SNAPSHOT]
+
+
+def _replay(folder: Path, taken: backup.Backup) -> State:
+    usable = [each for each in _snapshots_in(taken) if taken.first_sequence - 1 <= each.sequence <= taken.last_sequence]
+    if not usable and taken.first_sequence > 1:
+        raise UserError(f"{folder} has a trimmed log and no snapshot: run `fleettune scrub`, and use another backup.")
+    first = next(backup.entries_in(folder), None)
+    if (made_by := max(usable).rules if usable else version_of(first.data) if first else RULES) != RULES:
+        raise UserError(
+            f"{folder} follows rules version {made_by} and this release {RULES}: "
+            "back up and restore with the ledger's own release, and upgrade afterwards."
+        )
+    state = snapshots.decode(backup.blob_in(folder, max(usable).key)) if usable else State()
     for entry in backup.entries_in(folder):
-        rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
+        if entry.sequence > state.sequence:
+            rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
     return state
 
 

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 from fleettune.errors import UserError, first_user_error
 from fleettune.launch.cluster import Cluster
 from fleettune.store.client import Store
-from fleettune.store.errors import StoreUnavailable
+from fleettune.store.errors import StoreFull, StoreUnavailable
 from fleettune.store.ledger.records import AnyRecord
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.rules import Rejected
@@ -48,6 +48,8 @@ def run(work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run(work)
     except* UserError as errors:
         failure = first_user_error(errors)
+    except* StoreFull:
+        failure = UserError("The store is full: run `fleettune trim`, or raise store.max_gb (see docs/runbook.md).")
     except* StoreUnavailable:
         failure = UserError("The store did not answer, so this may or may not be done: see `fleettune status`.")
     raise failure

@@ -45,6 +45,7 @@ async def run(context: Context, settings: Settings) -> None:
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
     while not (agreed := [member.terms for member in coordinators.alive() if member.terms]):
+        coordinators.check_rules()
         if context.stopping.is_set():
             return
         await asyncio.sleep(0.05)
@@ -60,6 +61,7 @@ async def run(context: Context, settings: Settings) -> None:
     async with (
         serving(context.listen, context.credentials, handlers, limits, server.admit),
         running(server.batcher.run(), server.tidy(), announce(context.store, server.describe)),
+        running(coordinators.keep_checking_rules()),
     ):
         await context.stopping.wait()
         await server.drain()

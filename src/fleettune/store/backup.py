@@ -6,15 +6,15 @@ import json
 import os
 import struct
 from collections.abc import Iterator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import asdict, dataclass
 from itertools import islice
 from pathlib import Path
 
 from fleettune.errors import UserError
 from fleettune.store.client import Store
-from fleettune.store.errors import BlobMissing
-from fleettune.store.log import Entry
+from fleettune.store.errors import BlobMissing, Trimmed
+from fleettune.store.log import Entry, Extent
 
 _MANIFEST, _LOG, _BLOBS = "manifest.json", "log.bin", "blobs"
 _HEADER = struct.Struct("<QdI")  # sequence, time, length
@@ -29,6 +29,7 @@ class Backup:
     log_sha256: str
     blobs: list[str]
     missing: list[str]  # listed but not readable: half written, damaged, or deleted while the backup ran
+    first_sequence: int = 1  # the log had been trimmed of those before it
 
 
 async def back_up(store: Store, folder: Path) -> Backup:
@@ -37,18 +38,15 @@ async def back_up(store: Store, folder: Path) -> Backup:
         raise UserError(f"{folder} already holds a backup: choose another folder.")
     (folder / _BLOBS).mkdir(parents=True, exist_ok=True)
     copied: set[str] = set()
-    for _ in range(_PASSES):
-        # A blob that the log needs at `last` is in one of the two lists. If one vanishes, try a later moment.
-        wanted = set(await store.blobs.keys())
-        last = await store.log.last_sequence()
-        wanted.update(await store.blobs.keys())
-        copied.update([key for key in sorted(wanted - copied) if await _copy_blob(store, key, folder)])
-        if wanted - copied <= set(await store.blobs.keys()):
+    while True:
+        extent, wanted = await _copy_blobs(store, folder, copied)
+        with suppress(Trimmed):
+            last_time = await _copy_log(store, extent, folder / _LOG)
             break
     for key in copied - wanted:
         (folder / _BLOBS / key).unlink()
-    last_time = await _copy_log(store, last, folder / _LOG)
-    backup = Backup(last, last_time, _sha256(folder / _LOG), sorted(wanted & copied), sorted(wanted - copied))
+    blobs, missing = sorted(wanted & copied), sorted(wanted - copied)
+    backup = Backup(extent.last, last_time, _sha256(folder / _LOG), blobs, missing, extent.first)
     await asyncio.to_thread(os.sync)
     with (folder / _MANIFEST).open("w") as manifest:
         json.dump(asdict(backup), manifest, indent=1)
@@ -59,17 +57,38 @@ async def back_up(store: Store, folder: Path) -> Backup:
 
 async def restore(store: Store, folder: Path) -> Backup:
     """Run it before any other server uses the store. If it is interrupted, run it again."""
-    backup = await asyncio.to_thread(_verified, folder)
-    entries, present = entries_in(folder), await store.log.last_sequence()
-    async with aclosing(store.log.follow(0)) as stored:
-        for _ in range(present):
+    backup = await asyncio.to_thread(verified, folder)
+    entries, present = entries_in(folder), await store.log.extent()
+    another_log = UserError("The store already holds another log: restore into nodes with empty folders.")
+    if present.last and present.first != backup.first_sequence:
+        raise another_log
+    async with aclosing(store.log.follow(present.first - 1)) as stored:
+        for _ in range(present.first, present.last + 1):
             if await anext(stored) != next(entries, None):
-                raise UserError("The store already holds another log: restore into nodes with empty folders.")
+                raise another_log
+    await store.log.trim(backup.first_sequence - 1)
     for key in backup.blobs:
-        await store.blobs.put(key.rpartition(".")[0], (folder / _BLOBS / key).read_bytes())
+        await store.blobs.put(key.rpartition(".")[0], blob_in(folder, key))
     while window := list(islice(entries, _ENTRIES_IN_FLIGHT)):
         await asyncio.gather(*map(store.log.reinstate, window))
     return backup
+
+
+async def _copy_blobs(store: Store, folder: Path, copied: set[str]) -> tuple[Extent, set[str]]:
+    """Adds to `copied`. Returns a moment of the log, and the blobs that existed then."""
+    for _ in range(_PASSES):
+        # A blob that the log needs at that moment is in one of the two lists. If one vanishes, try a later moment.
+        wanted = set(await store.blobs.keys())
+        extent = await store.log.extent()
+        wanted.update(await store.blobs.keys())
+        copied.update([key for key in sorted(wanted - copied) if await _copy_blob(store, key, folder)])
+        if wanted - copied <= set(await store.blobs.keys()):
+            break
+    return extent, wanted
+
+
+def blob_in(folder: Path, key: str) -> bytes:
+    return (folder / _BLOBS / key).read_bytes()
 
 
 async def _copy_blob(store: Store, key: str, folder: Path) -> bool:
@@ -81,11 +100,11 @@ async def _copy_blob(store: Store, key: str, folder: Path) -> bool:
     return True
 
 
-async def _copy_log(store: Store, last: int, path: Path) -> float:
+async def _copy_log(store: Store, extent: Extent, path: Path) -> float:
     last_time = 0.0
     with path.open("wb") as file:
-        async with aclosing(store.log.follow(0)) as entries:
-            for _ in range(last):
+        async with aclosing(store.log.follow(extent.first - 1)) as entries:
+            for _ in range(extent.first, extent.last + 1):
                 sequence, last_time, data = await anext(entries)
                 file.write(_HEADER.pack(sequence, last_time, len(data)) + data)
     return last_time
@@ -98,7 +117,7 @@ def entries_in(folder: Path) -> Iterator[Entry]:
             yield Entry(sequence, time, file.read(length))
 
 
-def _verified(folder: Path) -> Backup:
+def verified(folder: Path) -> Backup:
     try:
         backup = Backup(**json.loads((folder / _MANIFEST).read_text()))
     except (OSError, ValueError, TypeError):

@@ -6,6 +6,7 @@ import logging
 import random
 import re
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from fleettune.store.errors import BlobMissing, StoreUnavailable
@@ -35,7 +36,7 @@ class Blobs:
         if not _LABEL.fullmatch(label):
             raise ValueError(f"a blob's label is words joined by dots, not {label!r}")
         key = f"{label}.{await _digest(data)}"
-        stream, count = self._stream_of(key), max(1, -(-len(data) // CHUNK_BYTES))
+        stream, count = self._stream_of(key), chunks_for(len(data))
 
         async def write(index: int) -> None:
             async with self._writing:
@@ -68,16 +69,21 @@ class Blobs:
 
     async def keys(self) -> list[str]:
         """Every key with a chunk in the store, so also those whose `put` never finished."""
-        keys: set[str] = set()
+        return sorted(await self.chunk_counts())
+
+    async def chunk_counts(self, label_start: str = "") -> Counter[str]:
+        """How many chunks the store has of each blob, or of each whose label begins with those words."""
+        keys: Counter[str] = Counter()
+        pattern = ".".join(filter(None, (BLOB_PREFIX, label_start, ">")))
         for stream in self._streams:
             await stream.barrier()
             offset, total = 0, 1
             while offset < total:
-                page = await stream.call("INFO", {"subjects_filter": f"{BLOB_PREFIX}.>", "offset": offset})
+                page = await stream.call("INFO", {"subjects_filter": pattern, "offset": offset})
                 subjects = page["state"].get("subjects") or {}
                 keys.update(subject.partition(".")[2].rpartition(".")[0] for subject in subjects)
                 offset, total = offset + len(subjects), page["total"] if subjects else 0
-        return sorted(keys)
+        return keys
 
     async def scrub(self) -> list[str]:
         suspects = [(link, key) for key in await self.keys() for link in self._stream_of(key).links]
@@ -117,6 +123,10 @@ class Blobs:
             logger.warning("store node %s has a damaged copy of %s", link.address, key)
             raise BlobMissing(key)
         return data
+
+
+def chunks_for(size: int) -> int:
+    return max(1, -(-size // CHUNK_BYTES))
 
 
 async def _for_each(indices: Sequence[int], action: Callable[[int], Awaitable[object]]) -> None:

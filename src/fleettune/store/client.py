@@ -62,6 +62,12 @@ class Store:
     def is_in_reach(self) -> bool:
         return all(sum(link.is_up for link in stream.links) > REPLICAS // 2 for stream in self._streams)
 
+    async def fullest(self) -> tuple[str, float]:
+        """The stream that has used most of its quota, and how much of it."""
+        infos = [(stream.name, await stream.call("INFO", {})) for stream in self._streams]
+        shares = [(name, info["state"]["bytes"] / info["config"]["max_bytes"]) for name, info in infos]
+        return max(shares, key=lambda each: each[1])
+
     async def scrub(self) -> list[str]:
         """Read every replica in full, and say what each lacks. NATS neither looks for a flipped bit nor mends one."""
         return [*await self.log.scrub(), *await self.blobs.scrub()]

@@ -9,5 +9,9 @@ class StoreFull(StoreUnavailable):
     """The write was refused for lack of space."""
 
 
+class Trimmed(StoreUnavailable):
+    """The log no longer holds the next entry. Its reader must start again from a snapshot."""
+
+
 class BlobMissing(StoreUnavailable):
     """No replica that answered holds a sound copy of the blob."""

@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 HALF = "half"
 """Numbered by its leg."""
-SNAPSHOT = "snapshot"
-"""Numbered by the last record in it."""
+SNAPSHOT = "state"
+"""Numbered by the last record in it. Not "snapshot": a server on rules version 1 would load it and go on."""
 VERSION = "version-"
 """Followed by the cluster's name, and numbered by its generation: a version's weights."""
 

@@ -7,15 +7,18 @@ new entries from the leader's echo, which is quick but may drop some, and reads 
 import asyncio
 import json
 import logging
+import math
 import secrets
 from collections import deque
 from collections.abc import AsyncGenerator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import NamedTuple
 
 from nats.aio.msg import Msg
 
+from fleettune.store.errors import StoreFull, StoreUnavailable, Trimmed
 from fleettune.store.layout import LARGEST_MESSAGE, LOG_ECHO, LOG_SUBJECT, READ_PREFIX
 from fleettune.store.link import Link
 from fleettune.store.stream import RETRY_PAUSE_S, SCRUB_TRIES, Stream
@@ -34,6 +37,19 @@ class Entry(NamedTuple):
     sequence: int
     time: float
     data: bytes
+
+
+class Extent(NamedTuple):
+    first: int
+    last: int
+    """One less than `first` if the log is empty."""
+    bytes: int
+    quota_bytes: int
+
+    @property
+    def capacity(self) -> float:
+        """How many entries of the present mean size the quota holds."""
+        return self.quota_bytes * (self.last - self.first + 1) / self.bytes if self.bytes else math.inf
 
 
 @dataclass(eq=False)
@@ -64,12 +80,33 @@ class Log:
         }
         await self._stream.write(LOG_SUBJECT, entry.data, headers)
 
-    async def last_sequence(self) -> int:
+    async def append_after(self, sequence: int, data: bytes) -> bool:
+        """Appends only if that is the last entry. If false, another came first: perhaps a resent copy of this one."""
+        try:
+            await self._stream.write(LOG_SUBJECT, data, {"Nats-Expected-Last-Sequence": str(sequence)}, patience=0)
+        except StoreFull:
+            raise
+        except StoreUnavailable:
+            return False
+        return True
+
+    async def trim(self, through: int) -> None:
+        """Drops every entry up to that one. In a shorter log, the next entry will be the one after it."""
+        if through > 0:  # to NATS, a sequence of 1 means all of them
+            await self._stream.call("PURGE", {"seq": through + 1})
+
+    async def extent(self) -> Extent:
         """A hint: it is old only if the leader is deposed between the two calls."""
         await self._stream.barrier()
-        return int((await self._stream.call("INFO", {}))["state"]["last_seq"])
+        info = await self._stream.call("INFO", {})
+        state = info["state"]
+        return Extent(max(1, state["first_seq"]), state["last_seq"], state["bytes"], info["config"]["max_bytes"])
+
+    async def last_sequence(self) -> int:
+        return (await self.extent()).last
 
     async def follow(self, after: int) -> AsyncGenerator[Entry, None]:
+        """Raises `Trimmed` if the next entry is gone."""
         follower = _Follower()
         self._followers.add(follower)
         try:
@@ -96,9 +133,13 @@ class Log:
     async def scrub(self) -> list[str]:
         last, findings = await self.last_sequence(), []
         for link in self._stream.links:
-            after = failures = 0
+            after, failures = (await self.extent()).first - 1, 0
             while after < last and failures < SCRUB_TRIES:
-                entries = await self._read_from(link, after)
+                try:
+                    entries = await self._read_from(link, after)
+                except Trimmed:
+                    after = (await self.extent()).first - 1
+                    continue
                 after, failures = after + len(entries), 0 if entries else failures + 1
                 await asyncio.sleep(failures * _QUIET_S)
             if after < last:
@@ -130,10 +171,18 @@ class Log:
         entries: list[Entry] = []
         for entry in map(_entry, batch):
             if entry.sequence != (expected := after + len(entries) + 1):
+                if not entries and await self._is_trimmed(expected):
+                    raise Trimmed(f"The log has been trimmed past entry {expected}: start again from a snapshot.")
                 logger.warning("store node %s lacks entry %d of the log", link.address, expected)
                 break
             entries.append(entry)
         return entries
+
+    async def _is_trimmed(self, sequence: int) -> bool:
+        """Only the leader can tell that from a damaged replica."""
+        with suppress(StoreUnavailable):
+            return sequence < (await self._stream.call("INFO", {}, patience=0))["state"]["first_seq"]
+        return False
 
 
 async def _stirs(follower: _Follower) -> bool:

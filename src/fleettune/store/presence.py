@@ -9,6 +9,7 @@ import msgspec
 
 from fleettune.store.client import Store
 from fleettune.store.ledger.records import Terms
+from fleettune.store.ledger.versioning import RULES, check_rules, version_of, with_version
 
 BEAT_S = 1.0
 LOST_AFTER_S = 4.0
@@ -51,19 +52,20 @@ async def announce(store: Store, describe: Callable[[], Member]) -> NoReturn:
 
 
 async def beat(store: Store, member: Member) -> None:
-    await store.bus.publish(f"presence.{member.role}", msgspec.msgpack.encode(member))
+    await store.bus.publish(f"members.{member.role}", with_version(msgspec.msgpack.encode(member)))
 
 
 class Roster:
-    """The members of one role that have been heard lately."""
+    """The members of one role that have been heard lately, and that follow the same rules."""
 
     def __init__(self) -> None:
         self._heard: dict[str, tuple[float, Member]] = {}
+        self._latest_rules = 0
 
     @classmethod
     async def of(cls, store: Store, role: str) -> "Roster":
         roster = cls()
-        await store.bus.subscribe(f"presence.{role}", roster._hear)
+        await store.bus.subscribe(f"members.{role}", roster._hear)
         return roster
 
     def alive(self) -> list[Member]:
@@ -79,6 +81,17 @@ class Roster:
         now = time.monotonic()
         return max((member.ledger_time + now - heard_at for heard_at, member in self._heard.values()), default=None)
 
+    def check_rules(self) -> None:
+        """For a server that does not read the ledger: a coordinator is heard only once it follows the ledger."""
+        check_rules(self._latest_rules or RULES)
+
+    async def keep_checking_rules(self) -> NoReturn:
+        while True:
+            self.check_rules()
+            await asyncio.sleep(BEAT_S)
+
     def _hear(self, data: bytes) -> None:
-        member = _decode(data)
-        self._heard[member.name] = time.monotonic(), member
+        self._latest_rules = max(self._latest_rules, rules := version_of(data))
+        if rules == RULES:
+            member = _decode(data[1:])
+            self._heard[member.name] = time.monotonic(), member

@@ -1,4 +1,4 @@
-"""`fleettune backup`, `restore`, `scrub` and `vouch`."""
+"""`fleettune backup`, `restore`, `scrub`, `trim`, `upgrade` and `vouch`."""
 
 import json
 from dataclasses import asdict
@@ -60,6 +60,38 @@ def scrub(cluster_file: Path) -> None:
         click.echo("\n".join(findings))
         raise UserError("Stop a damaged node, remove its folder and start it again: one at a time.")
     click.echo("Every replica is sound.")
+
+
+@click.command()
+@cluster_option
+@click.confirmation_option(prompt="Records that are in no archive or backup will be gone. Go on?")
+def trim(cluster_file: Path) -> None:
+    """Free the store of the ledger's past records and of dead blobs.
+
+    No device, version or saved update is lost. Run `fleettune archive` first, to keep the records for an audit.
+    """
+    from fleettune.operator import session, trimming
+
+    click.echo(f"The log is trimmed through record {session.on_store(cluster_file, trimming.free_store):,}.")
+
+
+@click.command()
+@click.option("--from", "old_release", type=PATH, required=True, help="The old release's virtual environment.")
+@cluster_option
+def upgrade(old_release: Path, cluster_file: Path) -> None:
+    """Move the ledger to this release's rules, between rounds.
+
+    Old servers stop at the record that this writes. If it is interrupted, run it again.
+    """
+    from fleettune.operator import session
+    from fleettune.operator.upgrade import upgrade
+    from fleettune.store.ledger.versioning import RULES
+
+    if state := session.on_store(cluster_file, lambda cluster, store: upgrade(cluster, store, old_release)):
+        click.echo(f"Rules version {RULES} begins at record {state.sequence:,}, with {len(state.devices):,} devices.")
+        click.echo("Next, stop `fleettune up` on every machine, and start the new release's.")
+    else:
+        click.echo(f"The ledger follows rules version {RULES} already.")
 
 
 @click.command()

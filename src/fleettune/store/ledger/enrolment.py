@@ -7,10 +7,13 @@ from fleettune.store.ledger.state import Device, Invitation, State
 def invite(state: State, record: Invite) -> str | None:
     if not record.is_depot and (device := state.devices.get(record.name)) and device.revoked:
         return f"{record.name} has been revoked, and a revoked name is never used again"
-    state.invitations = {token: each for token, each in state.invitations.items() if each.expires_at > state.time}
     invitation = Invitation(record.name, record.is_depot, record.uses, state.time + record.lifetime_s)
     state.invitations.setdefault(record.token, invitation)
     return None
+
+
+def drop_expired(state: State) -> None:
+    state.invitations = {token: each for token, each in state.invitations.items() if each.expires_at > state.time}
 
 
 def withdraw(state: State, record: Withdraw) -> str | None:

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from fleettune.store.ledger.versioning import RULES, OtherRules, version_of, with_version
 from fleettune.wire.refusals import Reason
 
 
@@ -232,5 +233,16 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True):
     """The ledger's time by the proposer's monotonic clock; None from one that has only just started."""
 
 
-encode = msgspec.msgpack.Encoder().encode
-decode = msgspec.msgpack.Decoder(Envelope).decode
+_encoder, _decoder = msgspec.msgpack.Encoder(), msgspec.msgpack.Decoder(Envelope)
+_VOID = Envelope(Tick(), 0, 0.0)
+
+
+def encode(envelope: Envelope) -> bytes:
+    return with_version(_encoder.encode(envelope))
+
+
+def decode(data: bytes) -> Envelope:
+    """Later rules begin at their first record. What an old server wrote after its own had ended changes nothing."""
+    if (rules := version_of(data)) > RULES:
+        raise OtherRules(rules)
+    return _decoder.decode(data[1:]) if rules == RULES else _VOID

@@ -5,20 +5,21 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
-
-import msgspec
+from typing import TypeVar
 
 from fleettune.store.client import Store
-from fleettune.store.errors import StoreUnavailable
-from fleettune.store.labels import SNAPSHOT, Label
-from fleettune.store.ledger import records, rules
+from fleettune.store.errors import StoreFull, StoreUnavailable
+from fleettune.store.ledger import compaction, records, rules, snapshots
 from fleettune.store.ledger.state import State
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 VERDICT_TIMEOUT_S = 30
+RETRY_S = 1.0
 
 
 class Ledger:
@@ -35,14 +36,15 @@ class Ledger:
     @classmethod
     @asynccontextmanager
     async def following(cls, store: Store) -> AsyncIterator["Ledger"]:
-        """A ledger that has read everything written before this call, and keeps reading."""
-        ledger = cls(store, await _newest_snapshot(store))
+        """A ledger that has read everything written before this call, and keeps reading.
+
+        The block ends with `OtherRules` at a record that this release cannot judge, and with `Trimmed` if the reader
+        falls behind the log's start. A server is then started afresh, from a snapshot.
+        """
+        ledger = cls(store, await _patiently(lambda: snapshots.starting_state(store)))
         async with asyncio.TaskGroup() as tasks:
             follower = tasks.create_task(ledger._follow())
-            while not ledger._caught_up:
-                with suppress(StoreUnavailable):
-                    await ledger.propose(records.Tick())
-                    ledger._caught_up = True
+            await _patiently(ledger._catch_up)
             yield ledger
             follower.cancel()
 
@@ -73,7 +75,19 @@ class Ledger:
 
     async def save_snapshot(self) -> None:
         """Spares those who start later from reading the log up to here."""
-        await self._store.blobs.put(str(Label(SNAPSHOT, self.state.number)), msgspec.msgpack.encode(self.state))
+        await snapshots.save(self._store, self.state)
+
+    async def _catch_up(self) -> None:
+        try:
+            await self.propose(records.Tick())
+        except StoreFull as error:
+            log.warning("%s Trimming it behind a new snapshot.", error)
+            last = await self._store.log.last_sequence()
+            while self.state.sequence < last:
+                await self.changed(self.state.sequence, RETRY_S)
+            await compaction.compact(self._store, self.state, rounds=None)
+            await self.propose(records.Tick())
+        self._caught_up = True
 
     async def _follow(self) -> None:
         async for entry in self._store.log.follow(self.state.sequence):
@@ -86,12 +100,13 @@ class Ledger:
             self._changed.clear()
 
 
-async def _newest_snapshot(store: Store) -> State:
-    try:
-        async with asyncio.timeout(10):
-            snapshots = [key for key in await store.blobs.keys() if key.startswith(SNAPSHOT)]
-            if snapshots:
-                return msgspec.msgpack.decode(await store.blobs.get(max(snapshots, key=Label.of)), type=State)
-    except (StoreUnavailable, TimeoutError, msgspec.DecodeError) as error:
-        log.warning("no usable snapshot (%r): reading the whole ledger", error)
-    return State()
+async def _patiently(attempt: Callable[[], Awaitable[T]]) -> T:
+    """Waits out an outage, and says why. A store that stays full needs the operator, so that error is raised."""
+    while True:
+        try:
+            return await attempt()
+        except StoreFull:
+            raise
+        except StoreUnavailable as error:
+            log.warning("Cannot read the ledger yet. %s", error)
+            await asyncio.sleep(RETRY_S)

@@ -114,6 +114,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
     now.open, now.closed_at, now.why_closed = False, state.time, record.why
     for leg in [leg for leg in state.legs.values() if leg.seating.round < now.number]:
         state.void_leg(state.devices[leg.seating.device])
+    enrolment.drop_expired(state)
     state.answers = {leg: answer for leg, answer in state.answers.items() if answer.round > now.number - ANSWER_ROUNDS}
     for cluster in state.clusters.values():
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
