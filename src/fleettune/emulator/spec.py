@@ -8,6 +8,7 @@ from typing import Annotated, Literal, Self
 
 from pydantic import BaseModel, ConfigDict, Field, NonNegativeFloat, PositiveFloat, PositiveInt, model_validator
 
+from fleettune.emulator.workloads.fleet import BEHAVIOURS
 from fleettune.errors import UserError
 from fleettune.launch.reading import read_toml, validated
 
@@ -63,7 +64,7 @@ class DeviceSpec(_Checked):
     join_s: NonNegativeFloat = 0.0
     silent_at: Share | None = None
     silent_for_s: NonNegativeFloat | None = None
-    behaviour: Literal["duplicate", "late", "replay", "nan", "huge"] | None = None
+    behaviour: Literal[BEHAVIOURS] | None = None  # type: ignore[valid-type]
 
     lost_acks: float = Field(default=0.0, ge=0, lt=1)
     lost_replies: float = Field(default=0.0, ge=0, lt=1)

@@ -5,7 +5,9 @@ from typing import Any
 
 from fleettune.emulator.cues import Phase
 from fleettune.emulator.devices.links import Setting, Wrapper
+from fleettune.emulator.poisons import POISONS, spoilt
 from fleettune.model.adapter import Factors, pack, unpack
+from fleettune.model.codec import Codec, decode, encode, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import BACKWARD, FORWARD, HAND_IN, OPEN, Call
@@ -13,7 +15,11 @@ from fleettune.wire.link import Link
 from fleettune.wire.refusals import Refused, TryAgain
 from fleettune.wire.tensors import update_codec
 
-HUGE = 1000
+_CARRIERS: dict[str, tuple[Call, str]] = {
+    "activations": (FORWARD, "hidden"),
+    "gradients": (BACKWARD, "gradient"),
+    "factors": (HAND_IN, "factors"),
+}
 
 
 class Duplicate(Wrapper):
@@ -67,23 +73,34 @@ class Replay(Wrapper):
 
 
 class Poisonous(Wrapper):
-    """Spoils the factors of every update, with NaN or by making them huge."""
+    """Spoils all of a device's activations, gradients or factors."""
 
     def __init__(self, inner: Link, setting: Setting, config: ModelConfig) -> None:
         super().__init__(inner, setting)
         self._config = config
+        self._how, what = POISONS[str(setting.spec.behaviour)]
+        self._call, self._field = _CARRIERS[what]
         self._ticket: pb.Ticket | None = None
+        self._noted = False
 
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
         if call is OPEN:
-            self._ticket = pb.Ticket.FromString(request.ticket.body)
-        elif call is HAND_IN and self._ticket is not None:
-            request = pb.HandInRequest.FromString(request.SerializeToString())
-            request.factors = self._spoil(request.factors, self._ticket)
-            self.setting.note(str(self.spec.behaviour))
+            self._ticket, self._noted = pb.Ticket.FromString(request.ticket.body), False
+        elif call is self._call and self._ticket is not None and (honest := getattr(request, self._field)):
+            request = call.request.FromString(request.SerializeToString())
+            spoil = self._spoil_factors if call is HAND_IN else self._spoil_rows
+            setattr(request, self._field, spoil(honest, self._ticket))
+            if not self._noted:
+                self.setting.note(str(self.spec.behaviour))
+                self._noted = True
         return self.inner.call(address, call, request, timeout_s)
 
-    def _spoil(self, factors: bytes, ticket: pb.Ticket) -> bytes:
-        codec, scale = update_codec(ticket.codec), HUGE if self.spec.behaviour == "huge" else float("nan")
-        change = unpack(factors, self._config, range(ticket.cut), 2 * ticket.rank, codec)
-        return pack({key: Factors(a * scale, b * scale) for key, (a, b) in change.items()}, codec)
+    def _spoil_rows(self, data: bytes, ticket: pb.Ticket) -> bytes:
+        codec, width = Codec(ticket.codec), self._config.width
+        rows = decode(data, (len(data) // encoded_size((1, width), codec), width), codec)
+        return encode(spoilt(rows, self._how), codec)
+
+    def _spoil_factors(self, data: bytes, ticket: pb.Ticket) -> bytes:
+        codec = update_codec(ticket.codec)
+        change = unpack(data, self._config, range(ticket.cut), 2 * ticket.rank, codec)
+        return pack({key: Factors(*(spoilt(x, self._how) for x in pair)) for key, pair in change.items()}, codec)

@@ -13,6 +13,7 @@ from fleettune.emulator.devices import behaviours, links, tap
 from fleettune.emulator.devices.board import Board
 from fleettune.emulator.disks import copy_disk
 from fleettune.emulator.meter import status_bytes
+from fleettune.emulator.poisons import POISONS
 from fleettune.emulator.share import Share
 from fleettune.emulator.spec import DeviceSpec
 from fleettune.model.base import BaseModel
@@ -100,7 +101,7 @@ class Life:
                 link = behaviours.Late(link, setting)
             case "replay":
                 link = behaviours.Replay(link, setting)
-            case "nan" | "huge":
+            case poison if poison in POISONS:
                 link = behaviours.Poisonous(link, setting, self.base.config)
         if spec.silent_at is not None:
             link = links.Silent(link, setting)
