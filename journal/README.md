@@ -5,6 +5,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 ## Keeping the promises
 
 - [One log](one-log.md): why the ledger is a single log that every reader judges, and not a key for each fact.
+- [Versions of the rules](rules-versions.md): how to upgrade a ledger, and stop a release that knows nothing of versions.
 - [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node is held back.
 - [The store's client](store-client.md): reading by number, and when to send again.
 - [The audit](audit.md): where its evidence comes from, and how it was made to fail.

@@ -1,10 +1,15 @@
 """Two real releases side by side: the one with rules version 1, and this one."""
 
-import json
 import os
 import signal
 import subprocess
 
+import psutil
+
+from fleettune.launch import old_settings
+from fleettune.launch.cluster import Cluster
+from fleettune.launch.reading import read_toml, validated
+from fleettune.launch.writing import as_toml
 from fleettune.operator.upgrade import NOTICE
 from tests.support.releases import RULES_VERSION_1, check_out
 from tests.support.site import FLEETTUNE, Site, running_site, until
@@ -12,6 +17,10 @@ from tests.support.site import FLEETTUNE, Site, running_site, until
 
 def server_log(site: Site, name: str) -> str:
     return (site.folder / "servers" / name / "server.log").read_text()
+
+
+def is_aggregator(process: psutil.Process) -> bool:
+    return process.cmdline()[-1] == "aggregator-1"
 
 
 def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path):
@@ -34,23 +43,28 @@ def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path)
         old.run("export", "c1", "before")
 
         # Before the upgrade the new release writes nothing, so the old one goes on.
+        machines = read_toml(folder / "cluster.toml")["machines"]
+        (folder / "bare.toml").write_text(as_toml(validated(Cluster, {"machines": machines}, "")))
         for command in (["versions"], ["status"], ["revoke", "a"]):
-            assert "follows rules version 1 and this release 2: run `fleettune upgrade`" in new.run(*command, code=1)
+            refusal = new.run(*command, "--cluster", "bare.toml", code=1)
+            assert "follows rules version 1 and this release 2: run `fleettune upgrade`" in refusal
         assert old.json("versions") == versions and "ended with code" not in old.log("up")
         assert "Cannot run" in new.run("upgrade", "--from", "nowhere", code=1)
 
-        aggregator = json.loads(old.page("aggregator-1", "/health"))["pid"]
+        (aggregator,) = (each.pid for each in psutil.Process(old.processes["up"].pid).children() if is_aggregator(each))
         os.kill(aggregator, signal.SIGSTOP)
         assert "with 2 devices" in new.run("upgrade", "--from", release)
         assert "already" in new.run("upgrade", "--from", release)
         os.kill(aggregator, signal.SIGCONT)
-        for name in ("coordinator-1", "aggregator-1"):  # also when it is started again
-            until(lambda name=name: server_log(old, name).count(NOTICE) >= 2)
-        refused = subprocess.run([*old.command, "revoke", "a"], cwd=folder, capture_output=True, text=True)
+        for name in ("coordinator-1", "aggregator-1"):
+            until(lambda name=name: NOTICE in server_log(old, name) and f"{name} ended with code 1" in old.log("up"))
+        revoking = [*old.command, "revoke", "a", "--cluster", "cluster.toml.old"]
+        refused = subprocess.run(revoking, cwd=folder, capture_output=True, text=True)
         assert refused.returncode and NOTICE in refused.stderr
 
         old.stop("up")
         new.up()
+        assert new.cluster.coordinator.idle_call_s == 0.3
         assert [row["version"] for row in new.json("versions")] == [row["version"] for row in versions]
         new.run("export", "c1", "after")
         before, after = ((folder / name / "adapter_model.safetensors").read_bytes() for name in ("before", "after"))
@@ -71,3 +85,10 @@ def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path)
         new.run("backup", "new-backup")
         new.stop("up"), new.up("--only", "store")
         assert "follows rules version 1" in new.run("restore", "old-backup", code=1)
+
+
+def test_only_chosen_and_fixed_settings_are_carried_over_under_their_new_names(monkeypatch):
+    monkeypatch.setitem(old_settings.RENAMED, "store.old_gb", "store.max_gb")
+    written = {"token_limit": 192, "data": "servers", "store": {"old_gb": 9, "gone": 1, "gone_unnoticed": 2}}
+    carried = old_settings.carried_over(written, chosen={"store": {"old_gb": 9, "gone": 1}})
+    assert carried == ({"token_limit": 192, "store": {"max_gb": 9}}, ["store.gone"])

@@ -1,23 +1,25 @@
-"""Moves a ledger from the last version of the rules to this one.
+"""Moves a cluster's file and its ledger from the release before to this one.
 
 Only the old release can say what the old log adds up to, so it is asked, and no old rule is kept here. Its answer
 becomes the first snapshot of the new rules, at a record that no old server can read past.
 """
 
-import asyncio
-import json
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
 from fleettune.errors import UserError
 from fleettune.launch.cluster import Cluster
+from fleettune.launch.old_settings import carried_over
+from fleettune.launch.reading import read_toml, validated
+from fleettune.launch.writing import as_toml
+from fleettune.operator.old_release import OldRelease
+from fleettune.operator.session import store_of
 from fleettune.store.client import Store
 from fleettune.store.ledger import snapshots
 from fleettune.store.ledger.from_version_1 import converted
-from fleettune.store.ledger.state import State
 from fleettune.store.ledger.versioning import RULES, OtherRules
+from fleettune.wire.files import replace_file
 
 NOTICE = f"The ledger follows rules version {RULES} from here on: install the new release on this machine"
 _LAST_OLD_RECORD = msgspec.msgpack.encode([[NOTICE], 0, None])
@@ -25,42 +27,36 @@ _LAST_OLD_RECORD = msgspec.msgpack.encode([[NOTICE], 0, None])
 _OLD_SNAPSHOTS = "snapshot"
 _TRIES = 5
 
-_REPLAY = """
-import asyncio, json, pathlib, sys, msgspec
-from fleettune.store.client import Store
-from fleettune.store.ledger import records, replica, rules
 
-async def main(addresses, keys):
-    store = await Store.connect(json.loads(addresses), pathlib.Path(keys))
-    state, has_ended = await replica._newest_snapshot(store), False
-    last, entries = await store.log.last_sequence(), store.log.follow(state.sequence)
-    while state.sequence < last and not has_ended:
-        entry = await anext(entries)
-        try:
-            rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
-        except msgspec.DecodeError:
-            has_ended = True
-    sys.stdout.buffer.write(msgspec.msgpack.encode([state, has_ended]))
-    await store.close()
-
-asyncio.run(main(*sys.argv[1:]))
-"""
-"""Run by the old release. Its rules have already ended if an earlier upgrade was interrupted."""
+async def upgrade(cluster_file: Path, old_release: OldRelease) -> list[str]:
+    """Says what it did. Safe while old servers run, and to run again after an interruption."""
+    written = read_toml(cluster_file)
+    chosen = await old_release.chosen_settings(cluster_file)
+    settings, dropped = (written, []) if chosen is None else carried_over(written, chosen)
+    cluster = Cluster.of(settings, cluster_file.parent, str(cluster_file))
+    async with store_of(cluster) as store:
+        report = [await _upgrade_ledger(cluster, store, old_release)]
+    if chosen is not None:
+        kept = cluster_file.with_name(f"{cluster_file.name}.old")
+        replace_file(kept, cluster_file.read_bytes())
+        replace_file(cluster_file, as_toml(validated(Cluster, settings, str(cluster_file))).encode())
+        report += [f"The setting {name} no longer exists." for name in dropped]
+        report.append(f"{cluster_file} is rewritten with your settings and the new defaults. The old one is {kept}.")
+    return report
 
 
-async def upgrade(cluster: Cluster, store: Store, old_release: Path) -> State | None:
-    """None if there was nothing to do. Safe while old servers run, and to run again after an interruption."""
+async def _upgrade_ledger(cluster: Cluster, store: Store, old_release: OldRelease) -> str:
     if await _is_upgraded(store):
-        return None
+        return f"The ledger follows rules version {RULES} already."
     for _ in range(_TRIES):
-        old, has_ended = await _ask_old_release(cluster, old_release)
+        old, has_ended = await old_release.ledger(cluster)
         state = converted(old)
         # Only if nothing has been written since, so that the state misses no record that an old server has acted on.
         if has_ended or await store.log.append_after(old["sequence"], _LAST_OLD_RECORD):
             await snapshots.save(store, state)
             for key in await store.blobs.chunk_counts(_OLD_SNAPSHOTS):
                 await store.blobs.delete(key)
-            return state
+            return f"Rules version {RULES} begins at record {state.sequence:,}, with {len(state.devices):,} devices."
     raise UserError("The old servers keep writing to the ledger: stop all but the store, and run this again.")
 
 
@@ -72,19 +68,3 @@ async def _is_upgraded(store: Store) -> bool:
             raise
         return False
     return True
-
-
-async def _ask_old_release(cluster: Cluster, old_release: Path) -> tuple[dict[str, Any], bool]:
-    python, pipe = old_release / "bin" / "python", asyncio.subprocess.PIPE
-    advice = "give --from the virtual environment of the release that the cluster has been running"
-    arguments = "-P", "-c", _REPLAY, json.dumps(cluster.store_addresses), cluster.operator_keys
-    try:
-        process = await asyncio.create_subprocess_exec(python, *arguments, stdout=pipe, stderr=pipe)
-    except OSError as error:
-        raise UserError(f"Cannot run {python} ({error.strerror}): {advice}.") from None
-    output, errors = await process.communicate()
-    if process.returncode:
-        last_words = errors.decode(errors="replace").strip().rpartition("\n")[2]
-        raise UserError(f"{python} cannot read the ledger ({last_words}): {advice}.")
-    old, has_ended = msgspec.msgpack.decode(output)
-    return old, has_ended

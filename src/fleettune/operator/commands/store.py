@@ -79,19 +79,16 @@ def trim(cluster_file: Path) -> None:
 @click.option("--from", "old_release", type=PATH, required=True, help="The old release's virtual environment.")
 @cluster_option
 def upgrade(old_release: Path, cluster_file: Path) -> None:
-    """Move the ledger to this release's rules, between rounds.
+    """Move the ledger and the cluster file to this release, between rounds.
 
     Old servers stop at the record that this writes. If it is interrupted, run it again.
     """
     from fleettune.operator import session
+    from fleettune.operator.old_release import OldRelease
     from fleettune.operator.upgrade import upgrade
-    from fleettune.store.ledger.versioning import RULES
 
-    if state := session.on_store(cluster_file, lambda cluster, store: upgrade(cluster, store, old_release)):
-        click.echo(f"Rules version {RULES} begins at record {state.sequence:,}, with {len(state.devices):,} devices.")
-        click.echo("Next, stop `fleettune up` on every machine, and start the new release's.")
-    else:
-        click.echo(f"The ledger follows rules version {RULES} already.")
+    click.echo("\n".join(session.run(upgrade(cluster_file, OldRelease(old_release)))))
+    click.echo(f"Next, on every machine: stop `fleettune up`, copy {cluster_file} there, and start the new release's.")
 
 
 @click.command()
