@@ -1,0 +1,1 @@
+"""How well devices are clustered by task. Run the modules with `python -m benchmarks.clusters.<name>`."""
