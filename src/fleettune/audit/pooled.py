@@ -38,7 +38,7 @@ class Method(NamedTuple):
     clip: float = 1.0
     warm_up: float = 0.05  # shares of the steps
     decay: float = 0.95
-    batch_scale: float = 0.25
+    batch_scale: float = 0.125
 
     def batch(self, examples: int) -> int:
         return max(1, round(self.batch_scale * math.sqrt(examples)))

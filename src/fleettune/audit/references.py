@@ -25,7 +25,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.tokens import Encoder
 
 RATES = tuple(0.001 * 2.0**power for power in range(-6, 8))
-FIRST_RATE = 0.008
+FIRST_RATE = 0.004
 """Where tuning starts on a model 128 wide, if no neighbouring size is known. Wider models start lower."""
 
 

@@ -64,7 +64,7 @@ class WholeModel:
     def loss(self, corpus: Corpus, rows: Indices) -> float:
         total = 0.0
         for batch in corpus.batches(rows):
-            output_AD, _ = self.stack.forward(self._base.embedding.rows(batch.inputs_T), batch.layout, False)
+            output_AD, _ = self.stack.forward(self._base.embed(batch.inputs_T), batch.layout, False)
             total += self._head(output_AD, batch.labels_A)[0]
         return total
 
@@ -72,7 +72,7 @@ class WholeModel:
         """Laid out as `stack.parameters`."""
         total = np.zeros_like(self.stack.parameters)
         for batch in corpus.batches(rows):
-            output_AD, graphs = self.stack.forward(self._base.embedding.rows(batch.inputs_T), batch.layout)
+            output_AD, graphs = self.stack.forward(self._base.embed(batch.inputs_T), batch.layout)
             gradient_AD = rms_norm_gradient(output_AD, self._norm, self._head(output_AD, batch.labels_A)[1])
             total += self.stack.backward(graphs, gradient_AD)[1]
         return total
