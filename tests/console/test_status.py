@@ -49,6 +49,8 @@ def test_it_says_when_the_round_will_end(script, watch_of):
     script.sight("unheard", 200, "c1")
     assert overview(watch_of(script)).outlook == "Round 1 will end in 80 s, at this pace 100 examples short."
     script.now += 20
+    assert "4 of 6 devices are unfinished. That looks like an outage" in overview(watch_of(script)).outlook
+    script.propose(r.Revoke("unheard")), script.propose(r.Revoke("waiting"))
     assert overview(watch_of(script)).outlook == "Round 1 will end within 14 s unless another device calls."
     assert overview(watch_of(script, waiting=1)).ends_in_s == 60
     script.close()

@@ -9,6 +9,7 @@ from msgspec import Struct
 from fleettune.console.trends import Trend
 from fleettune.console.watch import Watch
 from fleettune.console.words import count, duration, plural
+from fleettune.coordinator.outage import outage
 from fleettune.store.ledger.state import Device, State
 from fleettune.store.presence import Member
 
@@ -134,7 +135,13 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], left: int, pac
         legs_end = (leg.ends for leg in state.legs.values() if leg.seating.round == this.number)
         expected = (member.expecting_until for member in coordinators)
         quiet_since = max(this.heard_at, this.opened_at + this.at_least_s, *legs_end, *expected)
-        if 0 <= (ends_s := quiet_since + watch.cluster.coordinator.grace_s - now) < window_s:
+        ends_s = quiet_since + watch.cluster.coordinator.grace_s - now
+        if now >= quiet_since and (why := outage(state)):
+            return window_s, (
+                f"No device has been heard for {duration(now - this.heard_at)}, and {why}. That looks like an outage, "
+                f"so round {this.number} will wait up to {duration(window_s)}, unless you run `fleettune close`."
+            )
+        if 0 <= ends_s < window_s:
             return ends_s, f"Round {this.number} will end within {duration(ends_s)} unless another device calls."
     if not pace:
         return window_s, f"Round {this.number} will end within {duration(window_s)}. Nothing has been merged lately."

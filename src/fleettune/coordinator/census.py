@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from statistics import median_low
 
+from fleettune.coordinator.outage import outage
 from fleettune.store.ledger.state import State
 
 MOST_OVER_USUAL = 30
@@ -19,6 +20,8 @@ class Census:
     unfinished: int = 0
     examples: dict[str, float] = field(default_factory=dict)
     """Each cluster's examples in this round, trained or not."""
+    outage: str | None = None
+    """Why, if no device were heard from now on, that would be an outage and not the end of the night."""
 
     @classmethod
     def of(cls, state: State) -> "Census":
@@ -37,7 +40,7 @@ class Census:
         # Devices that are not in a cluster yet are taken to divide as the others do.
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
-        return cls(state.round.number, len(devices), len(sighted), unfinished, examples)
+        return cls(state.round.number, len(devices), len(sighted), unfinished, examples, outage(state))
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)

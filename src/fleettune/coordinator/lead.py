@@ -20,6 +20,8 @@ from fleettune.store.ledger.records import CloseRound, Founding, OpenRound, Regr
 log = logging.getLogger(__name__)
 
 REGROUP_EVERY_S = 2.0
+QUIET_TICK_S = 15.0
+"""A quiet ledger is told the time this often, so that whoever starts next has it without the store's wall clock."""
 
 
 class Lead:
@@ -45,6 +47,8 @@ class Lead:
                 elif window_s := rounds.window_to_open(state, self._settings, now, datetime.datetime.now()):
                     waking_s = rounds.waking_s(self._settings, by_hand=False)
                     await ledger.propose(OpenRound(state.round.number + 1, window_s, waking_s))
+                elif now > state.time + QUIET_TICK_S:
+                    await ledger.propose(Tick())
 
     async def keep_clusters(self) -> NoReturn:
         state, seen = self._ledger.state, -1

@@ -25,6 +25,8 @@ def why_close(state: State, census: Census, now: float, busy_until: float, grace
         return None
     if census.unfinished == 0:
         return "every device is done"
+    if census.outage:
+        return None
     legs_end = max((leg.ends for leg in state.legs.values() if leg.seating.round == this.number), default=0.0)
     if now >= max(this.heard_at, this.opened_at + this.at_least_s, legs_end, busy_until) + grace_s:
         return f"{census.unfinished} devices have been unheard for {grace_s:.0f} s"

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import re
+from functools import cache
 
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
@@ -45,6 +46,7 @@ def name_in_depot(depot: str, key_digest: str) -> str:
     return f"{depot}-{key_digest[:NAME_DIGITS]}"
 
 
+@cache
 def depot_of(device: str) -> str:
     """A device that was enrolled by name is a depot of one."""
     return re.sub(rf"-[0-9a-f]{{{NAME_DIGITS}}}$", "", device)

@@ -80,8 +80,11 @@ def _rejected_if(why: str | None) -> Verdict:
 
 
 def _advance_clock(state: State, store_time: float, proposed_at: float | None) -> None:
-    """Running servers carry the time on monotonic clocks. The store's wall clock only bridges a gap with none."""
-    bridged = state.time + store_time - state.store_time
+    """Running servers carry the time on monotonic clocks. The store's wall clock only bridges a gap with none.
+
+    It may be hours out, so it bridges nothing during a round: a window counts only time that a server has measured.
+    """
+    bridged = state.time if state.round.open else state.time + store_time - state.store_time
     state.time = max(state.time, bridged if proposed_at is None else proposed_at)
     state.store_time = store_time
 
@@ -136,7 +139,7 @@ def _sight(state: State, record: r.Sighting) -> Verdict:
         state.fingerprints_seen += 1
     if record.cluster in state.clusters:
         device.cluster = record.cluster
-    state.round.heard_at = state.time
+    state.round.hear(record.device, state.time)
     return None
 
 
@@ -183,7 +186,7 @@ def _seat(state: State, record: r.Seating) -> Verdict:
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
     state.last_seating[record.server] = state.sequence, record.coordinator
-    state.round.heard_at = state.time
+    state.round.hear(record.device, state.time)
     return leg
 
 
@@ -200,7 +203,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
         return Answer(now.number, reason=Reason.LEG_VOID, why="the leg has expired, or a later one has replaced it")
     device, cluster = state.devices[leg.seating.device], state.clusters[leg.seating.cluster]
     state.void_leg(device)
-    now.heard_at = state.time
+    now.hear(leg.seating.device, state.time)
     if isinstance(record, r.Refusal):
         device.strikes += 1
         if device.strikes >= MAX_STRIKES:

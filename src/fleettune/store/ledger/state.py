@@ -7,6 +7,7 @@ from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
 """Version and leg numbers are `epoch * EPOCH + sequence`."""
+LAST_HEARD = 8
 
 
 class Round(Struct):
@@ -19,6 +20,12 @@ class Round(Struct):
     """When a device last caused a record."""
     closed_at: float = 0.0
     why_closed: str = ""
+    last_heard: list[str] = []
+    """The latest devices to have caused a record."""
+
+    def hear(self, device: str, time: float) -> None:
+        self.heard_at = time
+        self.last_heard = [*(name for name in self.last_heard if name != device), device][-LAST_HEARD:]
 
     @property
     def ends_at(self) -> float:
