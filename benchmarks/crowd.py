@@ -65,12 +65,11 @@ async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: fl
 
 
 async def train(device: Light, cluster: Cluster, tally: Counter, delay_s: float, legs: int, has: int) -> None:
-    """Trains some of the sources that it has. Each is one step, so that legs are alike however long the cycles are."""
+    """Trains some of the batches that it has. Each leg is one step, so that all legs are alike."""
     await asyncio.sleep(delay_s)
     examples = cluster.recipe.batch
-    for source in range(legs):
-        later = (has - 1 - source) * examples
-        leg = await device.get_ticket(check_in(total=examples, source=source, later=later, pace=PACE))
+    for done in range(legs):
+        leg = await device.get_ticket(check_in(position=done * examples, total=has * examples, pace=PACE))
         await leg.hand_in(leg.update(await leg.train()))
         tally["updates"] += 1
     tally["finished"] += 1

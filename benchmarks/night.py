@@ -20,7 +20,8 @@ from typing import Any
 import click
 from step import matrix_rate
 
-from fleettune.device.examples import Examples, encoder, jsonl_source
+from fleettune.device.examples import Examples, encoder
+from fleettune.device.sources import jsonl_source
 from fleettune.launch.cluster import Cluster
 from fleettune.model import footprint, kernels
 from fleettune.model.batch import Batch
@@ -47,7 +48,7 @@ def emulate(workload: Path, run: Path, options: tuple[str, ...], float32: bool) 
 def useful_flops(workload: Path, run: Path) -> float:
     cluster = Cluster.load(run / "cluster.toml")
     config, encode = ModelConfig.load(cluster.model), encoder(cluster.model, cluster.token_limit)
-    data = {x.parent.name: Examples(jsonl_source(x), encode) for x in workload.glob("data/*/night-1.jsonl")}
+    data = {x.parent.name: Examples.of(jsonl_source(x).read(), encode) for x in workload.glob("data/*/night-1.jsonl")}
     lines = [json.loads(line) for line in (run / "ledger.jsonl").read_text().splitlines()]
     cuts = {line["leg"]: line["cut"] for line in lines if line["kind"] == "leg"}
     flops = 0.0

@@ -69,6 +69,20 @@ groups:
         labels: { severity: warning }
         annotations: { summary: A fifth of the fleet did not finish., runbook: the-night-is-slow-or-missing }
 
+      - alert: ExamplesLeftOut
+        expr: >-
+          max by (kind) (fleettune_lines{kind=~"broken|skipped|trimmed"})
+          > 0.05 * scalar(max(fleettune_lines{kind="usable"}))
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} examples are {{ $labels.kind }}: `fleettune status` says where.", runbook: examples-are-left-out }
+
+      - alert: DevicesCannotUseData
+        expr: max(fleettune_devices{state="unusable"}) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} devices have data that is not trained: `fleettune status` names them.", runbook: examples-are-left-out }
+
       - alert: DevicesMisbehaving
         expr: sum by (reason) (increase(fleettune_refusals_total{reason=~"forged|not_yours|not_finite|malformed|bad_token"}[15m])) > 20
         labels: { severity: warning }

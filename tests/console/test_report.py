@@ -62,7 +62,7 @@ def test_every_device_has_an_outcome(nights):
         "late": "merged",
         "tiny": "too_small",
         "broken": "refused: not_finite",
-        "empty": "nothing to train",
+        "empty": "none of its lines could be used",
         "absent": "did not call while the round was open",
     }
     whole = {"cluster": "c1", "cut": 1, "rank": 4, "examples_usable": 40, "examples_merged": 40, "finished_s": 9.0}

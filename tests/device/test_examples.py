@@ -1,8 +1,14 @@
 """Files as real devices leave them."""
 
+import gzip
 import json
+import os
 
-from fleettune.device.examples import MAX_LINE_BYTES, Examples, encoder, jsonl_source
+from fleettune.device.backlog import Backlog
+from fleettune.device.disk import Disk
+from fleettune.device.examples import encoder
+from fleettune.device.inventory import Inventory
+from fleettune.device.sources import MAX_LINE_BYTES, Source, folder_sources
 from fleettune.model.base import SMALL_MODEL
 
 
@@ -10,9 +16,9 @@ def line(prompt, completion) -> bytes:
     return json.dumps({"prompt": prompt, "completion": completion}).encode() + b"\n"
 
 
-def read(tmp_path, *lines: bytes) -> Examples:
-    (path := tmp_path / "day.jsonl").write_bytes(b"".join(lines))
-    return Examples(jsonl_source(path), encoder(SMALL_MODEL, 192))
+def read(tmp_path, *lines: bytes) -> Backlog:
+    (tmp_path / "day.jsonl").write_bytes(b"".join(lines))
+    return Backlog(Inventory(), folder_sources(tmp_path), encoder(SMALL_MODEL, 192))
 
 
 def test_bad_lines_are_counted_and_the_rest_is_kept(tmp_path):
@@ -26,17 +32,46 @@ def test_bad_lines_are_counted_and_the_rest_is_kept(tmp_path):
         line("x" * 3 * MAX_LINE_BYTES, "y"),
     ]
     skipped = [line("a", "word " * 300), line("a", "x" * 99_999), line("\ud800", "b")]
-    examples = read(
+    backlog = read(
         tmp_path, line("first", "one"), *broken, *skipped, line("word " * 9999, "long"), line("last", "two")[:-1]
     )
-    assert (len(examples), dict(examples.counts)) == (3, {"broken": 7, "skipped": 3, "trimmed": 1})
-    assert examples[1][0].tolist() == encoder(SMALL_MODEL, 192).encode("word " * 9999, "long").ids
+    assert +backlog.counts == {"usable": 3, "broken": 7, "skipped": 3, "trimmed": 1}
+    assert backlog.examples[1][0].tolist() == encoder(SMALL_MODEL, 192).encode("word " * 9999, "long").ids
 
 
 def test_batches_cover_a_range_once_within_both_limits(tmp_path):
-    examples = read(tmp_path, *(line("word " * (index * 7 % 150), "yes") for index in range(60)))
+    examples = read(tmp_path, *(line("word " * (index * 7 % 150), "yes") for index in range(60))).examples
     layouts = [batch.layout for batch in examples.batches(5, 50, size=8, max_positions=400)]
     assert [length for layout in layouts for length in layout.lengths] == [
         len(examples[i][0]) - 1 for i in range(5, 50)
     ]
     assert all(len(layout.lengths) <= 8 and layout.positions <= 400 for layout in layouts)
+
+
+def test_rotated_files_are_read_oldest_first_and_one_that_is_cut_short_waits(tmp_path):
+    names = ["day.jsonl.2.gz", "day.jsonl-20270105", "day.jsonl", "day.jsonl.tmp", "half.jsonl.gz"]
+    for age, name in enumerate(names):
+        data = gzip.compress(line(name, "x")) if name.endswith(".gz") else line(name, "x")
+        (tmp_path / name).write_bytes(data[:-5] if "half" in name else data)
+        os.utime(tmp_path / name, (age, age))
+    backlog = Backlog(Inventory(), folder_sources(tmp_path), encoder(SMALL_MODEL, 192))
+    assert list(backlog.progress().items()) == [(name, (0, 1)) for name in names[:3]]
+
+
+def test_a_source_that_changes_between_its_two_readings_is_left_for_later():
+    readings = iter([[("a", "1"), ("b", "2")], [("a", "1"), ("c", "3")]])
+    backlog = Backlog(Inventory(), [Source("day", lambda: next(readings))], encoder(SMALL_MODEL, 192))
+    assert (backlog.total, backlog.progress()) == (1, {"day": (0, 2)})
+
+
+def test_the_inventory_survives_a_torn_write_and_a_damaged_one_is_dropped(tmp_path):
+    disk, path = Disk(tmp_path), tmp_path / "inventory"
+    Backlog(disk.inventory, [Source("day", lambda: [("a", str(n)) for n in range(30)])], encoder(SMALL_MODEL, 192))
+    disk.save_inventory()
+    disk.advance(7)
+    path.write_bytes(path.read_bytes() + b"\n29")
+    assert Disk(tmp_path).inventory.is_next(7, 23)
+    disk.advance(12)
+    assert Disk(tmp_path).inventory.is_next(12, 18)
+    path.write_bytes(path.read_bytes().replace(b"[30]", b"[31]"))
+    assert not Disk(tmp_path).inventory.is_next(0, 1)

@@ -41,7 +41,7 @@ async def test_every_example_is_merged_once_and_the_round_closes(tmp_path):
         await servers.until(lambda: state.settled)
 
         assert state.round.why_closed == "every device is done"
-        assert {name: sum(state.devices[name].positions.values()) for name in sizes} == sizes
+        assert {name: state.devices[name].position for name in sizes} == sizes
         assert sum(cluster.trained for cluster in state.clusters.values()) == 220
         assert [line["reason"] for line in history(servers, "tiny", "refused")] == ["too_small"]
 

@@ -27,3 +27,16 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{ labels: '{alertname="NightUnfinished"}', value: 1 }]
+  - name: a night with a few broken lines, many that were cut, and a device that could use none
+    interval: 1m
+    input_series:
+      - { series: 'fleettune_lines{instance="c", kind="usable"}', values: 1000x20 }
+      - { series: 'fleettune_lines{instance="c", kind="broken"}', values: 10x20 }
+      - { series: 'fleettune_lines{instance="c", kind="trimmed"}', values: 400x20 }
+      - { series: 'fleettune_devices{instance="c", state="unusable"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (alertname, kind) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="ExamplesLeftOut", kind="trimmed"}', value: 1 }
+          - { labels: '{alertname="DevicesCannotUseData"}', value: 1 }

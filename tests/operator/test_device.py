@@ -1,5 +1,6 @@
 """Real devices, from their tokens on, against one cluster of real processes."""
 
+import json
 import os
 import re
 import shutil
@@ -38,6 +39,8 @@ class OnlyWhatADeviceInstalls:
 
 sys.meta_path.insert(0, OnlyWhatADeviceInstalls())
 from fleettune.cli import main
+from fleettune.device import backlog
+backlog.HELD_TOKENS = 2000  # so that there are several legs
 main()
 """
 
@@ -53,14 +56,18 @@ def site(tmp_path_factory):
 
 def test_a_device_with_only_its_own_dependencies_trains_and_holds_only_its_own_layers(site):
     site.write("bare/good.jsonl", 150)
-    site.write("bare/more.jsonl", 150)  # a leg trains on one file, so there are two legs at least
+    site.write("bare/more.jsonl", 150)
     (site.folder / "bare/folder.jsonl").mkdir()
     (site.folder / "bare/gone.jsonl").symlink_to("nowhere")
     site.device("bare", "--nights", 1, command=[sys.executable, "-c", BARE])
     assert site.processes["bare"].wait(300) == 0
 
     log = site.log("bare")
-    assert "300 examples saved and 0 left" in log and log.count("Cannot read") == 2 and "Traceback" not in log
+    assert (
+        "300 examples saved and 0 left" in log
+        and len(set(re.findall(r"Cannot read \S+", log))) == 2
+        and "Traceback" not in log
+    )
     cuts = [line["cut"] for line in site.history("bare", "handed")]
     assert cuts[0] == 1 and cuts[-1] == 3 and not site.history("bare", "abandoned")
     held = BaseModel(site.folder / "bare/.fleettune/model").tensors
@@ -77,16 +84,41 @@ def test_any_iterable_is_trained_once_even_by_a_device_that_lost_its_disk(site, 
         assert trainer.train("day", iter([*sums(20), {"prompt": "a", "completion": "b"}, ("half",), 7])) == (21, 21)
         with pytest.raises(UserError, match="Another process"):
             Trainer(folder)
-        with pytest.raises(UserError, match="could not be trained"):
-            trainer.train("day", sums(30, seed=5))
-    assert "left out 2" in caplog.text and "rewritten" in caplog.text
+    assert "left out 2" in caplog.text
 
     shutil.rmtree(folder)
     before = site.metric("coordinator-1", "fleettune_examples")
     with Trainer(folder, site.run("enroll", "api")) as trainer:
-        assert trainer.train("day", sums(30)) == (30, 30)
+        assert trainer.train("renamed", [*sums(20), ("a", "b"), *sums(9, seed=100)]) == (30, 30)
     until(lambda: site.metric("coordinator-1", "fleettune_examples") != before)
     assert site.metric("coordinator-1", "fleettune_examples") == before + 9
+
+
+def test_a_reused_file_name_and_a_rotation_train_what_is_new_and_status_says_what_is_left_out(site):
+    def night(token: str | None = None) -> dict:
+        with Trainer(site.folder / "reuser/.state", token) as trainer:
+            trainer.train_nightly(site.folder / "reuser", nights=1)
+        return json.loads(site.run("status", "--device", "reuser", "--json"))
+
+    site.write("reuser/day.jsonl", sums(40))
+    assert night(site.run("enroll", "reuser"))["examples_saved"] == 40
+    shutil.rmtree(site.folder / "reuser")
+    site.write("reuser/day.jsonl", sums(30, seed=100))
+    assert night(site.run("enroll", "reuser"))["examples_saved"] == 70
+    (site.folder / "reuser/day.jsonl").rename(site.folder / "reuser/day.1.jsonl")
+    site.write("reuser/day.jsonl", sums(20, seed=200))
+    assert {"examples_saved": 90, "stage": "done"}.items() <= night().items()
+    shutil.copy(site.folder / "reuser/day.jsonl", site.folder / "reuser/copy.jsonl")
+    assert {"examples_saved": 90, "stage": "unusable"}.items() <= night().items()
+    assert "20 examples left out as perhaps trained before, on reuser (20)." in site.run("status")
+
+
+def test_a_device_that_could_use_none_of_its_lines_is_not_done(site):
+    with Trainer(site.folder / "misshapen", site.run("enroll", "misshapen")) as trainer:
+        assert trainer.train("day", [{"question": "Wet?", "answer": "yes"}] * 12) == (0, 0)
+    said = site.run("status", "--device", "misshapen")
+    assert "data that cannot be trained" in said and "12 broken" in said
+    assert site.metric("coordinator-1", "fleettune_devices", state="unusable") >= 1
 
 
 def test_a_download_resumes_and_a_damaged_part_is_fetched_again(site):

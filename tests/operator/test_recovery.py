@@ -113,7 +113,9 @@ def test_after_a_rekey_the_stolen_keys_open_nothing_and_devices_keep_their_place
             link.call(coordinator.address, calls.HELLO, pb.HelloRequest(), 10)
         old = read_token(planted)
         with pytest.raises(UserError, match="withdrawn"):
-            Trainer(tmp_path / "thief", write_token(old.secret, list(old.doors), list(old.coordinators), authority))
+            Trainer(
+                tmp_path / "thief", write_token(old.secret, list(old.doors), list(old.coordinators), authority, b"")
+            )
 
         site.write("a/1.jsonl", 24)
         joining = ("device", "--join", site.run("enroll", "dock", "--depot", 1), "--data", "a")

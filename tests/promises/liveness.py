@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.promises.record import Line, Record
+from tests.promises.record import Line, Record, file_of
 from tests.promises.safety import Breaches
 
 PAUSE_S = 60.0
@@ -23,9 +23,9 @@ class Wait(NamedTuple):
 
 def merged_by_night(record: Record) -> Counter[tuple[str, str, int]]:
     """Examples saved, by device, file and the night for which they were trained."""
-    names, merged = record.file_names(), Counter[tuple[str, str, int]]()
+    merged = Counter[tuple[str, str, int]]()
     for line in record.lines("update"):
-        merged[line["device"], names[line["source"]], line["trained_for"]] += line["examples"]
+        merged[line["device"], file_of(line), line["trained_for"]] += line["examples"]
     return merged
 
 

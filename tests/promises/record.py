@@ -73,9 +73,6 @@ class Record:
         """The usable examples of each device's each file."""
         return {(path.parent.name, path.name): self.examples(path) for path in self.workload.glob("data/*/*.jsonl")}
 
-    def file_names(self) -> dict[int, str]:
-        return {line["source"]: line["name"] for line in self.events("read")}
-
     def examples(self, path: Path) -> list[Example]:
         examples = []
         for prompt, completion in filter(None, map(_texts, path.read_bytes().split(b"\n"))):
@@ -92,6 +89,10 @@ class Record:
         path = self.run / "devices" / device / "history.jsonl"
         skew_s = float(self.devices[device].get("clock_skew_s") or 0)
         return [line | {"t": line["t"] - skew_s, "device": device} for line in _lines(path)] if path.exists() else []
+
+
+def file_of(update: Line) -> str:
+    return f"night-{update['trained_for']}.jsonl"
 
 
 def _texts(line: bytes) -> tuple[str, str] | None:

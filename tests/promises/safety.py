@@ -8,7 +8,7 @@ from itertools import pairwise
 import numpy as np
 from ahocorasick_rs import BytesAhoCorasick
 
-from tests.promises.record import Line, Record
+from tests.promises.record import Line, Record, file_of
 
 Breaches = Iterator[str]
 CLOCKS_AGREE_S = 1.0
@@ -35,7 +35,7 @@ def updates_once(record: Record) -> Breaches:
             yield f"{update} is in {len(homes[update])} versions"
         elif homes[update][0]["cluster"] != line["cluster"]:
             yield f"{update} was merged into another cluster than its own"
-        fields = ("device", "cluster", "source", "position", "examples", "tokens", "steps")
+        fields = ("device", "cluster", "position", "examples", "tokens", "steps")
         if update in sent and any(sent[update][field] != line[field] for field in fields):
             yield f"{update} was not saved as it was sent"
         if update not in sent and (line["device"], line["trained_for"]) not in record.cut_short:
@@ -51,14 +51,16 @@ def updates_once(record: Record) -> Breaches:
 
 
 def examples_once(record: Record) -> Breaches:
-    """1c: a file's updates follow on from one another, and have the tokens that those very lines have."""
-    names, reached = record.file_names(), Counter[tuple[str, str]]()
+    """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file."""
+    positions, reached = Counter[str](), Counter[tuple[str, str]]()
     for line in record.lines("update"):
-        file = line["device"], names[line["source"]]
-        if line["position"] != reached[file]:
-            yield f"{line['update']} starts at example {line['position']} of {file}, not at {reached[file]}"
-        reached[file] = line["position"] + line["examples"]
-        examples = record.data[file][line["position"] : reached[file]]
+        device = line["device"]
+        if line["position"] != positions[device]:
+            yield f"{line['update']} starts at example {line['position']} of {device}, not at {positions[device]}"
+        positions[device] = line["position"] + line["examples"]
+        file = device, file_of(line)
+        examples = record.data[file][reached[file] :][: line["examples"]]
+        reached[file] += line["examples"]
         if (len(examples), sum(len(example.ids) for example in examples)) != (line["examples"], line["tokens"]):
             yield f"{line['update']} counts other examples or tokens than {file} has there"
 

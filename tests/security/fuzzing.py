@@ -136,6 +136,7 @@ class Fuzzer:
             return (
                 _is_same_seal(request.receipt, good.receipt)
                 and request.steps == good.steps
+                and len(request.bookmark) <= 256
                 and _decodes(unpack, request.factors, CONFIG, range(1), 8, Codec.INT8)
             )
 
@@ -148,11 +149,11 @@ def _is_check_in(request: pb.CheckInRequest) -> bool:
         return False
     if not all(0 <= value < math.inf for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)):
         return False
-    if not backlog.total:
-        return not backlog.position and not backlog.later and len(request.fingerprint) in (0, fingerprint.SIZE)
+    if backlog.total == backlog.position:
+        return len(request.fingerprint) in (0, fingerprint.SIZE)
     return (
         len(request.fingerprint) == fingerprint.SIZE
-        and backlog.position < backlog.total <= 10**7 >= backlog.later
+        and 0 < backlog.total - backlog.position <= 10**7
         and 1 <= backlog.mean_answer <= backlog.mean_positions < 192
     )
 

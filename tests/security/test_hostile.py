@@ -151,9 +151,9 @@ async def test_a_device_holds_only_a_few_calls_however_many_connections_it_opens
 @with_rig
 async def test_absurd_claims_stretch_no_cycle_and_take_no_share(rig):
     state, eve = rig.ledger.state, rig.light("eve")
-    await eve.get_ticket(check_in(total=10**7, later=10**7, pace=GLACIAL, memory_bytes=2**64 - 1))
+    await eve.get_ticket(check_in(total=10**7, pace=GLACIAL, memory_bytes=2**64 - 1))
     for _ in range(50):
-        await eve.call(eve.coordinator, calls.CHECK_IN, check_in(total=10**7, later=10**7, pace=GLACIAL))
+        await eve.call(eve.coordinator, calls.CHECK_IN, check_in(total=10**7, pace=GLACIAL))
     leg = await rig.light("ann").get_ticket(check_in())
     assert leg.ticket.seconds < 30
     assert leg.ticket.patience_s < 60

@@ -119,8 +119,8 @@ class Ledgers(RuleBasedStateMachine):
         seating = self.legs[record.leg].seating
         assert answer.carried == (not self.open or seating.round != self.round)
         examples = set(range(seating.position, seating.position + record.work.examples))
-        assert not examples & self.trained[seating.device, seating.source]
-        self.trained[seating.device, seating.source] |= examples
+        assert not examples & self.trained[seating.device]
+        self.trained[seating.device] |= examples
         self.acknowledged[record.leg] = self.round + (not self.open)
 
     def observe_version(self, record, before):
@@ -143,14 +143,14 @@ class Ledgers(RuleBasedStateMachine):
         now = self.view(lag).round
         self.propose(r.CloseRound(now.number, "") if now.open else r.OpenRound(now.number + 1, 100), delayed)
 
-    @rule(lag=lags, delayed=rarely, device=devices, choice=choices, source=rarely, disk=disks)
-    def seat(self, lag, delayed, device, choice, source, disk):
-        view, source = self.view(lag), int(source)
+    @rule(lag=lags, delayed=rarely, device=devices, choice=choices, disk=disks)
+    def seat(self, lag, delayed, device, choice, disk):
+        view = self.view(lag)
         if cluster := pick(view.centres, choice):
-            position = view.devices[device].positions.get(source, 0)
+            position = view.devices[device].position
             floor = {"own": self.handed[device], "empty": 0, "ahead of the ledger": self.state.number}[disk]
-            where = (device, view.round.number, cluster, source, position, floor)
-            self.propose(r.Sighting(device, view.round.number, "", source, 99, 0, b"x", cluster))
+            where = (device, view.round.number, cluster, position, floor)
+            self.propose(r.Sighting(device, view.round.number, "", 99, b"x", cluster))
             self.propose(r.Seating(*where, PLAN, "s", 1, 0.1, 10, 1, 9, f"k{choice % 2}", view.sequence), delayed)
 
     @precondition(lambda self: self.legs)
@@ -163,7 +163,7 @@ class Ledgers(RuleBasedStateMachine):
     @rule(lag=lags, device=devices, choice=choices)
     def train_a_leg(self, lag, device, choice):
         """Seating and handing in as one move, so that a run of moves gets as far as merges that collide."""
-        self.seat(lag, False, device, choice, False, "own")
+        self.seat(lag, False, device, choice, "own")
         if self.legs:
             self.hand_in(False, 0, 1, False)
 
@@ -238,8 +238,8 @@ class Ledgers(RuleBasedStateMachine):
 
     @invariant()
     def no_example_is_skipped(self):
-        for (device, source), examples in self.trained.items():
-            assert examples == set(range(self.state.devices[device].positions[source]))
+        for device, examples in self.trained.items():
+            assert examples == set(range(self.state.devices[device].position))
 
     @invariant()
     def a_head_changes_only_for_a_higher_number(self):

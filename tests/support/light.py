@@ -246,8 +246,8 @@ class Leg:
         return await self.device.insist(self.aggregators, calls.HAND_IN, request)
 
 
-def check_in(night: int = 1, total: int = 800, source: int = 1, later: int = 0, **changes) -> pb.CheckInRequest:
-    backlog = pb.Backlog(source=source, total=total, later=later, mean_positions=POSITIONS, mean_answer=ANSWER)
+def check_in(night: int = 1, total: int = 800, position: int = 0, **changes) -> pb.CheckInRequest:
+    backlog = pb.Backlog(position=position, total=total, mean_positions=POSITIONS, mean_answer=ANSWER)
     usual = {"fingerprint": fingerprint_of(random.randrange(64)), "kind": "scanner", "memory_bytes": 1 << 25}
     return pb.CheckInRequest(round=night, backlog=backlog, **usual | changes)
 

@@ -61,9 +61,9 @@ class Rig:
     async def trained_leg(self, device: str, server_half: str, cycle_s: float = 1.0) -> pb.HandInRequest:
         """Stands in for a coordinator and a split server, and so makes updates faster than they can be trained."""
         state, plan = self.ledger.state, records.Plan(1, 4, 8, 768, Codec.INT8.value, "by hand")
-        position = state.devices[device].positions.get(1, 0)
+        position = state.devices[device].position
         seating = records.Seating(
-            device, state.round.number, "c1", 1, position, 0, plan, "nobody", 0, 0.0, cycle_s, 0.0, 15.0, "rig",
+            device, state.round.number, "c1", position, 0, plan, "nobody", 0, 0.0, cycle_s, 0.0, 15.0, "rig",
             state.sequence,
         )  # fmt: skip
         leg = await self.ledger.propose(seating)

@@ -56,14 +56,14 @@ class Script:
         return name
 
     def sight(self, device: str, usable: int, cluster: str | None = None, sketch=b"", excuse=None) -> None:
-        night = self.state.round.number
-        self.note(device, "read", source=night, usable=usable, broken=1, skipped=0, trimmed=0)
-        self.propose(r.Sighting(device, night, self.kinds[device], night, usable, 0, sketch, cluster, excuse))
+        night, position = self.state.round.number, self.state.devices[device].position
+        self.note(device, "read", position=position, usable=usable, broken=1, skipped=0, trimmed=0)
+        self.propose(r.Sighting(device, night, self.kinds[device], position + usable, sketch, cluster, excuse))
 
     def seat(self, device: str, cluster: str, server: str = "split0") -> Leg:
         state, night = self.state, self.state.round.number
-        position = state.devices[device].positions.get(night, 0)
-        seating = r.Seating(device, night, cluster, night, position, 0, PLAN, server, 1, 0.1, 5, 1, 9, "k", 1 << 60)
+        position = state.devices[device].position
+        seating = r.Seating(device, night, cluster, position, 0, PLAN, server, 1, 0.1, 5, 1, 9, "k", 1 << 60)
         if getattr(self.propose(seating)[0], "why", None) == BEHIND.why:
             self.propose(r.Republish(cluster, state.clusters[cluster].head.number))
             self.propose(seating)
@@ -83,7 +83,7 @@ class Script:
 
     def hand_in(self, leg: Leg, record: r.Update, refusal: r.Refusal | None = None, ms: float = 12.0) -> Answer:
         seating, name = leg.seating, leg.update_id
-        sent = {"cluster": seating.cluster, "source": seating.source, "position": seating.position}
+        sent = {"cluster": seating.cluster, "position": seating.position}
         self.note(seating.device, "sent", update=name, examples=record.work.examples, steps=record.work.steps, **sent)
         self.propose(refusal or record)
         if (answer := self.state.answers[leg.number]).reason:

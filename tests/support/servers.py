@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 from importlib import import_module
 from pathlib import Path
 
-from fleettune.device.examples import Source
 from fleettune.device.program import Device
+from fleettune.device.sources import Source
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store

@@ -80,9 +80,11 @@ class Site:
         file.write_text(file.read_text().replace(old, new))
 
     def write(self, file: str, pairs: list[tuple[str, str]] | int) -> None:
+        """A number stands for that many examples which the folder does not have yet."""
         (path := self.folder / file).parent.mkdir(exist_ok=True)
+        written = sum(each.read_text().count("\n") for each in path.parent.glob("*.jsonl") if each.is_file())
         with path.open("a") as lines:
-            for prompt, completion in sums(pairs) if isinstance(pairs, int) else pairs:
+            for prompt, completion in sums(pairs, seed=written) if isinstance(pairs, int) else pairs:
                 print(json.dumps({"prompt": prompt, "completion": completion}), file=lines)
 
     def device(self, name: str, *options: object, command: list[str] | None = None) -> None:

@@ -23,18 +23,17 @@ class Script:
         return verdict
 
     def sight(self, device: str, total: int, cluster: str = "c1", at: float = 0.0) -> None:
-        self.write(r.Sighting(device, 1, "scanner", 0, total, 0, b"", cluster), at)
+        self.write(r.Sighting(device, 1, "scanner", total, b"", cluster), at)
 
     def seat(
         self, device: str, cluster: str = "c1", at: float = 0.0, at_least_s: float = 1.0, duty: float = 0.5, **more
     ) -> Leg:
         """In a cycle of 10 s, on server s0."""
-        position = self.state.devices[device].positions.get(0, 0)
+        position = self.state.devices[device].position
         seating = r.Seating(
             device,
             1,
             cluster,
-            0,
             position,
             0,
             PLAN,

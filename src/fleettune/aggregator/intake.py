@@ -23,6 +23,7 @@ from fleettune.wire.enrolment import depot_of
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
+MAX_BOOKMARK_BYTES = 256
 MAX_WAITING = 96
 """About two seconds of work. Any more go on to the next aggregator, which is how intake spreads."""
 READERS_A_SLOT = 8
@@ -102,6 +103,8 @@ class Intake:
     async def _store(self, leg: Leg, receipt: pb.Receipt, request: pb.HandInRequest) -> records.Update:
         if request.steps != receipt.steps:
             raise Refused(Reason.STEP_MISMATCH, f"the device took {request.steps} steps and the server {receipt.steps}")
+        if len(request.bookmark) > MAX_BOOKMARK_BYTES:
+            raise Refused(Reason.MALFORMED, f"a bookmark has at most {MAX_BOOKMARK_BYTES} bytes")
         blobs = self._context.store.blobs
         server_half = await blobs.get(receipt.server_half)
         halves, checksum = await in_turn(self._check, leg, request.factors, server_half)
@@ -109,7 +112,7 @@ class Intake:
         self._shelf.put(key, halves)
         work = records.Work(receipt.steps, receipt.examples, receipt.tokens, receipt.answer_tokens, receipt.seconds)
         loss = request.loss if math.isfinite(request.loss) else 0.0
-        return records.Update(leg.number, key, receipt.server_half, work, loss, checksum)
+        return records.Update(leg.number, key, receipt.server_half, work, loss, checksum, request.bookmark)
 
     def _check(self, leg: Leg, device_half: bytes, server_half: bytes) -> tuple[Halves, bytes]:
         with refusing_bad_tensors():

@@ -81,7 +81,6 @@ def _leg(leg: Leg, place: _Place) -> lines.Leg:
         device=seating.device,
         cluster=seating.cluster,
         version=leg.version.number,
-        source=seating.source,
         position=seating.position,
         server=seating.server,
         cut=plan.cut,
@@ -105,7 +104,6 @@ def _saved(
                 leg=saved.leg.number,
                 trained_for=seating.round,
                 carried=answer.carried,
-                source=seating.source,
                 position=seating.position,
                 steps=work.steps,
                 tokens=work.tokens,
@@ -127,8 +125,8 @@ def _happenings(
             yield lines.Opened(window_s, **place)
         case records.CloseRound(why=why):
             yield lines.Closed(why, **place)
-        case records.Sighting(device, _, kind, source, total, later, fingerprint, cluster, excuse):
-            yield lines.Sighting(device, kind, source, total, later, cluster, excuse, fingerprint, **place)
+        case records.Sighting(device, _, kind, total, fingerprint, cluster, excuse):
+            yield lines.Sighting(device, kind, total, cluster, excuse, fingerprint, **place)
         case records.Regroup(ended=ended, why=why):
             yield lines.Regrouped([name for name in state.clusters if name not in heads], ended, why, **place)
         case records.Takeover(cluster, aggregator, term):

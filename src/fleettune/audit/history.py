@@ -18,7 +18,6 @@ class Event(msgspec.Struct, omit_defaults=True, gc=False):
     update: str | None = None
     cluster: str | None = None
     version: int | None = None
-    source: int | None = None
     position: int | None = None
     usable: int = 0
     broken: int = 0

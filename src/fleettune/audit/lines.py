@@ -36,9 +36,7 @@ class Closed(Line):
 class Sighting(Line):
     device: str
     device_kind: str
-    source: int
     total: int
-    later: int
     cluster: str | None
     excuse: str | None
     fingerprint: bytes
@@ -55,7 +53,6 @@ class Leg(Line):
     device: str
     cluster: str
     version: int
-    source: int
     position: int
     server: str
     cut: int
@@ -74,7 +71,6 @@ class Update(Line):
     trained_for: int
     """The night on which its leg was seated."""
     carried: bool
-    source: int
     position: int
     steps: int
     tokens: int

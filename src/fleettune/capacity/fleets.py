@@ -6,7 +6,8 @@ from dataclasses import dataclass, replace
 from statistics import NormalDist, fmean
 
 from fleettune.coordinator.planning import Pace
-from fleettune.device.examples import Examples, jsonl_source
+from fleettune.device.examples import Examples
+from fleettune.device.sources import jsonl_source
 from fleettune.emulator.spec import Workload
 from fleettune.emulator.workloads.fleet import LINKS, MEMORY_MB, SIZE_SPREAD, SLOWDOWN
 from fleettune.errors import UserError
@@ -62,7 +63,7 @@ def of_workload(workload: Workload, encoder: Encoder, gflops: float) -> Iterator
     files = {device.id: workload.data_folder(device) / "night-1.jsonl" for device in workload.devices}
     sizes = {name: path.stat().st_size for name, path in files.items() if path.is_file()}
     sampled = list(sizes)[:: max(1, len(sizes) // SAMPLED_FILES)]
-    shelves = {name: shelf for name in sampled if len(shelf := Examples(jsonl_source(files[name]), encoder))}
+    shelves = {name: shelf for name in sampled if len(shelf := Examples.of(jsonl_source(files[name]).read(), encoder))}
     if not shelves:
         raise UserError(f"{workload.folder} has no examples for night 1: name a workload with its data.")
     positions = fmean(shelf.mean_positions for shelf in shelves.values())

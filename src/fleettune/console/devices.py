@@ -1,6 +1,6 @@
 """How each device's night went: what it had, what was merged, and why not if not."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -16,6 +16,7 @@ class DeviceNight:
     last_leg: lines.Leg | None = None
     usable: int = 0
     merged: int = 0
+    unusable: int = 0
     finished_at: float | None = None
     excuse: str | None = None
     setback: str | None = None
@@ -30,7 +31,7 @@ class DeviceNight:
         if not self.called:
             return "did not call while the round was open"
         if not self.usable:
-            return "nothing to train"
+            return "none of its lines could be used" if self.unusable else "nothing to train"
         return "went silent" if self.last_leg else "not seated before the round closed"
 
 
@@ -58,26 +59,18 @@ class DeviceNights:
         return self._nights[device_and_night]
 
     def hear(self, device: str, history: Iterable[Event]) -> None:
-        sizes: dict[int | None, int] = {}
-        sources: dict[int, dict[int | None, int]] = defaultdict(dict)
+        totals: dict[int, int] = {}
         for event in history:
             night = self[device, event.night]
             if event.event == "read":
-                sizes[event.source] = event.usable
-            if event.event in ("read", "sent"):
-                sources[event.night][event.source] = sizes.get(event.source, 0)
+                totals[event.night] = (event.position or 0) + event.usable
+                night.unusable = event.broken + event.skipped
             elif event.event == "refused":
                 night.setback = f"refused: {event.reason}"
             elif event.event == "abandoned":
                 night.setback = night.setback or "lost its leg"
             elif event.event == "finished" and night.finished_at is None:
                 night.finished_at = event.t
-        for number, totals in sources.items():
-            self[device, number].usable = sum(self._left(device, number, totals))
-
-    def _left(self, device: str, night: int, totals: dict[int | None, int]) -> Iterable[int]:
-        """Of each source, what earlier nights had not trained."""
-        earlier: Counter[int | None] = Counter()
-        for update in self._saved[device]:
-            earlier[update.source] += update.examples if update.trained_for < night else 0
-        return (max(0, total - earlier[source]) for source, total in totals.items())
+        for number, total in totals.items():
+            earlier = sum(update.examples for update in self._saved[device] if update.trained_for < number)
+            self[device, number].usable = max(0, total - earlier)

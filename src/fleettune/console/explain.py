@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from fleettune.console.data_health import device_in_words, fleet_in_words
 from fleettune.console.overview import STAGES, overview, stage_of
 from fleettune.console.watch import Watch
 from fleettune.console.words import brief, count, duration, plural
@@ -27,6 +28,7 @@ def explain_round(watch: Watch) -> Explanation:
         sentences.append(f"Examples: {count(view.examples_saved)} saved, {count(view.examples_left)} left.")
     stages = ", ".join(f"{number:,} {stage}" for stage, number in view.stages.items() if number)
     sentences.append(f"Devices: {stages or 'none is enrolled'}.")
+    sentences += [fleet_in_words(kind, problem) for kind, problem in view.data_problems.items()]
     for cluster in view.clusters:
         loss = f", loss {brief(cluster.loss)}" if cluster.loss is not None else ""
         sentences.append(
@@ -45,7 +47,7 @@ def explain_device(watch: Watch, name: str) -> Explanation:
     if (device := state.devices.get(name)) is None:
         raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
     stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
-    saved, kind = sum(device.positions.values()), watch.kinds.get(name)
+    saved, kind = device.position, watch.kinds.get(name)
     pending = (each.leg for cluster in state.clusters.values() for each in cluster.pending.values())
     unmerged = [each.update_id for each in pending if each.seating.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
@@ -59,6 +61,8 @@ def explain_device(watch: Watch, name: str) -> Explanation:
     sentences.append(
         f"{plural(saved, 'example')} of its own have been saved in all, and {device.remaining:,} are left."
     )
+    if device.sighting:
+        sentences += device_in_words(device.sighting.lines)
     if leg:
         sentences += _leg_in_words(leg, now)
     if unmerged:
@@ -74,6 +78,7 @@ def explain_device(watch: Watch, name: str) -> Explanation:
         "highest_version": device.highest_version,
         "examples_saved": saved,
         "examples_left": device.remaining,
+        "lines": device.sighting and msgspec.structs.asdict(device.sighting.lines),
         "leg": leg and {"leg": leg.number, "server": leg.seating.server, **msgspec.structs.asdict(leg.seating.plan)},
         "unmerged": unmerged,
     }

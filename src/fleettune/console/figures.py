@@ -43,7 +43,7 @@ class Run:
                 self.timings[event.night].hear(event, self.emulation.devices[device].normal)
                 if event.event == "refused":
                     self.refusals[event.night][event.reason] += 1
-            for read in {(event.night, event.source): event for event in history if event.event == "read"}.values():
+            for read in {event.night: event for event in reversed(history) if event.event == "read"}.values():
                 self.lines_read[read.night].update(broken=read.broken, skipped=read.skipped, trimmed=read.trimmed)
 
     def night(self, number: int) -> lines.Transcript:

@@ -6,6 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from fleettune.console.data_health import Problem, problems
 from fleettune.console.trends import Trend
 from fleettune.console.watch import Watch
 from fleettune.console.words import count, duration, plural
@@ -13,13 +14,14 @@ from fleettune.coordinator.outage import outage
 from fleettune.store.ledger.state import Device, State
 from fleettune.store.presence import Member
 
-Stage = Literal["done", "training", "waiting", "silent", "refused", "unheard"]
+Stage = Literal["done", "training", "waiting", "silent", "unusable", "refused", "unheard"]
 
 STAGES: dict[Stage, str] = {
     "done": "with nothing left to train",
     "training": "training",
     "waiting": "waiting for a seat",
     "silent": "silent past the end of a leg",
+    "unusable": "left with data that cannot be trained",
     "refused": "refused for this round",
     "unheard": "not heard from in this round",
 }
@@ -63,6 +65,7 @@ class Overview(Struct):
     examples_left: int
     """Of the devices that have called."""
     examples_per_s: float
+    data_problems: dict[str, Problem]
     stages: dict[Stage, int]
     stages_by_kind: dict[str, dict[Stage, int]]
     clusters: list[ClusterView]
@@ -79,7 +82,7 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
     if device.sighting is None:
         return "unheard"
     if device.done:
-        return "done"
+        return "unusable" if device.is_blocked_by_data else "done"
     if (leg := state.legs.get(device.leg or 0)) and leg.seating.round == state.round.number:
         return "training" if now < leg.ends + leg.seating.patience_s else "silent"
     return "waiting"
@@ -108,6 +111,7 @@ def overview(watch: Watch) -> Overview:
         examples_saved=sum(cluster.trained for cluster in state.clusters.values()),
         examples_left=left,
         examples_per_s=pace,
+        data_problems=problems(state),
         stages=stages,
         stages_by_kind=_by_kind(tally),
         clusters=_clusters(state, trend),
@@ -159,7 +163,7 @@ def _waiting_for(state: State, stages: dict[Stage, int], left: int, servers: lis
         waits += [f"a server in the role {role}" for role in sorted({server.role for server in servers} - serving)]
         if left and not state.centres:
             waits.append("enough fingerprints to find the first clusters")
-        unfinished = [stage for stage in STAGES if stages[stage] and stage not in ("done", "refused")]
+        unfinished = [stage for stage in STAGES if stages[stage] and stage not in ("done", "unusable", "refused")]
         waits += [f"{plural(stages[stage], 'device')} {STAGES[stage]}" for stage in unfinished]
     if unmerged := sum(len(state.mergeable(cluster)) for cluster in state.clusters.values()):
         waits.append(f"{plural(unmerged, 'saved update')} to be merged")

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import jinja2
 
 from fleettune.console import charts, words
+from fleettune.console.data_health import PROBLEMS
 from fleettune.console.trends import Trend
 
 COLOURS = 10
@@ -37,7 +38,7 @@ _templates = jinja2.Environment(
     trim_blocks=True,
     lstrip_blocks=True,
 )
-_templates.globals |= {"frame": charts, "flows": flows, "tally": Counter}
+_templates.globals |= {"frame": charts, "flows": flows, "tally": Counter, "problem_words": PROBLEMS}
 _templates.filters |= {
     "colour": _colour,
     "brief": words.brief,

@@ -17,7 +17,7 @@ from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.slowdowns import Slowdowns
 from fleettune.coordinator.view import ANY_KIND, View
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import Sighting, Tick
+from fleettune.store.ledger.records import LineCounts, Sighting, Tick
 from fleettune.store.ledger.state import Device
 from fleettune.wire import fingerprint
 from fleettune.wire import fleet_pb2 as pb
@@ -69,13 +69,14 @@ class Desk:
             raise Refused(Reason.OLDER_VERSION, "the device has trained on a version that this ledger never made")
         if not state.round.open or request.round != state.round.number:
             return pb.CheckInReply(finished="the round has closed")
-        if backlog.total and backlog.position != (position := device.positions.get(backlog.source, 0)):
-            return pb.CheckInReply(position=position)
+        if backlog.position != device.position:
+            return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
         if device.excuse and device.excuse != Reason.TOO_SMALL:
             raise Refused(device.excuse, "its updates were refused too often tonight")
-        if not backlog.total:
+        if backlog.total == backlog.position:
             cluster = self._cluster_of(name, request) or device.cluster
-            if (not device.done or cluster != device.cluster) and not await self._record(name, request, cluster):
+            is_news = not device.done or cluster != device.cluster or _has_new_counts(device, request)
+            if is_news and not await self._record(name, request, cluster):
                 return self._send_away(2 * WASTE_EVERY_S)
             return pb.CheckInReply(finished="nothing is left to train")
         self._view.note_pace(name, request)
@@ -150,7 +151,7 @@ class Desk:
         legs = max(self.peak_legs, len(view.servers) * max(2.0, usual.step_s / usual.server_s))
         unseated, left_s = view.census.unfinished - self.peak_legs, state.round.last_call - self._ledger.now()
         mean = sum(view.census.remaining(state, name) for name in state.centres) / max(view.census.unfinished, 1)
-        size = (backlog.total - backlog.position + backlog.later) / mean if mean else 1.0
+        size = (backlog.total - backlog.position) / mean if mean else 1.0
         return 1 + random.uniform(0, pacing.longest_away_s(unseated, legs / cycle_s, left_s, size))
 
     def _send_away(self, seconds: float) -> pb.CheckInReply:
@@ -163,7 +164,7 @@ class Desk:
         return (
             request.round > state.round.number
             or request.highest_version > state.number
-            or backlog.position > device.positions.get(backlog.source, 0)
+            or backlog.position > device.position
         )
 
     async def enrolled(self, name: str) -> Device:
@@ -199,10 +200,10 @@ class Desk:
         """False if the device has had too much news. An error would only send it straight to the next coordinator."""
         if not self._allowance.take(name, self._ledger.now()):
             return False
-        backlog = request.backlog
+        lines = _line_counts(self._ledger.state.devices[name], request)
         sighting = Sighting(
-            name, request.round, request.kind, backlog.source, backlog.total, backlog.later,
-            b"" if excuse else request.fingerprint, cluster, excuse,
+            name, request.round, request.kind, request.backlog.total,
+            b"" if excuse else request.fingerprint, cluster, excuse, lines,
         )  # fmt: skip
         try:
             await self._ledger.propose(sighting)
@@ -216,10 +217,22 @@ def _is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
     return (
         seen is None
         or not seen.fingerprint
-        or (seen.source, seen.total, seen.later) != (backlog.source, backlog.total, backlog.later)
+        or seen.total != backlog.total
+        or _has_new_counts(device, request)
         or (device.cluster is not None and cluster != device.cluster)
         or clustering.differs(device.fingerprint, request.fingerprint)
     )
+
+
+def _line_counts(device: Device, request: pb.CheckInRequest) -> LineCounts:
+    """The most that it has said in this round: after a restart it no longer counts the lines that it has passed."""
+    said = device.sighting.lines if device.sighting else LineCounts()
+    most = {name: max(getattr(said, name), getattr(request.lines, name)) for name in LineCounts.__struct_fields__}
+    return LineCounts(**most | {"unsure": request.lines.unsure})
+
+
+def _has_new_counts(device: Device, request: pb.CheckInRequest) -> bool:
+    return device.sighting is None or device.sighting.lines != _line_counts(device, request)
 
 
 def _check(request: pb.CheckInRequest, token_limit: int) -> None:
@@ -232,14 +245,10 @@ def _check(request: pb.CheckInRequest, token_limit: int) -> None:
         math.isfinite(value) and value >= 0 for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)
     ):
         raise Refused(Reason.MALFORMED, "a pace must be finite and not negative")
-    if (backlog.total or request.fingerprint) and not fingerprint.is_valid(request.fingerprint):
+    if not 0 <= backlog.total - backlog.position <= MAX_EXAMPLES:
+        raise Refused(Reason.MALFORMED, f"a device has from 0 to {MAX_EXAMPLES} examples left")
+    has_examples = backlog.total > backlog.position
+    if (has_examples or request.fingerprint) and not fingerprint.is_valid(request.fingerprint):
         raise Refused(Reason.MALFORMED, "this is not a fingerprint")
-    if not backlog.total:
-        if backlog.position or backlog.later:
-            raise Refused(Reason.MALFORMED, "a device with nothing to train has no position")
-    elif not (backlog.position < backlog.total <= MAX_EXAMPLES and backlog.later <= MAX_EXAMPLES):
-        raise Refused(
-            Reason.MALFORMED, f"a source has at most {MAX_EXAMPLES} examples, and the position lies inside it"
-        )
-    elif not 1 <= backlog.mean_answer <= backlog.mean_positions < token_limit:
+    if has_examples and not 1 <= backlog.mean_answer <= backlog.mean_positions < token_limit:
         raise Refused(Reason.MALFORMED, "the examples' mean lengths are impossible")

@@ -111,9 +111,7 @@ class Planner:
             positions * server_flops(config, rung.cut, self.recipe.server_rank, answer_share) / server_flops_per_s
         )
         plan = Plan(rung.cut, min(rung.rank, self.recipe.server_rank), rung.batch, most_positions, int(codec), why)
-        return Forecast(
-            plan, device_s + link_s + server_s, server_s, (backlog.total - backlog.position + backlog.later) / examples
-        )
+        return Forecast(plan, device_s + link_s + server_s, server_s, (backlog.total - backlog.position) / examples)
 
 
 def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share: float) -> float:

@@ -132,7 +132,6 @@ class Usher:
             device=choice.candidate.device,
             round=request.round,
             cluster=choice.candidate.cluster,
-            source=request.backlog.source,
             position=request.backlog.position,
             floor=request.highest_version,
             plan=forecast.plan,

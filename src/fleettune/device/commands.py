@@ -23,7 +23,7 @@ _COUNT = click.IntRange(min=1)
     required=True,
     metavar="FOLDER",
     type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help='Holds .jsonl files of {"prompt": ..., "completion": ...}. Add lines or files; never rewrite or rename one.',
+    help='Holds .jsonl files of {"prompt": ..., "completion": ...}.',
 )
 @click.option(
     "--state",
@@ -34,8 +34,17 @@ _COUNT = click.IntRange(min=1)
 @click.option("--memory-mb", type=_COUNT, metavar="MB", help="What training may use.  [default: half of what is free]")
 @click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
 @click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
+@click.option(
+    "--retrain-unsure", is_flag=True, help="Train the examples that it has reported as perhaps trained already."
+)
 def device(
-    token: str | None, data: Path, state: Path | None, memory_mb: int | None, kind: str, nights: int | None
+    token: str | None,
+    data: Path,
+    state: Path | None,
+    memory_mb: int | None,
+    kind: str,
+    nights: int | None,
+    retrain_unsure: bool,
 ) -> None:
     """Be a device: train each night on what is new in a folder."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
@@ -43,4 +52,6 @@ def device(
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
     with Trainer(state or data / ".fleettune", token, memory_mb, kind) as trainer:
+        if retrain_unsure:
+            trainer.retrain_unsure()
         trainer.train_nightly(data, nights)

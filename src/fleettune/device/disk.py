@@ -1,14 +1,17 @@
 """What a device keeps across restarts. The ledger holds the truth, so any of it may be lost or go back in time."""
 
+import hashlib
 import json
+import os
+import re
 import time
-from collections.abc import Collection
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
 from google.protobuf.message import DecodeError
 
+from fleettune.device.inventory import Inventory
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 
@@ -19,19 +22,10 @@ HISTORY_BYTES = 4 << 20
 class Notes:
     highest_version: int = 0
     epoch: int = 0
-    positions: dict[str, int] = field(default_factory=dict)
-    """By source name: the examples that are acknowledged."""
-    finished: dict[str, int] = field(default_factory=dict)
-    """By source name: its size when all of it was acknowledged."""
-    openings: dict[str, int] = field(default_factory=dict)
-    """By source name: a checksum of its first example, which shows when a name is given to other examples."""
     pace: dict[str, float] = field(default_factory=dict)
-
-    def keep_only(self, names: Collection[str]) -> None:
-        """Forgets how far any other source has got. The ledger will say, if one comes back."""
-        for table in (self.positions, self.finished):
-            for name in table.keys() - names:
-                del table[name]
+    positions: dict[str, int] = field(default_factory=dict)
+    openings: dict[str, int] = field(default_factory=dict)
+    """Both by file name, and written only by the release with rules version 1."""
 
 
 @dataclass(frozen=True)
@@ -40,7 +34,6 @@ class Parcel:
 
     night: int
     cluster: str
-    source: str
     position: int
     aggregators: list[str]
     request: pb.HandInRequest
@@ -55,9 +48,34 @@ class Disk:
         folder.mkdir(parents=True, exist_ok=True)
         self._notes, self._outbox, self._history = folder / "notes.json", folder / "outbox", folder / "history.jsonl"
         try:
-            self.notes = Notes(**json.loads(self._notes.read_bytes()))
+            stored = json.loads(self._notes.read_bytes())
+            self.notes = Notes(**{name: stored[name] for name in asdict(Notes()) if name in stored})
         except (FileNotFoundError, ValueError, TypeError):
             self.notes = Notes()
+        self._inventory = folder / "inventory"
+        self.inventory = self._load_inventory()
+
+    def save_inventory(self) -> None:
+        data = self.inventory.to_bytes()
+        replace_file(self._inventory, len(data).to_bytes(8) + hashlib.sha256(data).digest() + data)
+
+    def advance(self, position: int) -> None:
+        """Appends the position, which is far cheaper than writing a year's inventory after every leg."""
+        with self._inventory.open("ab") as file:
+            file.write(b"\n%d." % position)
+            file.flush()
+            os.fsync(file.fileno())
+        self.inventory.advance(position)
+
+    def _load_inventory(self) -> Inventory:
+        """A damaged one is as good as none: the bookmark stands in for it."""
+        stored = self._inventory.read_bytes() if self._inventory.exists() else b""
+        end = 40 + int.from_bytes(stored[:8])
+        if hashlib.sha256(stored[40:end]).digest() != stored[8:40]:
+            return Inventory()
+        inventory = Inventory.from_bytes(stored[40:end])
+        inventory.advance(max([inventory.position, *map(int, re.findall(rb"\n(\d+)\.", stored[end:]))]))
+        return inventory
 
     def save_notes(self) -> None:
         replace_file(self._notes, json.dumps(asdict(self.notes)).encode())

@@ -28,7 +28,9 @@ def join(token: pb.Token, folder: Path) -> Credentials:
         reply = _knock(link, list(token.doors), pb.JoinRequest(secret=token.secret, public_key=public_key))
     finally:
         link.hang_up()
-    credentials = Credentials(reply.name, "device", key_pem(key), reply.certificate, servers_ca, reply.devices_ca)
+    credentials = Credentials(
+        reply.name, "device", key_pem(key), reply.certificate, servers_ca, reply.devices_ca, token.bookmark_key
+    )
     credentials.save(folder)
     return credentials
 

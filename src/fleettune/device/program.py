@@ -1,23 +1,28 @@
 """The device's program: each night, check in, train a leg, hand it in, and again until nothing is left."""
 
 import logging
+import random
 import time
 from collections.abc import Callable, Sequence
 from itertools import groupby
 from pathlib import Path
 
+from fleettune.device.backlog import Backlog, Progress
+from fleettune.device.bookmark import Bookmark
 from fleettune.device.disk import Disk, Parcel
 from fleettune.device.download import Download
-from fleettune.device.examples import Examples, Source, encoder, source_id
+from fleettune.device.examples import encoder
+from fleettune.device.from_version_1 import PositionsByFile
+from fleettune.device.inventory import Finder
 from fleettune.device.leg import Leg
 from fleettune.device.servers import Servers
+from fleettune.device.sources import Source
 from fleettune.model.base import BaseModel
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.model.projection import folds
-from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.identity import Credentials
+from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
@@ -46,17 +51,18 @@ class Device:
         """
         self._servers = Servers(link, coordinators, credentials.name)
         self._disk = Disk(folder)
-        self._notes = self._disk.notes
+        self._notes, self._inventory = self._disk.notes, self._disk.inventory
+        self._bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
         self._given_base, self._download = base, Download(self._servers, folder / "model")
         self._sources = sources
         self._memory_bytes = memory_bytes
         self._kind = kind
         self._link = link
-        self._night = 0
-        self._failed_legs = self._saved = 0
+        self._night = self._token_limit = 0
+        self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
-        self.progress: dict[str, tuple[int, int]] | None = None
-        """Once it has been in an open round: the acknowledged and the usable examples of each source that it read."""
+        self.progress: dict[str, Progress] | None = None
+        """Once it has been in an open round: how far each source that it read has got."""
 
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
@@ -65,8 +71,8 @@ class Device:
         self._night = after + 1
         try:
             hello = self._wait_for_round(after)
-            self._night = hello.round
-            why = self._train(self._read(hello.token_limit)) if hello.open else "the round has closed"
+            self._night, self._token_limit = hello.round, hello.token_limit
+            why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
             if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL):
@@ -88,7 +94,6 @@ class Device:
                 hello = self._servers.hello()
             self._check_model(hello)
         if hello.epoch > self._notes.epoch:
-            self._notes.keep_only(())
             self._notes.epoch = hello.epoch
             self._disk.save_notes()
         return hello
@@ -100,62 +105,52 @@ class Device:
         if not folds(self._base.config):
             map_large_blocks()
 
-    def _read(self, token_limit: int) -> list[Examples]:
-        sources, notes = self._sources(self._night), self._notes
-        notes.keep_only({source.name for source in sources})
-        unread = [source for source in sources if not source.size or notes.finished.get(source.name) != source.size]
-        shelves = self._shelve_all(unread, encoder(self._base.folder, token_limit)) if unread else []
+    def _read(self) -> Backlog:
+        backlog = Backlog(self._inventory, self._sources(self._night), encoder(self._base.folder, self._token_limit))
         return_freed_memory()
-        return shelves
+        self._disk.save_inventory()
+        self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
+        return backlog
 
-    def _shelve_all(self, sources: list[Source], encoder: Encoder) -> list[Examples]:
-        return [examples for source in sources if (examples := self._shelve(source, encoder)) is not None]
-
-    def _shelve(self, source: Source, encoder: Encoder) -> Examples | None:
-        try:
-            examples = Examples(source, encoder)
-        except OSError as error:
-            log.warning(
-                "Cannot read %s (%s): mend that, and it is trained in a later round.", source.name, error.strerror
-            )
-            return None
-        if len(examples) and self._notes.openings.setdefault(source.name, examples.opening) != examples.opening:
-            log.warning("%s has been rewritten, and is left out: give new examples a new name.", source.name)
-            return None
-        if unusable := examples.counts["broken"] + examples.counts["skipped"]:
-            log.warning("%s: left out %d, for lack of a prompt or a completion, or as too long.", source.name, unusable)
-        self._disk.record(
-            self._night, "read", source=source.id, name=source.name, usable=len(examples), **examples.counts
-        )
-        return examples
-
-    def _train(self, shelves: list[Examples]) -> str:
+    def _train(self) -> str:
         """Returns why there is no more to do."""
-        self.progress, self._saved = {}, 0
+        self.progress, self._saved, self._missing = {}, 0, 0
+        backlog = self._read()
         while True:
-            unfinished = [examples for examples in shelves if self._position(examples) < len(examples)]
             started = time.monotonic()
-            reply = self._check_in(self._describe(unfinished, shelves))
+            reply = self._check_in(self._describe(backlog))
             if reply.HasField("finished"):
-                self._report(shelves, reply.finished)
-                done = (examples.source for examples in shelves if examples not in unfinished)
-                self._notes.finished |= {source.name: source.size for source in done}
-                self._disk.save_notes()
+                self._report(backlog, reply.finished)
                 return reply.finished
             if reply.HasField("position"):
-                self._notes.positions[unfinished[0].source.name] = reply.position
+                self._missing += self._inventory.catch_up(reply.position, self._bookmark_in(reply, backlog))
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
-                self._run_leg(reply, unfinished[0], time.monotonic() - started)
+                self._run_leg(reply, backlog, time.monotonic() - started)
+            if reply.HasField("position") or backlog.is_spent:
+                del backlog  # two at once may not fit
+                backlog = self._read()
 
-    def _report(self, shelves: list[Examples], why: str) -> None:
-        self.progress = {each.source.name: (min(self._position(each), len(each)), len(each)) for each in shelves}
-        left = sum(usable - acknowledged for acknowledged, usable in self.progress.values())
+    def _bookmark_in(self, reply: pb.CheckInReply, backlog: Backlog) -> Finder | None:
+        if self._notes.positions and not reply.bookmark and not backlog.first:
+            return PositionsByFile.of(self._notes, backlog, reply.position)
+        return Bookmark.decrypt(reply.bookmark, self._bookmark_key)
+
+    def _report(self, backlog: Backlog, why: str) -> None:
+        self.progress = backlog.progress()
+        if unsure := backlog.counts["unsure"]:
+            log.warning(
+                "%d examples may or may not have been trained already, so they are left out, and are not saved. "
+                "To train them, start once with --retrain-unsure.",
+                unsure,
+            )
+        left = backlog.total - self._inventory.position + unsure
         log.info("Round %d: %d examples saved and %d left; %s.", self._night, self._saved, left, why)
 
-    def _describe(self, unfinished: list[Examples], shelves: list[Examples]) -> pb.CheckInRequest:
-        request = pb.CheckInRequest(
+    def _describe(self, backlog: Backlog) -> pb.CheckInRequest:
+        examples, position = backlog.examples, self._inventory.position
+        return pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
             memory_bytes=self._memory_bytes,
@@ -163,37 +158,30 @@ class Device:
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
             layers=self._download.layers,
+            # Also with nothing left, since its task may have changed during its last leg.
+            fingerprint=examples.fingerprint(position - backlog.first) if len(examples) else b"",
+            backlog=pb.Backlog(
+                position=position,
+                total=backlog.total,
+                mean_positions=examples.mean_positions,
+                mean_answer=examples.mean_answer,
+            ),
+            lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
-        if unfinished:
-            examples, *later = unfinished
-            position = self._position(examples)
-            request.fingerprint = examples.fingerprint(position)
-            request.backlog.CopyFrom(
-                pb.Backlog(
-                    source=examples.source.id,
-                    position=position,
-                    total=len(examples),
-                    later=sum(len(other) - self._position(other) for other in later),
-                    mean_positions=examples.mean_positions,
-                    mean_answer=examples.mean_answer,
-                )
-            )
-        elif last := next(filter(len, reversed(shelves)), None):
-            request.fingerprint = last.fingerprint(len(last))  # its task may have changed during its last leg
-        return request
 
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         while (reply := self._servers.check_in(request)).HasField("call_again_s"):
             self._servers.rest(reply.call_again_s)
         return reply
 
-    def _run_leg(self, reply: pb.CheckInReply, examples: Examples, waited_s: float) -> None:
-        leg, position = Leg(self._link, self._base, reply.ticket), self._position(examples)
+    def _run_leg(self, reply: pb.CheckInReply, backlog: Backlog, waited_s: float) -> None:
+        leg, position = Leg(self._link, self._base, reply.ticket), self._inventory.position
         ticket = leg.ticket
         self._servers.leave_for(ticket.seconds)
         try:
             self._accept(ticket, reply.why, waited_s)
-            batches = examples.batches(position, position + ticket.max_examples, ticket.batch, ticket.max_positions)
+            first = position - backlog.first
+            batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
             request = leg.run(batches, least_steps=1 if self._notes.pace else STEPS_TO_KNOW_PACE)
         except (Refused, TryAgain) as failure:
             if isinstance(failure, Refused):
@@ -205,10 +193,12 @@ class Device:
             return
         self._record_steps(leg)
         self._failed_legs, self._failed_server, self._notes.pace = 0, "", leg.pace()
-        self._disk.put_parcel(
-            Parcel(self._night, ticket.cluster, examples.source.name, position, list(reply.aggregators), request)
-        )
+        parcel = Parcel(self._night, ticket.cluster, position, list(reply.aggregators), request)
+        request.bookmark = self._inventory.bookmark(position + parcel.receipt.examples).encrypt(self._bookmark_key)
+        self._disk.put_parcel(parcel)
         self._deliver()
+        if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step
+            self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
         self._servers.leave_for(ticket.seconds)
 
     def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> None:
@@ -245,19 +235,17 @@ class Device:
         request, receipt, started = parcel.request, parcel.receipt, time.monotonic()
         update = f"u{receipt.leg}"
         work = {"examples": receipt.examples, "tokens": receipt.tokens, "steps": receipt.steps, "loss": request.loss}
-        span = {"source": source_id(parcel.source), "position": parcel.position}
-        self._disk.record(parcel.night, "sent", update=update, cluster=parcel.cluster, **span, **work)
+        self._disk.record(parcel.night, "sent", update=update, cluster=parcel.cluster, position=parcel.position, **work)
         sending_s = len(request.factors) / self._notes.pace.get("bytes_per_s", 1e5)
         try:
             reply = self._servers.hand_in(request, parcel.aggregators, sending_s)
         except Refused as refusal:
             self._disk.record(parcel.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
+            self._void_updates += refusal.reason == Reason.LEG_VOID
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(parcel.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
-            self._notes.positions[parcel.source] = parcel.position + receipt.examples
-            self._saved += receipt.examples
+            if self._inventory.is_next(parcel.position, receipt.examples):
+                self._disk.advance(parcel.position + receipt.examples)
+            self._saved, self._void_updates = self._saved + receipt.examples, 0
         self._disk.clear_parcel()
-
-    def _position(self, examples: Examples) -> int:
-        return self._notes.positions.get(examples.source.name, 0)

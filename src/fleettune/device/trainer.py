@@ -10,12 +10,14 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Any, Self
 
-from fleettune.device.examples import Source, folder_sources, pair_of
+from fleettune.device.backlog import Progress
+from fleettune.device.disk import Disk
 from fleettune.device.joining import join
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
+from fleettune.device.sources import Source, folder_sources
 from fleettune.errors import UserError
 from fleettune.wire.enrolment import read_token, servers_ca_pem
 from fleettune.wire.files import replace_file
@@ -26,12 +28,6 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 log = logging.getLogger(__name__)
 
 RETRY_S = 60
-
-
-class Progress(NamedTuple):
-    acknowledged: int
-    """The examples, from the first on, that are saved in the cluster and will never be trained again."""
-    usable: int
 
 
 class Trainer:
@@ -64,20 +60,28 @@ class Trainer:
     def name(self) -> str:
         return self._credentials.name
 
-    def train(self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, str]]) -> Progress:
+    def train(self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, Any]]) -> Progress:
         """Waits for an open round, and trains until all is acknowledged or the round is over.
 
-        The cluster remembers how far each `name` has got. So give the same examples under the same name again, with
-        any new ones after them, and only the rest is trained; other examples need another name.
+        Examples are known by their content, so any that were saved by an earlier call are not trained again. `name`
+        is only for messages.
         """
-        source, after = Source(name, lambda: map(pair_of, examples)), 0
+        records = examples if isinstance(examples, Sequence) else list(examples)
+        source, after = Source(name, lambda: records), 0
         while True:
             after, device = self._take_part(lambda _: [source], after)
             if device.progress is not None:
                 break
-        if name not in device.progress:
-            raise UserError(f"{name!r} could not be trained: see the warning that was logged.")
-        return Progress(*device.progress[name])
+        return device.progress[name]
+
+    def retrain_unsure(self) -> None:
+        """Takes the examples that may have been trained already for new. Some may then be trained twice."""
+        try:
+            disk = Disk(self._folder)
+            disk.inventory.retrain_unsure()
+            disk.save_inventory()
+        except OSError as error:
+            raise UserError(self._disk_trouble(error)) from None
 
     def train_nightly(self, data: Path | str, nights: int | None = None) -> None:
         """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk."""

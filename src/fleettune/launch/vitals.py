@@ -7,12 +7,15 @@ from collections import Counter
 from contextlib import suppress
 from typing import Any
 
+from msgspec.structs import asdict
 from prometheus_client.core import CounterMetricFamily
 
 from fleettune.launch.monitor import Reading
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import LineCounts
 from fleettune.store.ledger.replica import Ledger
+from fleettune.store.ledger.state import Device
 from fleettune.store.link import Link
 from fleettune.store.presence import LOST_AFTER_S, Member
 from fleettune.store.server import StoreNode
@@ -103,6 +106,12 @@ async def _lag(reading: Reading, context: Context, ledger: Ledger) -> None:
     reading.gauge("ledger_records", "Read so far.", ledger.state.sequence)
 
 
+def _standing(device: Device) -> str:
+    if device.revoked or not device.sighting:
+        return "revoked" if device.revoked else "unheard"
+    return "unfinished" if not device.done else "unusable" if device.is_blocked_by_data else "done"
+
+
 def _night(reading: Reading, ledger: Ledger) -> None:
     state, now = ledger.state, ledger.now()
     clusters = {name: cluster for name, cluster in state.clusters.items() if cluster.pending or not cluster.ended}
@@ -110,11 +119,11 @@ def _night(reading: Reading, ledger: Ledger) -> None:
     reading.gauge("round_open", "1 while it is open.", state.round.open)
     reading.gauge("round_age_seconds", "Since it opened.", now - state.round.opened_at if state.round.number else 0)
     reading.gauge("legs", "Seated and not yet answered.", len(state.legs))
-    devices = Counter(
-        "revoked" if each.revoked else "unheard" if not each.sighting else "done" if each.done else "unfinished"
-        for each in state.devices.values()
-    )
-    states = ("unheard", "unfinished", "done", "revoked")
+    said = [asdict(each.sighting.lines) for each in state.devices.values() if each.sighting]
+    lines = {kind: sum(each[kind] for each in said) for kind in LineCounts.__struct_fields__}
+    reading.gauges("lines", "What devices made of their new lines in the latest round.", "kind", lines)
+    devices = Counter(map(_standing, state.devices.values()))
+    states = ("unheard", "unfinished", "unusable", "done", "revoked")
     reading.gauges("devices", "By how far they are in the latest round.", "state", {s: devices[s] for s in states})
     for metric, meaning, value_of in (
         ("version", "The newest version's number.", lambda cluster: cluster.head.number),

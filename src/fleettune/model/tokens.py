@@ -7,8 +7,11 @@ from tokenizers import Tokenizer
 
 from fleettune.errors import UserError
 from fleettune.model.config import ModelConfig
+from fleettune.model.shapes import Example
 
 DEFAULT_LIMIT = 192
+MAX_TOKEN_CHARACTERS = 32
+"""Text that is this many times longer than the token limit is cut before it is tokenized, to bound the memory."""
 
 
 class Encoded(NamedTuple):
@@ -39,6 +42,11 @@ class Encoder:
         if room < 1 or not prompt_ids:
             return None
         return Encoded(prompt_ids[-room:] + answer_ids, len(answer_ids), trimmed=len(prompt_ids) > room)
+
+    def encode_example(self, example: Example) -> Encoded | None:
+        prompt, completion, longest = example["prompt"], example["completion"], MAX_TOKEN_CHARACTERS * self.limit
+        encoded = self.encode(prompt[-longest:], completion) if len(completion) <= longest else None
+        return encoded and encoded._replace(trimmed=encoded.trimmed or len(prompt) > longest)
 
     def _ids(self, text: str) -> list[int]:
         return self._tokenizer.encode(text, add_special_tokens=False).ids

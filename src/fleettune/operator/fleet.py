@@ -12,7 +12,7 @@ from fleettune.operator.session import enact
 from fleettune.store.ledger import records
 from fleettune.store.ledger.replica import Ledger
 from fleettune.wire.enrolment import digest, write_token
-from fleettune.wire.identity import Credentials
+from fleettune.wire.identity import Credentials, derive_key
 
 _NAME = re.compile(r"[\w.-]{1,40}", re.ASCII)
 
@@ -24,8 +24,8 @@ async def invite(cluster: Cluster, ledger: Ledger, name: str, depot_size: int | 
     invitation = records.Invite(digest(secret), name, depot_size is not None, depot_size or 1, lifetime_s)
     await enact(ledger, invitation, "choose another name")
     doors = [f"{server.host}:{server.door_port}" for server in coordinators]
-    servers_ca = Credentials.load(cluster.operator_keys).servers_ca_pem
-    return write_token(secret, doors, [server.address for server in coordinators], servers_ca)
+    own, addresses = Credentials.load(cluster.operator_keys), [server.address for server in coordinators]
+    return write_token(secret, doors, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name))
 
 
 async def revoke(cluster: Cluster, ledger: Ledger, name: str) -> str:

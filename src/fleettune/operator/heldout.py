@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 
 from fleettune.coordinator.clustering import assign
-from fleettune.device.examples import Examples, encoder, jsonl_source
+from fleettune.device.examples import Examples, encoder
+from fleettune.device.sources import jsonl_source
 from fleettune.errors import UserError
 from fleettune.launch.cluster import Cluster
 from fleettune.model.adapter import Adapter
@@ -36,7 +37,7 @@ async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, nam
     """Without a name, for the cluster that a device with these examples would be put in."""
     base = versions.base_of(cluster, state)
     try:
-        examples = Examples(jsonl_source(path), encoder(base.folder, cluster.token_limit))
+        examples = Examples.of(jsonl_source(path).read(), encoder(base.folder, cluster.token_limit))
     except OSError as error:
         raise UserError(f"Cannot read {path} ({error.strerror}): check the path.") from None
     if not len(examples):

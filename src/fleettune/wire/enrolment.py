@@ -17,9 +17,13 @@ NAME_DIGITS = 16
 """So many that nobody with a depot's token can search out a key that is given another device's name."""
 
 
-def write_token(secret: bytes, doors: list[str], coordinators: list[str], servers_ca_pem: bytes) -> str:
+def write_token(
+    secret: bytes, doors: list[str], coordinators: list[str], servers_ca_pem: bytes, bookmark_key: bytes
+) -> str:
     servers_ca = x509.load_pem_x509_certificate(servers_ca_pem).public_bytes(Encoding.DER)
-    body = pb.Token(secret=secret, doors=doors, coordinators=coordinators, servers_ca=servers_ca).SerializeToString()
+    body = pb.Token(
+        secret=secret, doors=doors, coordinators=coordinators, servers_ca=servers_ca, bookmark_key=bookmark_key
+    ).SerializeToString()
     return _PREFIX + base64.urlsafe_b64encode(body + _check_digits(body)).decode().rstrip("=")
 
 

@@ -32,9 +32,12 @@ class Token(_message.Message):
     DOORS_FIELD_NUMBER: _builtins.int
     COORDINATORS_FIELD_NUMBER: _builtins.int
     SERVERS_CA_FIELD_NUMBER: _builtins.int
+    BOOKMARK_KEY_FIELD_NUMBER: _builtins.int
     secret: _builtins.bytes
     servers_ca: _builtins.bytes
     """DER"""
+    bookmark_key: _builtins.bytes
+    """never shown to a server"""
     @_builtins.property
     def doors(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """where the coordinators answer Join"""
@@ -48,10 +51,11 @@ class Token(_message.Message):
         doors: _abc.Iterable[_builtins.str] | None = ...,
         coordinators: _abc.Iterable[_builtins.str] | None = ...,
         servers_ca: _builtins.bytes = ...,
+        bookmark_key: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinators", b"coordinators", "doors", b"doors", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "doors", b"doors", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -261,6 +265,7 @@ class CheckInRequest(_message.Message):
     HIGHEST_VERSION_FIELD_NUMBER: _builtins.int
     AVOID_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
+    LINES_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     fingerprint: _builtins.bytes
     """of the examples about to be trained"""
@@ -277,6 +282,8 @@ class CheckInRequest(_message.Message):
     def backlog(self) -> Global___Backlog: ...
     @_builtins.property
     def pace(self) -> Global___Pace: ...
+    @_builtins.property
+    def lines(self) -> Global___LineCounts: ...
     def __init__(
         self,
         *,
@@ -289,49 +296,87 @@ class CheckInRequest(_message.Message):
         highest_version: _builtins.int = ...,
         avoid: _builtins.str = ...,
         layers: _builtins.int = ...,
+        lines: Global___LineCounts | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["backlog", b"backlog", "pace", b"pace"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["backlog", b"backlog", "lines", b"lines", "pace", b"pace"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["avoid", b"avoid", "backlog", b"backlog", "fingerprint", b"fingerprint", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "memory_bytes", b"memory_bytes", "pace", b"pace", "round", b"round"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["avoid", b"avoid", "backlog", b"backlog", "fingerprint", b"fingerprint", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "memory_bytes", b"memory_bytes", "pace", b"pace", "round", b"round"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___CheckInRequest: _TypeAlias = CheckInRequest  # noqa: Y015
 
 @_typing.final
-class Backlog(_message.Message):
-    """What a device has yet to train. A source is one append-only file of examples."""
+class LineCounts(_message.Message):
+    """What a device made of the new lines in its files."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
-    SOURCE_FIELD_NUMBER: _builtins.int
+    USABLE_FIELD_NUMBER: _builtins.int
+    BROKEN_FIELD_NUMBER: _builtins.int
+    SKIPPED_FIELD_NUMBER: _builtins.int
+    TRIMMED_FIELD_NUMBER: _builtins.int
+    UNSURE_FIELD_NUMBER: _builtins.int
+    REPEATED_FIELD_NUMBER: _builtins.int
+    MISSING_FIELD_NUMBER: _builtins.int
+    usable: _builtins.int
+    broken: _builtins.int
+    """not an example"""
+    skipped: _builtins.int
+    """an example that cannot be fitted to the token limit"""
+    trimmed: _builtins.int
+    """usable once cut to the token limit"""
+    unsure: _builtins.int
+    """left out, since they may have been trained already"""
+    repeated: _builtins.int
+    """taken for new, though each equals a trained line that has gone"""
+    missing: _builtins.int
+    """saved under its name without its knowledge, and not found in its files"""
+    def __init__(
+        self,
+        *,
+        usable: _builtins.int = ...,
+        broken: _builtins.int = ...,
+        skipped: _builtins.int = ...,
+        trimmed: _builtins.int = ...,
+        unsure: _builtins.int = ...,
+        repeated: _builtins.int = ...,
+        missing: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "missing", b"missing", "repeated", b"repeated", "skipped", b"skipped", "trimmed", b"trimmed", "unsure", b"unsure", "usable", b"usable"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___LineCounts: _TypeAlias = LineCounts  # noqa: Y015
+
+@_typing.final
+class Backlog(_message.Message):
+    """What a device has yet to train: its examples from `position` to `total`, numbered over its whole life."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
     POSITION_FIELD_NUMBER: _builtins.int
     TOTAL_FIELD_NUMBER: _builtins.int
-    LATER_FIELD_NUMBER: _builtins.int
     MEAN_POSITIONS_FIELD_NUMBER: _builtins.int
     MEAN_ANSWER_FIELD_NUMBER: _builtins.int
-    source: _builtins.int
     position: _builtins.int
-    """usable examples of this source that are already acknowledged"""
+    """how many have been acknowledged"""
     total: _builtins.int
-    """usable examples in this source"""
-    later: _builtins.int
-    """examples waiting in other sources"""
     mean_positions: _builtins.float
     mean_answer: _builtins.float
     def __init__(
         self,
         *,
-        source: _builtins.int = ...,
         position: _builtins.int = ...,
         total: _builtins.int = ...,
-        later: _builtins.int = ...,
         mean_positions: _builtins.float = ...,
         mean_answer: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["later", b"later", "mean_answer", b"mean_answer", "mean_positions", b"mean_positions", "position", b"position", "source", b"source", "total", b"total"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["mean_answer", b"mean_answer", "mean_positions", b"mean_positions", "position", b"position", "total", b"total"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -375,15 +420,18 @@ class CheckInReply(_message.Message):
     FETCH_LAYERS_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
+    BOOKMARK_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     position: _builtins.int
-    """the ledger's position in that source differs: take it, and check in again"""
+    """the ledger's position differs: take it, and check in again"""
     finished: _builtins.str
     """why there is no more to do in this round"""
     fetch_layers: _builtins.int
     """a deeper cut would suit it: hold this many layers, and check in again"""
     why: _builtins.str
     """with a ticket: why it has that cut, rank and batch"""
+    bookmark: _builtins.bytes
+    """with a position: that of the last acknowledged update"""
     @_builtins.property
     def ticket(self) -> Global___Sealed: ...
     @_builtins.property
@@ -400,10 +448,11 @@ class CheckInReply(_message.Message):
         fetch_layers: _builtins.int = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
+        bookmark: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
@@ -797,11 +846,14 @@ class HandInRequest(_message.Message):
     STEPS_FIELD_NUMBER: _builtins.int
     FACTORS_FIELD_NUMBER: _builtins.int
     LOSS_FIELD_NUMBER: _builtins.int
+    BOOKMARK_FIELD_NUMBER: _builtins.int
     steps: _builtins.int
     """the device's own count"""
     factors: _builtins.bytes
     loss: _builtins.float
     """the leg's mean, for reports"""
+    bookmark: _builtins.bytes
+    """encrypted: which examples are saved once this update is. At most 256 bytes"""
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
     def __init__(
@@ -811,10 +863,11 @@ class HandInRequest(_message.Message):
         steps: _builtins.int = ...,
         factors: _builtins.bytes = ...,
         loss: _builtins.float = ...,
+        bookmark: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["factors", b"factors", "loss", b"loss", "receipt", b"receipt", "steps", b"steps"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark", b"bookmark", "factors", b"factors", "loss", b"loss", "receipt", b"receipt", "steps", b"steps"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

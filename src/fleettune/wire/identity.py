@@ -4,7 +4,9 @@ A certificate's subject is "<role>:<name>". A server's DNS name is its role, so 
 never where. The store trusts only the servers' authority, which keeps every device out of it.
 """
 
+import hmac
 import ipaddress
+import re
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -23,7 +25,7 @@ ROLES = ("device", "split", "aggregator", "coordinator", "store", "operator")
 KEY_FILE, CERTIFICATE_FILE = "key.pem", "certificate.pem"
 SERVERS_CA_FILE, DEVICES_CA_FILE = "servers-ca.pem", "devices-ca.pem"
 
-_SEAL_FILE = "seal.key"
+_SEAL_FILE, _BOOKMARK_FILE = "seal.key", "bookmark.key"
 _LIFETIME = timedelta(days=3650)
 _CLOCK_SLACK = timedelta(days=1)
 _LONGEST_SUBJECT = 64  # bytes; X.509's limit on a common name
@@ -49,8 +51,12 @@ class Credentials:
     certificate_pem: bytes = field(repr=False)
     servers_ca_pem: bytes = field(repr=False)
     devices_ca_pem: bytes = field(repr=False)
+    bookmark_key: bytes = field(default=b"", repr=False)
+    """A device encrypts its bookmark with this. The operator's is the one that those derive from. No server has one."""
 
     def save(self, folder: Path) -> None:
+        if self.bookmark_key:
+            _write(folder / _BOOKMARK_FILE, self.bookmark_key)
         _write(folder / KEY_FILE, self.key_pem)
         _write(folder / SERVERS_CA_FILE, self.servers_ca_pem)
         _write(folder / DEVICES_CA_FILE, self.devices_ca_pem)
@@ -66,7 +72,7 @@ class Credentials:
         except ValueError:
             raise UserError(f"{folder / CERTIFICATE_FILE} is damaged: issue these credentials again.") from None
         role, name = role_and_name(str(subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value))
-        return cls(name, role, key, certificate, servers_ca, devices_ca)
+        return cls(name, role, key, certificate, servers_ca, devices_ca, _bookmark_key(folder))
 
 
 @dataclass(frozen=True)
@@ -76,6 +82,7 @@ class Authority:
     _servers: "Signer"
     _devices: "Signer"
     seal_key: bytes = field(repr=False)
+    _bookmark_key: bytes = field(repr=False)
 
     @classmethod
     def create(cls, folder: Path) -> "Authority":
@@ -86,20 +93,26 @@ class Authority:
     @classmethod
     def replace(cls, folder: Path) -> "Authority":
         """Whatever the folder's last authority signed or sealed is worthless to those who trust this one."""
-        authority = cls(Signer.create(folder, "servers"), Signer.create(folder, "devices"), secrets.token_bytes(32))
-        _write(folder / _SEAL_FILE, authority.seal_key)
-        return authority
+        for kind in ("servers", "devices"):
+            Signer.create(folder, kind)
+        if not _bookmark_key(folder):  # it stays, or the bookmarks in a backup could not be read
+            _write(folder / _BOOKMARK_FILE, secrets.token_bytes(32))
+        _write(folder / _SEAL_FILE, secrets.token_bytes(32))
+        return cls.load(folder)
 
     @classmethod
     def load(cls, folder: Path) -> "Authority":
-        return cls(Signer.load(folder, "servers"), Signer.load(folder, "devices"), load_seal_key(folder))
+        return cls(
+            Signer.load(folder, "servers"), Signer.load(folder, "devices"), load_seal_key(folder), _bookmark_key(folder)
+        )
 
     def issue(self, role: str, name: str, hosts: Sequence[str] = ()) -> Credentials:
         """Make a key and its certificate. Only a store node needs `hosts`: its peers check the host that they dial."""
         key = new_key()
         signer = self._devices if role == "device" else self._servers
         certificate = signer.certify(role, name, key.public_key(), hosts)
-        return Credentials(name, role, key_pem(key), certificate, self._servers.pem, self._devices.pem)
+        bookmark_key = {"operator": self._bookmark_key, "device": derive_key(self._bookmark_key, name)}.get(role, b"")
+        return Credentials(name, role, key_pem(key), certificate, self._servers.pem, self._devices.pem, bookmark_key)
 
     def equip(self, folder: Path, role: str, name: str, hosts: Sequence[str] = ()) -> None:
         """Write all the secrets that a server of this role needs, and no others. Its certificate comes last."""
@@ -124,6 +137,15 @@ def own_key(folder: Path) -> ec.EllipticCurvePrivateKey:
         raise UserError(f"{path} is damaged: remove it, and join with a new token.") from None
     assert isinstance(key, ec.EllipticCurvePrivateKey)
     return key
+
+
+def derive_key(secret: bytes, name: str) -> bytes:
+    """A depot's devices share a key, so that one which is enrolled again by its whole name gets the same one."""
+    return secret and hmac.digest(secret, re.sub("-[0-9a-f]{16}$", "", name).encode(), "sha256")
+
+
+def _bookmark_key(folder: Path) -> bytes:
+    return _read(path) if (path := folder / _BOOKMARK_FILE).exists() else b""
 
 
 def load_seal_key(folder: Path) -> bytes:

@@ -1,6 +1,5 @@
 """Promise 1, by ids and by ranges of examples. `arithmetic` checks that the sums agree with the ids."""
 
-from collections import defaultdict
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -39,28 +38,31 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
     for name, ack in acknowledged.items():
         if (update := evidence.updates.get(name or "")) is None or update.device != device:
             yield Breach(f"{name} was acknowledged, but the ledger has not saved it for this device", [ack])
-    usable: dict[int | None, int] = defaultdict(int)
+    queues: dict[str | None, range | None] = {}
+    queue = None
     for event in history:
         if event.event == "read":
-            usable[event.source] = max(usable[event.source], event.usable)
+            queue = range(event.position or 0, (event.position or 0) + event.usable)
+        elif event.event == "sent":
+            queues.setdefault(event.update, queue)
     for update in evidence.updates_of.get(device, []):
         if (sending := sent.get(update.update)) is None:
             unsent = Breach(f"{update.update} was saved, but its device never sent it", [update])
             yield evidence.missing_line(device, update.trained_for, unsent)
         elif _examples(sending) != _examples(update):
             yield Breach(f"{update.update} was saved with other examples than were sent", [sending, update])
-        elif update.source not in usable:
-            yield Unchecked("updates from a file that the device did not record reading")
-        elif update.position + update.examples > usable[update.source]:
+        elif (queue := queues[update.update]) is None:
+            yield Unchecked("updates of examples that the device did not record reading")
+        elif update.position < queue.start or update.position + update.examples > queue.stop:
             yield Breach(f"{update.update} counts examples that its device does not have", [update])
     yield Checked("acknowledgements", len(acknowledged))
 
 
 def _examples(record: Event | lines.Update) -> tuple[object, ...]:
-    return record.cluster, record.source, record.position, record.examples
+    return record.cluster, record.position, record.examples
 
 
 def _overlaps(updates: Sequence[lines.Update]) -> Findings:
-    for first, second in pairwise(sorted(updates, key=lambda update: (update.source, update.position))):
-        if first.source == second.source and second.position < first.position + first.examples:
+    for first, second in pairwise(sorted(updates, key=lambda update: update.position)):
+        if second.position < first.position + first.examples:
             yield Breach(f"{first.update} and {second.update} count the same examples", [first, second], first.device)

@@ -6,8 +6,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from fleettune.device.examples import Source, jsonl_source
 from fleettune.device.program import Device
+from fleettune.device.sources import Source, jsonl_source
 from fleettune.emulator.cues import Phase
 from fleettune.emulator.devices import behaviours, links, tap
 from fleettune.emulator.devices.board import Board
@@ -56,7 +56,7 @@ class Life:
             return self.share.workload.data_folder(spec) / f"night-{night}.jsonl"
 
         def sources(night: int) -> list[Source]:
-            return [jsonl_source(data(night))] if data(night).is_file() else []
+            return [_of_night(jsonl_source(data(night)), night)] if data(night).is_file() else []
 
         setting = links.Setting(spec, self.share.device_folder(spec), self.board, row)
         setting.folder.mkdir(parents=True, exist_ok=True)
@@ -108,6 +108,11 @@ class Life:
         if spec.restart_at is not None:
             link = links.Restarting(link, setting, restarted_on)
         return links.Counting(link, setting)
+
+
+def _of_night(source: Source, night: int) -> Source:
+    """A workload's examples are new each night, even those that repeat an earlier night's. An `id` says so."""
+    return Source(source.name, lambda: (x | {"id": night} if isinstance(x, dict) else x for x in source.read()))
 
 
 def _count_lines(path: Path) -> int:

@@ -68,7 +68,9 @@ class Counting(Wrapper):
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
         row = self.setting.row
         if call is CHECK_IN and request.HasField("backlog"):
-            row["examples"], row["trained"] = request.backlog.total, request.backlog.position
+            left = request.backlog.total - request.backlog.position
+            row["examples"] = max(row["examples"], left) if row["trained"] else left
+            row["trained"] = row["examples"] - left
         reply = self.inner.call(address, call, request, timeout_s)
         if call is FORWARD:
             row["trained"] = min(row["examples"], row["trained"] + len(request.lengths))

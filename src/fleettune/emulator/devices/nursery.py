@@ -9,7 +9,10 @@ from collections.abc import Callable
 from functools import partial
 
 from fleettune.coordinator.planning import smallest_plan_bytes
-from fleettune.device.examples import Examples, Source, encoder
+from fleettune.device.backlog import Backlog
+from fleettune.device.examples import encoder
+from fleettune.device.inventory import Inventory
+from fleettune.device.sources import Source
 from fleettune.emulator.devices.board import OVER_CAP_CODE, RESTART_CODE, Board
 from fleettune.emulator.devices.life import Life
 from fleettune.emulator.disks import replace_disk
@@ -88,7 +91,9 @@ def _fork(work: Callable[[], None]) -> int:
 
 def _warm(base: BaseModel, token_limit: int) -> None:
     """Runs what every device will, so that no device pays for the imports, tables and buffers that this leaves."""
-    examples = Examples(Source("", lambda: [("Warm up.", "Done.")] * 64), encoder(base.folder, token_limit))
+    inventory, source = Inventory(), Source("", lambda: [("Warm up.", "Done.")] * 64)
+    examples = Backlog(inventory, [source], encoder(base.folder, token_limit)).examples
+    inventory.bookmark(len(examples)).encrypt(bytes(32))
     examples.fingerprint(0)
     identity_of(base)
     half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0, exact=False)

@@ -33,7 +33,7 @@ def _check_at_rest(old: Fields) -> None:
 
 
 def _device(old: Fields) -> Fields:
-    return _pick(old, "revoked", "positions", "highest_version", "cluster")
+    return _pick(old, "revoked", "highest_version", "cluster") | {"position": sum(old["positions"].values())}
 
 
 def _cluster(old: Fields) -> Fields:

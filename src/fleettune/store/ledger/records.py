@@ -67,19 +67,30 @@ class CloseRound(Record, frozen=True):
     why: str
 
 
+class LineCounts(msgspec.Struct, frozen=True, array_like=True):
+    """What a device made of its new lines in a round. `fleet.proto` says what each counts."""
+
+    usable: int = 0
+    broken: int = 0
+    skipped: int = 0
+    trimmed: int = 0
+    unsure: int = 0
+    repeated: int = 0
+    missing: int = 0
+
+
 class Sighting(Record, frozen=True):
     """What a device has to train: written at its first check-in of a round, and when that changes."""
 
     device: str
     round: int
     kind: str
-    source: int
     total: int
-    later: int
     fingerprint: bytes
     cluster: str | None
     excuse: Reason | None = None
     """Why it cannot train at all."""
+    lines: LineCounts = LineCounts()
 
 
 class Founding(msgspec.Struct, frozen=True, array_like=True):
@@ -111,7 +122,6 @@ class Seating(Record, frozen=True):
     device: str
     round: int
     cluster: str
-    source: int
     position: int
     floor: int
     """The highest version that the device says it has trained on."""
@@ -152,6 +162,7 @@ class Update(Record, frozen=True):
     loss: float
     probe: bytes
     """Little-endian float32."""
+    bookmark: bytes = b""
 
 
 class Refusal(Record, frozen=True):

@@ -24,11 +24,11 @@ def do_without(state: State, missing: set[str]) -> None:
 
 
 def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:
-    """Its examples are trained again, unless later ones of the same source stand: none may be counted twice."""
+    """Its examples are trained again, unless later ones stand: none may be counted twice."""
     seating, examples = saved.leg.seating, saved.update.work.examples
-    positions = state.devices[seating.device].positions
-    if positions[seating.source] == seating.position + examples:
-        positions[seating.source] = seating.position
+    device = state.devices[seating.device]
+    if device.position == seating.position + examples:
+        device.position = seating.position
     cluster.trained = max(0, cluster.trained - examples)
     why = "the update was saved, but is not in the backup that has been restored"
     state.answers[saved.leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)

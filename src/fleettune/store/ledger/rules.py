@@ -167,7 +167,7 @@ def _seat(state: State, record: r.Seating) -> Verdict:
         return Rejected("the device may not train")
     if cluster is None or cluster.ended:
         return Rejected("the cluster has ended")
-    if record.position != device.positions.get(record.source, 0):
+    if record.position != device.position:
         return Rejected("those examples are already acknowledged")
     if device.leg is not None and state.legs[device.leg].seating.seen > record.seen:
         return Rejected("the device has been seated since")
@@ -215,7 +215,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     merge_in = now.number if now.open else now.number + 1
     cluster.pending[leg.number] = Saved(leg, record, merge_in, state.time)
     cluster.trained += record.work.examples
-    device.positions[leg.seating.source] = leg.seating.position + record.work.examples
+    device.position, device.bookmark = leg.seating.position + record.work.examples, record.bookmark
     device.strikes = 0
     return Answer(now.number, carried=merge_in != leg.seating.round)
 

@@ -2,7 +2,7 @@
 
 from msgspec import Struct, field
 
-from fleettune.store.ledger.records import Seating, Sighting, Terms, Update
+from fleettune.store.ledger.records import LineCounts, Seating, Sighting, Terms, Update
 from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
@@ -109,7 +109,10 @@ class Cluster(Struct):
 
 class Device(Struct):
     revoked: bool = False
-    positions: dict[int, int] = {}
+    position: int = 0
+    """How many of its examples have ever been acknowledged."""
+    bookmark: bytes = b""
+    """Which those are, in a form that only the device can read."""
     highest_version: int = 0
     cluster: str | None = None
     fingerprint: bytes = b""
@@ -125,11 +128,17 @@ class Device(Struct):
     def remaining(self) -> int:
         if (seen := self.sighting) is None or self.excuse or self.revoked:
             return 0
-        return max(0, seen.total - self.positions.get(seen.source, 0)) + seen.later
+        return max(0, seen.total - self.position)
 
     @property
     def done(self) -> bool:
         return self.revoked or (self.sighting is not None and self.remaining == 0)
+
+    @property
+    def is_blocked_by_data(self) -> bool:
+        """It has examples that are not saved and that it will not train, or new lines of which it could use none."""
+        lines = self.sighting.lines if self.sighting else LineCounts()
+        return bool(lines.unsure or (not lines.usable and lines.broken + lines.skipped))
 
 
 class Invitation(Struct):

@@ -1,0 +1,108 @@
+"""Reads a device's sources against its inventory: what is new is tokenized and queued, and the rest is counted."""
+
+import logging
+from array import array
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.device.examples import Examples
+from fleettune.device.inventory import Inventory
+from fleettune.device.lines import Lines, Status, digest_of, is_saved, is_settled, new_lines
+from fleettune.device.sources import Source, warn_unreadable
+from fleettune.model.shapes import Example, example_of
+from fleettune.model.tokens import Encoder
+
+log = logging.getLogger(__name__)
+
+HELD_TOKENS = 4 << 20
+"""A longer queue is held in memory a part at a time."""
+
+
+class Progress(NamedTuple):
+    acknowledged: int
+    """The examples that are saved in the cluster. The source may be deleted once these are all the usable ones."""
+    usable: int
+
+
+class _Scan(NamedTuple):
+    source: Source
+    lines: Lines
+    broken: array
+    """For each broken line, how many sound ones come before it."""
+
+
+class Backlog:
+    def __init__(self, inventory: Inventory, sources: Sequence[Source], encoder: Encoder) -> None:
+        self._inventory = inventory
+        self.first = self.total = inventory.position
+        """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
+        self.examples = Examples()
+        scans = [scan for source in sources if (scan := _scan(source))]
+        self._names = [scan.source.name for scan in scans]
+        self.counts = Counter(repeated=inventory.reread([scan.lines for scan in scans]), broken=0, skipped=0, trimmed=0)
+        for file, scan in enumerate(scans):
+            self._queue(file, scan, encoder)
+        self.counts.update(usable=self.total - self.first, unsure=inventory.count(Status.UNSURE))
+
+    @property
+    def is_spent(self) -> bool:
+        """More is queued, but all that was held has been trained."""
+        return self.first + len(self.examples) <= self._inventory.position < self.total
+
+    def progress(self) -> dict[str, Progress]:
+        return {
+            name: Progress(int(is_saved(lines).sum()), int((lines["status"] != Status.SKIPPED).sum()))
+            for name, lines in zip(self._names, self._inventory.files, strict=True)
+        }
+
+    def _queue(self, file: int, scan: _Scan, encoder: Encoder) -> None:
+        lines, rows = self._inventory.files[file], []
+        for row, example in _new_examples(scan.source, lines):
+            if (encoded := encoder.encode_example(example)) is None:
+                lines["status"][row] = Status.SKIPPED
+                continue
+            rows.append(row)
+            self.counts["trimmed"] += encoded.trimmed
+            if self.examples.tokens < HELD_TOKENS:
+                self.examples.add(example, encoded)
+        # Bad lines that lie before a trained one were counted on an earlier night.
+        passed = 1 + int(np.flatnonzero(is_settled(lines)).max(initial=-1))
+        broken = sum(before >= passed for before in scan.broken)
+        skipped = int((lines["status"][passed:] == Status.SKIPPED).sum())
+        if broken or skipped:
+            log.warning("%s: left out %d as broken, and %d as too long.", scan.source.name, broken, skipped)
+        self.counts.update(broken=broken, skipped=skipped)
+        self._inventory.queue(file, rows, self.total)
+        self.total += len(rows)
+
+
+def _scan(source: Source) -> _Scan | None:
+    digests, broken = array("Q"), array("q")
+    try:
+        for example in map(example_of, source.read()):
+            if example is None:
+                broken.append(len(digests))
+            else:
+                digests.append(digest_of(example))
+    except OSError as error:
+        warn_unreadable(source.name, error)
+        return None
+    return _Scan(source, new_lines(digests), broken)
+
+
+def _new_examples(source: Source, lines: Lines) -> Iterator[tuple[int, Example]]:
+    """If the source has changed since it was scanned, the rest of it is left for the next reading."""
+    is_new = lines["status"] == Status.NEW
+    if not is_new.any():
+        return
+    try:
+        for row, example in zip(range(len(lines)), filter(None, map(example_of, source.read())), strict=False):
+            if is_new[row]:
+                if digest_of(example) != lines["digest"][row]:
+                    return
+                yield row, example
+    except OSError as error:
+        warn_unreadable(source.name, error)

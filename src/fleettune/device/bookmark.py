@@ -1,0 +1,156 @@
+"""A few hundred bytes from which a device that lost its notes can tell which of its examples are saved.
+
+Each update carries one, and the ledger keeps the latest. It is encrypted with a key that no server has, so a server
+cannot test a guess at an example against it. It describes the latest spans of trained lines one by one, and all older
+files together. What it verifies by a sum is saved; what it only finds traces of is unsure.
+"""
+
+import struct
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple, Self
+
+import numpy as np
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
+from fleettune.device.lines import Lines, Status, is_settled
+
+SPANS = 6
+ANCHOR_LINES = 4
+FILTER_BYTES = 96
+
+_HEADER, _SPAN = struct.Struct("<BII"), struct.Struct("<5I")
+_MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
+
+
+class Span(NamedTuple):
+    """Neighbouring lines that were trained in one night, or in any of the nights long past."""
+
+    newest: int
+    """The position of the last to be trained."""
+    length: int
+    total: int
+    """The sum of their digests, which does not depend on their order."""
+    head: int
+    tail: int
+
+
+class Bookmark(NamedTuple):
+    spans: list[Span]
+    older_newest: int
+    older_total: int
+    older_files: bytes
+    """A Bloom filter of the first line of each file that has lines older than the spans."""
+
+    @classmethod
+    def of(cls, files: list[Lines], gone: list[Lines], starts: Sequence[int]) -> Self:
+        """`starts` are the positions at which the latest nights began."""
+        spans: list[tuple[Span, Lines | None]] = [(span, file) for file in files for span in _spans(file, starts)]
+        spans += [(span, None) for file in gone for span in _spans(file, starts)]
+        spans.sort(key=lambda each: -each[0].newest)
+        older = [(span, file) for span, file in spans[SPANS:] if file is not None]
+        openings = {int(file["digest"][0]) for _, file in older}
+        bits = np.zeros(8 * min(FILTER_BYTES, 32 * len(openings)), bool)
+        for opening in openings:
+            bits[_bits_of(opening, len(bits))] = True
+        newest, total = max((span.newest for span, _ in older), default=0), sum(span.total for span, _ in older)
+        return cls([span for span, _ in spans[:SPANS]], newest, total % 2**32, np.packbits(bits).tobytes())
+
+    def encrypt(self, key: bytes) -> bytes:
+        header = _HEADER.pack(len(self.spans), self.older_newest, self.older_total)
+        return AESSIV(key).encrypt(b"".join([header, *(_SPAN.pack(*s) for s in self.spans), self.older_files]), None)
+
+    @classmethod
+    def decrypt(cls, data: bytes, key: bytes) -> Self | None:
+        try:
+            data = AESSIV(key).decrypt(data, None)
+        except (InvalidTag, ValueError):
+            return None
+        count, newest, total = _HEADER.unpack_from(data)
+        end = _HEADER.size + count * _SPAN.size
+        return cls([Span(*fields) for fields in _SPAN.iter_unpack(data[_HEADER.size : end])], newest, total, data[end:])
+
+    def find(self, files: list[Lines], since: int) -> None:
+        """Settles those of the new lines that were trained at or after that position."""
+        readings, unverified = [_Reading(file) for file in files], []
+        for span in reversed([span for span in self.spans if span.newest >= since]):
+            places = [(reading, start) for reading in readings for start in reading.whole(span)]
+            if not places:
+                unverified.append(span)
+                continue
+            reading, start = max(places, key=lambda place: place[0].is_new[place[1] :][: span.length].sum())
+            reading.settle(start, start + span.length, span.newest, Status.FOUND)
+        for span in unverified:
+            for reading in readings:
+                reading.settle(*reading.traces(span), span.newest, Status.UNSURE)
+        if self.older_files and self.older_newest >= since:
+            self._find_older([reading for reading in readings if len(reading.words)])
+
+    def _find_older(self, readings: list["_Reading"]) -> None:
+        bits = np.unpackbits(np.frombuffer(self.older_files, np.uint8))
+        suspects = [each for each in readings if bits[_bits_of(int(each.file["digest"][0]), len(bits))].all()]
+        totals = np.cumsum([each.sums[each.first_in_a_span] for each in suspects], dtype=np.uint32)
+        # The filter may also have let some new files through, and those come last.
+        verified = np.flatnonzero(totals == self.older_total)
+        for each in suspects[: verified[0] + 1] if len(verified) else suspects:
+            each.settle(0, each.first_in_a_span, self.older_newest, Status.FOUND if len(verified) else Status.UNSURE)
+
+
+class _Reading:
+    """A file's usable lines, ready to be searched."""
+
+    def __init__(self, file: Lines) -> None:
+        self.file, self._rows = file, np.flatnonzero(file["status"] != Status.SKIPPED)
+        self.words = file["digest"][self._rows].astype(np.uint32)
+        self.sums = np.cumsum(np.concatenate([np.zeros(1, np.uint32), self.words]), dtype=np.uint32)
+        self.is_new = file["status"][self._rows] == Status.NEW
+        self.first_in_a_span = len(self.words)
+
+    def whole(self, span: Span) -> list[int]:
+        """Where the span may start: at its head, or in any order at the file's opening."""
+        starts = [
+            start for start in sorted({0, *self._anchors(span.head, span)}) if start + span.length < len(self.sums)
+        ]
+        return [s for s in starts if (int(self.sums[s + span.length]) - int(self.sums[s])) % 2**32 == span.total]
+
+    def traces(self, span: Span) -> tuple[int, int]:
+        """The rows that may belong to a span of which an end is here."""
+        heads, tails = self._anchors(span.head, span), self._anchors(span.tail, span)
+        ends = [tail + min(ANCHOR_LINES, span.length) for tail in tails]
+        if heads and ends and heads[0] < ends[-1]:
+            return heads[0], ends[-1]
+        if ends:
+            return max(0, ends[-1] - span.length), ends[-1]
+        return (heads[0], heads[0] + span.length) if heads else (0, 0)
+
+    def settle(self, start: int, stop: int, position: int, status: Status) -> None:
+        if start < stop:
+            rows = self._rows[start:stop][self.is_new[start:stop]]
+            self.file["position"][rows], self.file["status"][rows], self.is_new[start:stop] = position, status, False
+            self.first_in_a_span = min(self.first_in_a_span, start)
+
+    def _anchors(self, anchor: int, span: Span) -> list[int]:
+        return np.flatnonzero(_windows(self.words, min(ANCHOR_LINES, span.length)) == anchor).tolist()
+
+
+def _spans(file: Lines, starts: Sequence[int]) -> Iterator[Span]:
+    lines = file[file["status"] != Status.SKIPPED]
+    is_unsure = lines["status"] == Status.UNSURE
+    kinds = np.where(is_settled(lines), 2 * np.searchsorted(starts, lines["position"], "right") + is_unsure, -1)
+    for start, stop in pairwise([*np.flatnonzero(np.diff(kinds, prepend=-2)), len(kinds)]):
+        if kinds[start] >= 0:
+            words = lines["digest"][start:stop].astype(np.uint32)
+            head, tail = (int(_windows(end, len(end))[0]) for end in (words[:ANCHOR_LINES], words[-ANCHOR_LINES:]))
+            total = (int(words.sum()) + int(is_unsure[start])) % 2**32  # a wrong sum keeps unsure lines unsure
+            yield Span(int(lines["position"][start:stop].max()), len(words), total, head, tail)
+
+
+def _windows(words: np.ndarray, width: int) -> np.ndarray:
+    """A hash of each run of so many lines."""
+    count = max(0, len(words) - width + 1)
+    return sum((words[shift : shift + count] * _MIXERS[shift] for shift in range(width)), np.zeros(count, np.uint32))
+
+
+def _bits_of(digest: int, size: int) -> list[int]:
+    return [digest % size, (digest >> 32) % size]

@@ -1,0 +1,116 @@
+"""Which of a device's examples are saved, and in what order the rest will be trained. No I/O.
+
+The ledger keeps one number for each device, its position: how many examples it has ever had acknowledged. Each new
+line is given the position at which it will be trained, so an acknowledgement only has to move that number.
+"""
+
+import json
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import Protocol, Self
+
+import numpy as np
+
+from fleettune.device.bookmark import Bookmark
+from fleettune.device.lines import LINE, Lines, Status, joined
+from fleettune.device.matching import match
+
+GONE_LINES = 100_000
+"""So many trained lines are remembered after they have left the folder, in case they come back."""
+NIGHTS_APART = 4
+"""So many of the latest nights have spans of their own in the bookmark: an old disk has the ones before them."""
+
+
+class Finder(Protocol):
+    def find(self, files: list[Lines], since: int) -> None: ...
+
+
+@dataclass
+class Inventory:
+    position: int = 0
+    files: list[Lines] = field(default_factory=list)
+    gone: list[Lines] = field(default_factory=list)
+    starts: list[int] = field(default_factory=list)
+    """The position at each of the latest readings."""
+
+    def reread(self, files: list[Lines]) -> int:
+        """Takes the files as they are now. Returns how many lines are taken for honest repeats of gone ones."""
+        self._unqueue(Status.QUEUED, Status.SKIPPED)
+        self.files, gone, repeated = match(files, self.files, self.gone)
+        gone.sort(key=lambda lines: -int(lines["position"].max()))
+        newer = np.cumsum([0, *map(len, gone)])
+        self.gone = [lines for lines, count in zip(gone, newer, strict=False) if count < GONE_LINES]
+        self.starts = sorted({*(start for start in self.starts if start < self.position), self.position})
+        del self.starts[:-NIGHTS_APART]
+        return repeated
+
+    def queue(self, file: int, rows: list[int], first: int) -> None:
+        """These lines will be trained in this order, from the position `first` on."""
+        lines = self.files[file]
+        lines["status"][rows], lines["position"][rows] = Status.QUEUED, first + np.arange(len(rows))
+
+    def is_next(self, position: int, examples: int) -> bool:
+        """Whether an update can be of the front of this queue. One that outlived its inventory is not."""
+        return position == self.position and examples <= self.count(Status.QUEUED)
+
+    def advance(self, position: int) -> None:
+        """The queue has been acknowledged up to here."""
+        self.position = position
+        for lines in self.files:
+            lines["status"][(lines["status"] == Status.QUEUED) & (lines["position"] < position)] = Status.SAVED
+
+    def bookmark(self, position: int) -> Bookmark:
+        """As it will be once the queue is acknowledged up to there."""
+        then = Inventory(self.position, [lines.copy() for lines in self.files])
+        then.advance(position)
+        return Bookmark.of(then.files, self.gone, self.starts)
+
+    def catch_up(self, position: int, bookmark: Finder | None) -> int:
+        """Takes the ledger's position, and empties the queue. Returns how many saved examples it cannot account for.
+
+        The ledger is ahead of a disk that is empty, old or cloned, and behind one after a backup was restored.
+        """
+        self._unqueue(Status.QUEUED)
+        gap, found = position - self.position, self.count(Status.FOUND)
+        if gap > 0 and bookmark:
+            bookmark.find(self.files, self.position)
+        elif gap > 0:
+            self._doubt_the_first(gap, position - 1)
+        missing = max(0, gap - (self.count(Status.FOUND) - found))
+        for lines in (*self.files, *self.gone):
+            is_undone = lines["position"] >= position
+            lines["status"][is_undone & (lines["status"] == Status.SAVED)] = Status.NEW
+            is_undone &= lines["status"] >= Status.FOUND
+            lines["status"][is_undone] = Status.UNSURE if position else Status.NEW
+            lines["position"][is_undone] = max(0, position - 1)
+        self.position = position
+        return missing
+
+    def retrain_unsure(self) -> None:
+        self._unqueue(Status.UNSURE)
+
+    def count(self, status: Status) -> int:
+        return sum(int((lines["status"] == status).sum()) for lines in self.files)
+
+    def to_bytes(self) -> bytes:
+        sizes = [len(lines) for lines in (*self.files, *self.gone)]
+        heading = json.dumps([self.position, self.starts, len(self.files), sizes])
+        return heading.encode() + b"\n" + joined([*self.files, *self.gone]).tobytes()
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> Self:
+        heading, _, body = data.partition(b"\n")
+        position, starts, present, sizes = json.loads(heading)
+        lines = np.frombuffer(body, LINE).copy()
+        files = [lines[start:stop] for start, stop in pairwise(np.cumsum([0, *sizes]))]
+        return cls(position, files[:present], files[present:], starts)
+
+    def _unqueue(self, *statuses: Status) -> None:
+        for lines in self.files:
+            lines["status"][np.isin(lines["status"], statuses)] = Status.NEW
+
+    def _doubt_the_first(self, count: int, position: int) -> None:
+        for lines in self.files:
+            rows = np.flatnonzero(lines["status"] == Status.NEW)[:count]
+            lines["status"][rows], lines["position"][rows] = Status.UNSURE, position
+            count -= len(rows)

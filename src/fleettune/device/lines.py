@@ -1,0 +1,52 @@
+"""What a device knows of each line of its files: a digest of the example, and whether it has been trained."""
+
+import hashlib
+import json
+from collections.abc import Mapping
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+
+
+class Status(IntEnum):
+    NEW = 0
+    SKIPPED = 1
+    """It cannot be used at tonight's token limit."""
+    QUEUED = 2
+    SAVED = 3
+    FOUND = 4
+    """Saved, as the bookmark shows. Its position is an upper bound."""
+    UNSURE = 5
+    """It may or may not have been saved, so it is neither trained nor called saved."""
+
+
+LINE = np.dtype([("digest", "<u8"), ("position", "<u4"), ("status", "u1")])
+"""A line's position is its place among all the examples that the device has ever queued and had acknowledged."""
+
+Lines = np.ndarray
+"""One file's lines that parse, in order, as an array of `LINE`."""
+
+
+def digest_of(example: Mapping[str, Any]) -> int:
+    """Spacing, escapes and the order of keys make no difference."""
+    return int.from_bytes(hashlib.blake2b(json.dumps(example, sort_keys=True).encode(), digest_size=8).digest())
+
+
+def new_lines(digests: Any) -> Lines:
+    lines = np.zeros(len(digests), LINE)
+    lines["digest"] = digests
+    return lines
+
+
+def joined(files: list[Lines]) -> Lines:
+    return np.concatenate([np.zeros(0, LINE), *files])
+
+
+def is_saved(lines: Lines) -> np.ndarray:
+    return (lines["status"] == Status.SAVED) | (lines["status"] == Status.FOUND)
+
+
+def is_settled(lines: Lines) -> np.ndarray:
+    """Those that must not be trained again."""
+    return lines["status"] >= Status.SAVED

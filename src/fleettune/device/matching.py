@@ -1,0 +1,139 @@
+"""Finds the lines that a device already knew in its files as they are now, wherever they have moved.
+
+Two examples can honestly be identical. So each known line accounts for one present line at most, and a match counts
+only where chance is a poor explanation of it.
+"""
+
+import math
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.device.lines import Lines, Status, is_settled, joined
+
+ODDS = 1000
+"""Against a run of matching lines being a coincidence."""
+FEW = 8
+"""Fewer scattered matches than this prove nothing either way."""
+
+
+class Match(NamedTuple):
+    files: list[Lines]
+    gone: list[Lines]
+    """Settled lines that are in no file now, by the file that they were in."""
+    repeated: int
+    """Lines that are taken for new although they equal a gone one, because such repeats are usual on this device."""
+
+
+def match(files: list[Lines], before: list[Lines], gone: list[Lines]) -> Match:
+    """`files` have only their digests. `before` are the files at the last reading."""
+    files, known = [file.copy() for file in files], _Known([*before, *gone])
+    free = [np.ones(len(file), bool) for file in files]
+    for index, start, count in _whole_files(files, before):
+        if free[index][0] and known.free[start]:
+            known.claim(files[index], free[index], np.arange(count), start + np.arange(count))
+    unmatched = [(file, is_free) for file, is_free in zip(files, free, strict=True) if is_free.any()]
+    for file, is_free in unmatched:
+        known.claim_runs(file, is_free)
+    for file, is_free in unmatched:
+        if is_free.all():
+            known.doubt_copy(file, is_free)
+    repeated = sum(known.claim_scattered(file, is_free) for file, is_free in unmatched)
+    return Match(files, known.unclaimed(), repeated)
+
+
+def _whole_files(files: list[Lines], before: list[Lines]) -> list[tuple[int, int, int]]:
+    """Files that begin with all of an earlier one, as after an append or a rename. The closest fits come first."""
+    by_opening: dict[int, list[int]] = {}
+    for index, file in enumerate(files):
+        if len(file):
+            by_opening.setdefault(int(file["digest"][0]), []).append(index)
+    found, start = [], 0
+    for old in before:
+        for index in by_opening.get(int(old["digest"][0]), []) if len(old) else []:
+            if np.array_equal(files[index]["digest"][: len(old)], old["digest"]):
+                found.append((index, start, len(old)))
+        start += len(old)
+    return sorted(found, key=lambda each: (-each[2], len(files[each[0]])))
+
+
+class _Known:
+    def __init__(self, files: list[Lines]) -> None:
+        self._lines, self._bounds = joined(files), np.cumsum([0, *map(len, files)])
+        self._digests = np.ascontiguousarray(self._lines["digest"])
+        self._order = np.argsort(self._digests, kind="stable")
+        self._sorted = self._digests[self._order]
+        self.free = np.ones(len(self._lines), bool)
+
+    def claim(self, file: Lines, is_free: np.ndarray, rows: np.ndarray, known_rows: np.ndarray) -> None:
+        file[rows], is_free[rows], self.free[known_rows] = self._lines[known_rows], False, False
+
+    def claim_runs(self, file: Lines, is_free: np.ndarray) -> None:
+        """As after old lines were erased, or files were cut, joined or edited."""
+        digests, passed = file["digest"], 0
+        for row in np.flatnonzero(is_free & np.isin(digests, self._digests[self.free])).tolist():
+            if row >= passed:
+                start, count = self._longest_run(digests[row:], self.free)
+                is_overlap = row == 0 and (count == len(file) or start + count in self._bounds)
+                # Where a file opens with the end of an earlier one, there was only one place for chance to do that.
+                if self._is_rare(digests[row : row + count], 1 if is_overlap else len(file) * len(self.free) * ODDS):
+                    self.claim(file, is_free, row + np.arange(count), start + np.arange(count))
+                passed = row + count
+
+    def doubt_copy(self, file: Lines, is_free: np.ndarray) -> None:
+        """A second file with the lines of one that is still there may be a backup, or the same work done again."""
+        start, count = self._longest_run(file["digest"], is_settled(self._lines))
+        if self._is_rare(file["digest"][:count], len(self.free) * ODDS):
+            file[:count], is_free[:count] = self._lines[start : start + count], False
+            file["status"][:count] = Status.UNSURE
+
+    def claim_scattered(self, file: Lines, is_free: np.ndarray) -> int:
+        """As after a file was sorted or filtered. Returns how many matches were put down to chance instead."""
+        available = self.free & is_settled(self._lines)
+        rows, known_rows = _pairs(file["digest"], is_free, self._digests, available)
+        if not len(rows):
+            return 0
+        # Good-Turing: a new line equals some known one about as often as a known line has a twin.
+        expected = is_free.sum() * (self._copies(self._sorted) > 1).mean()
+        if len(rows) <= 1.5 * expected + 4 * math.sqrt(expected):
+            return len(rows)
+        self.claim(file, is_free, rows, known_rows)
+        if len(rows) < min(FEW, len(file)):
+            file["status"][rows] = Status.UNSURE
+        return 0
+
+    def unclaimed(self) -> list[Lines]:
+        left = self.free & is_settled(self._lines)
+        return [self._lines[a:b][left[a:b]] for a, b in pairwise(self._bounds) if left[a:b].any()]
+
+    def _longest_run(self, digests: np.ndarray, available: np.ndarray) -> tuple[int, int]:
+        """Where the most of these digests' opening lies among the available lines, and how much of it."""
+        starts = self._order[self._sorted.searchsorted(digests[0]) : self._sorted.searchsorted(digests[0], "right")]
+        starts, best = starts[available[starts]], (0, 0)
+        while len(starts):
+            best = int(starts[0]), best[1] + 1
+            rows = starts[starts + best[1] < len(available)] + best[1]
+            if best[1] == len(digests):
+                break
+            starts = rows[available[rows] & (self._digests[rows] == digests[best[1]])] - best[1]
+        return best
+
+    def _is_rare(self, run: np.ndarray, tries: int) -> bool:
+        """Whether so many tries would hardly give this run by chance. For one try, a unique line is enough."""
+        copies = self._copies(run)
+        if tries == 1 and (copies == 1).any():
+            return True
+        return bool(len(run)) and np.log(len(self.free) / copies).sum() > math.log(max(tries, ODDS))
+
+    def _copies(self, digests: np.ndarray) -> np.ndarray:
+        return self._sorted.searchsorted(digests, "right") - self._sorted.searchsorted(digests)
+
+
+def _pairs(ours: np.ndarray, our_mask: np.ndarray, theirs: np.ndarray, their_mask: np.ndarray) -> np.ndarray:
+    """Rows with equal digests, one to one, the earliest first."""
+    waiting: dict[int, list[int]] = {}
+    for row in np.flatnonzero(their_mask & np.isin(theirs, ours[our_mask]))[::-1]:
+        waiting.setdefault(int(theirs[row]), []).append(row)
+    pairs = [(row, rows.pop()) for row in np.flatnonzero(our_mask) if (rows := waiting.get(int(ours[row])))]
+    return np.array(pairs, int).reshape(-1, 2).T

@@ -1,0 +1,288 @@
+"""Each example is trained once, whatever happens to a device's files and notes."""
+
+import copy
+import random
+from collections import Counter
+
+import pytest
+from hypothesis import settings
+from hypothesis import strategies as st
+from hypothesis.stateful import RuleBasedStateMachine, precondition, rule
+
+from fleettune.device.backlog import Backlog
+from fleettune.device.bookmark import Bookmark
+from fleettune.device.inventory import Inventory
+from fleettune.device.lines import is_saved
+from fleettune.device.sources import Source
+from fleettune.model.tokens import Encoded
+
+KEY = bytes(range(32))
+
+
+class Numbers:
+    """An encoder for examples that are numbers. The negative ones are too long."""
+
+    def encode_example(self, example):
+        return Encoded([int(example["prompt"]), 0], 1, False) if int(example["prompt"]) >= 0 else None
+
+
+class Ledger:
+    def __init__(self) -> None:
+        self.trained: list[int] = []
+        self.bookmark = b""
+
+
+class Machine:
+    def __init__(self, ledger: Ledger | None = None, **files) -> None:
+        self.ledger, self.inventory, self.key = ledger or Ledger(), Inventory(), KEY
+        self.files = {name: list(numbers) for name, numbers in files.items()}
+
+    def night(self, most: int = 10**9) -> list[int]:
+        """As `Device` runs it, in one leg."""
+        ledger, self.inventory = self.ledger, Inventory.from_bytes(self.inventory.to_bytes())
+        sources = [Source(name, lambda x=x: [(str(n), "") for n in x]) for name, x in self.files.items()]
+        backlog, self.missing = Backlog(self.inventory, sources, Numbers()), 0
+        if self.inventory.position != len(ledger.trained):
+            self.missing = self.inventory.catch_up(len(ledger.trained), Bookmark.decrypt(ledger.bookmark, self.key))
+            backlog = Backlog(self.inventory, sources, Numbers())
+        if leg := [int(backlog.examples[index][0][0]) for index in range(min(most, len(backlog.examples)))]:
+            ledger.trained += leg
+            ledger.bookmark = self.inventory.bookmark(len(ledger.trained)).encrypt(self.key)
+            self.inventory.advance(len(ledger.trained))
+        self.counts = backlog.counts
+        return leg
+
+    def wipe(self) -> None:
+        self.inventory = Inventory()
+
+    def clone(self) -> "Machine":
+        return copy.deepcopy(self, {id(self.ledger): self.ledger})
+
+    def called_saved(self) -> list[int]:
+        flags = map(is_saved, self.inventory.files)
+        return [
+            n
+            for file, saved in zip(self.files.values(), flags, strict=True)
+            for n, f in zip(file, saved, strict=True)
+            if f
+        ]
+
+
+def run(start: int, stop: int) -> list[int]:
+    return list(range(start, stop))
+
+
+NEW = run(1000, 1050)
+CHANGES = {
+    "appended": {"day": run(0, 100) + NEW},
+    "renamed": {"other": run(0, 100) + NEW},
+    "rotated": {"day.1": run(0, 100), "day": NEW},
+    "rotated with lines not yet trained": {"day.1": run(0, 100) + NEW[:9], "day": NEW[9:]},
+    "replaced": {"day": NEW},
+    "old lines erased": {"day": run(60, 100) + NEW},
+    "all but one erased": {"day": [99, *NEW]},
+    "cut short": {"day": run(0, 30) + NEW},
+    "split": {"a": run(0, 40), "b": run(40, 100) + NEW},
+    "new lines on top": {"day": NEW + run(0, 100)},
+    "new lines inside": {"day": run(0, 50) + NEW + run(50, 100)},
+    "shuffled": {"day": random.Random(0).sample(run(0, 100), 100) + NEW},
+}
+
+
+@pytest.mark.parametrize("wiped", [False, True])
+@pytest.mark.parametrize("change", CHANGES)
+def test_only_the_new_examples_are_trained(change, wiped):
+    machine = Machine(day=run(0, 100))
+    machine.night()
+    machine.files = CHANGES[change]
+    if not wiped:
+        assert (machine.night(), machine.counts["unsure"], machine.night()) == (NEW, 0, [])
+        return
+    machine.wipe()
+    trained = machine.night()
+    if change in ("cut short", "new lines inside"):  # only the ends of the old lines can be recognised
+        assert not trained and machine.counts["unsure"] >= len(NEW) and not machine.called_saved()
+    elif change == "all but one erased":
+        assert trained == [99, *NEW] and machine.missing == 100
+    else:
+        assert trained == NEW
+
+
+def test_a_replacement_with_the_same_first_line_is_trained_and_that_line_is_reported():
+    machine = Machine(day=run(0, 51))
+    machine.night()
+    machine.files = {"day": [0, *NEW]}
+    assert (machine.night(), machine.counts["unsure"], machine.called_saved()) == (NEW, 1, NEW)
+    machine.inventory.retrain_unsure()
+    assert machine.night() == [0]
+
+
+def test_a_file_that_is_filtered_or_comes_back_is_not_trained_again_and_a_copy_is_reported():
+    machine = Machine(day=run(0, 100))
+    machine.night()
+    for files in ({"day": run(0, 100)[::2]}, {}, {"day": run(0, 100)}):
+        machine.files = files
+        assert (machine.night(), machine.counts["unsure"]) == ([], 0)
+    machine.files["backup"] = run(0, 100)
+    assert (machine.night(), machine.counts["unsure"]) == ([], 100)
+
+
+@pytest.mark.parametrize("kinds", [1, 5, 300, 3000])
+@pytest.mark.parametrize("keeps_files", [False, True])
+def test_honest_repeats_are_all_trained(kinds, keeps_files):
+    rng, machine = random.Random(kinds), Machine()
+    for night in range(8):
+        day = rng.choices(range(kinds), k=300)
+        if keeps_files:
+            machine.files.setdefault("log", []).extend(day)
+        elif kinds == 1:  # a file of the very same lines would be the same file
+            machine.files = {"day": (day := day[night:])}
+        else:
+            machine.files = {"day": day}
+        if night == 6 and keeps_files:
+            machine.wipe()
+        assert machine.night() == day
+    assert machine.counts["repeated"] or keeps_files
+
+
+def test_old_lines_are_erased_from_a_log_full_of_repeats():
+    rng = random.Random(0)
+    machine = Machine(log=rng.choices(range(5), k=300))
+    machine.night()
+    machine.files = {"log": machine.files["log"][200:] + (day := rng.choices(range(5), k=300))}
+    assert machine.night() == day
+
+
+def test_an_old_disk_trains_what_is_new_since():
+    machine = Machine(day=run(0, 100))
+    machine.night()
+    machine.files["day"] += run(100, 200)
+    old = machine.clone()
+    for first in (200, 300):
+        machine.night()
+        machine.files["day"] += run(first, first + 100)
+    machine.night()
+    old.files["day"] += NEW
+    assert (old.night(), old.counts["unsure"], old.missing) == (NEW, 0, 200)
+
+
+def test_clones_train_their_own_examples_and_those_in_common_once():
+    first = Machine(image=run(0, 100))
+    first.night(most=30)
+    second = first.clone()
+    first.files["own"], second.files["own"] = run(100, 200), run(200, 300)
+    while first.night(most=40) + second.night(most=40):
+        pass
+    assert sorted(first.ledger.trained) == run(0, 300)
+
+
+def test_a_bookmark_under_another_key_leaves_the_examples_unsure():
+    machine = Machine(day=run(0, 100))
+    machine.night()
+    machine.wipe()
+    machine.key, machine.files = bytes(32), {"day": run(0, 100) + NEW}
+    assert (machine.night(), machine.counts["unsure"]) == (NEW, 100)
+
+
+@pytest.mark.parametrize("kept", [1, 30, 365])
+def test_a_year_of_daily_files_fits_in_a_bookmark_and_survives_a_wipe(kept):
+    machine = Machine()
+    for day in range(365):
+        machine.files[f"day{day}"] = run(10 * day, 10 * day + 10)
+        machine.files.pop(f"day{day - kept}", None)
+        if day % 10 == 3 or day > 355:
+            machine.night()
+        assert len(machine.ledger.bookmark) <= 256
+    machine.wipe()
+    machine.files["next"] = run(9000, 9010)
+    assert (machine.night(), machine.counts["unsure"]) == (run(9000, 9010), 0)
+
+
+def test_a_bookmark_shows_nothing_to_one_who_guesses_the_example():
+    machines = [Machine(day=[7]), Machine(day=[7])]
+    machines[1].key = bytes(32)
+    for machine in machines:
+        machine.night()
+    ours, guess = (machine.ledger.bookmark for machine in machines)
+    assert not any(ours[start : start + 3] in guess for start in range(len(ours) - 2))
+
+
+sizes, shares, picks = st.integers(1, 30), st.floats(0, 1), st.integers(0, 99)
+
+
+class FileHistories(RuleBasedStateMachine):
+    """Every example is a number of its own."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.machine, self.made, self.has_lost_notes, self.has_said_so = Machine(), 0, False, False
+
+    def fresh(self, count: int) -> list[int]:
+        self.made += count
+        return [-n if n % 17 == 16 else n for n in range(self.made - count, self.made)]
+
+    def name(self, pick: int) -> str:
+        return [*self.machine.files][pick % len(self.machine.files)]
+
+    @rule(size=sizes, name=st.sampled_from("abcdefghij"), replace=st.booleans())
+    def write(self, size, name, replace):
+        self.machine.files[name] = ([] if replace else self.machine.files.get(name, [])) + self.fresh(size)
+
+    @precondition(lambda self: self.machine.files)
+    @rule(pick=picks, share=shares, size=sizes, how=st.integers(0, 7))
+    def rewrite(self, pick, share, size, how):
+        lines = self.machine.files.pop(name := self.name(pick))
+        at, other = int(share * len(lines)), f"file{self.fresh(1)}"
+        self.machine.files |= [
+            {},
+            {other: lines},
+            {other: lines, name: self.fresh(size)},
+            {name: lines[at:]},
+            {name: lines[:at]},
+            {other: lines[:at], name: lines[at:]},
+            {name: lines[:at] + self.fresh(size) + lines[at:]},
+            {name: random.Random(pick).sample(lines, at)},
+        ][how]
+
+    @rule(most=st.one_of(st.just(10**9), sizes))
+    def night(self, most):
+        machine = self.machine
+        machine.night(most)
+        self.has_said_so |= machine.missing > 0
+        trained, present = Counter(machine.ledger.trained), [n for x in machine.files.values() for n in x if n >= 0]
+        assert all(trained[number] for number in machine.called_saved())
+        assert max(trained.values(), default=1) == 1 or self.has_said_so
+        if most == 10**9:
+            assert len(present) == len(machine.called_saved()) + machine.counts["unsure"]
+            assert all(trained[number] for number in present) or self.has_lost_notes
+
+
+class DiskHistories(FileHistories):
+    def __init__(self) -> None:
+        super().__init__()
+        self.image, self.backup = self.machine.clone(), Ledger()
+
+    @rule()
+    def take_copies(self):
+        self.image, self.backup = self.machine.clone(), copy.deepcopy(self.machine.ledger)
+
+    @rule(how=st.integers(0, 3))
+    def lose_notes(self, how):
+        self.has_lost_notes = True
+        if how == 0:
+            self.machine.wipe()
+        elif how == 1:
+            self.machine.inventory = copy.deepcopy(self.image.inventory)
+        else:  # an old disk, or the clone's turn
+            self.machine, self.image = self.image, self.machine if how == 2 else self.image.clone()
+
+    @rule()
+    def restore_the_ledger(self):
+        vars(self.machine.ledger).update(copy.deepcopy(vars(self.backup)))
+        self.machine.night(0)
+        self.has_said_so |= self.machine.missing > 0
+        self.image = self.machine.clone()
+
+
+TestFileHistories, TestDiskHistories = FileHistories.TestCase, DiskHistories.TestCase
+TestFileHistories.settings = TestDiskHistories.settings = settings(max_examples=300, deadline=None)
