@@ -23,6 +23,7 @@ from pathlib import Path
 
 import psutil
 
+from fleettune.emulator.faults.slow_disk import delay_syncs, seconds_in
 from fleettune.store.client import Store
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer, status_of
@@ -64,6 +65,7 @@ class Trio:
             self.authority.issue("store", node.name).save(node.credentials_folder)
         self.processes: dict[int, subprocess.Popen] = {}
         self.stores: list[Store] = []
+        self.slowable = False
 
     async def connect(self, only: int | None = None) -> Store:
         """A client, which is closed with the trio. With `only`, it reads from that one replica."""
@@ -75,6 +77,7 @@ class Trio:
         for index in indices:
             settings = json.dumps(asdict(self.nodes[index]), default=str)
             command = [sys.executable, "-m", __name__, settings, "gated" if gated else "ungated"]
+            command += [str(self._sync_file(index))] if self.slowable else []
             self.processes[index] = subprocess.Popen(command, cwd=_ROOT, stdin=subprocess.PIPE)
 
     def kill(self, *indices: int) -> None:
@@ -105,6 +108,10 @@ class Trio:
         """Needs `relayed=True`."""
         for target in NODES:
             self.relays[CLIENTS, target][0].delay_s = delay_s
+
+    def slow_disk(self, index: int, sync_s: float) -> None:
+        """Needs `slowable=True`. With 0 the disk is sound again."""
+        self._sync_file(index).write_text(str(sync_s))
 
     def heal(self, dropping: bool = False) -> None:
         for relay in itertools.chain(*self.relays.values()):
@@ -165,6 +172,9 @@ class Trio:
         """The node's NATS server, if its gate has started it."""
         return next(iter(self._tree(index)[1:]), None)
 
+    def _sync_file(self, index: int) -> Path:
+        return self.folder / f"sync{index}"
+
     def _tree(self, index: int) -> list[psutil.Process]:
         if self.processes[index].poll() is not None:
             return []
@@ -185,9 +195,11 @@ async def running_trio(
     group: int = 0,
     relayed: bool = False,
     gated: bool = True,
+    slowable: bool = False,
     authority: Authority | None = None,
 ) -> AsyncIterator[Trio]:
     trio = Trio(folder, max_bytes, group, relayed, authority)
+    trio.slowable = slowable
     relays = list(itertools.chain(*trio.relays.values()))
     for relay in relays:
         await relay.start()
@@ -253,4 +265,6 @@ async def _be_a_node(settings: dict, mode: str) -> None:
 
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    if sys.argv[3:]:
+        delay_syncs(lambda: seconds_in(Path(sys.argv[3])))
     asyncio.run(_be_a_node(json.loads(sys.argv[1]), sys.argv[2]))

@@ -171,9 +171,10 @@ def _waiting_for(state: State, stages: dict[Stage, int], left: int, servers: lis
 
 
 def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
+    warnings = [f"{name} runs, but {trouble}." for name, trouble in watch.store_troubles.items()]
     if (silent_s := time.monotonic() - watch.store_answered_at) > STORE_SILENT_S:
-        return [f"The store has not answered for {duration(silent_s)}, so all of this may be out of date."]
-    warnings, (stream, used) = [], watch.fullest_stream
+        return [f"The store has not answered for {duration(silent_s)}, so all of this may be out of date.", *warnings]
+    stream, used = watch.fullest_stream
     if used > NEARLY_FULL:
         warnings.append(f"The store's {stream} stream is {used:.0%} full: run `fleettune trim`, or raise store.max_gb.")
     if down := [server.name for server in servers if server.health == "down"]:

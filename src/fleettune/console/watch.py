@@ -10,6 +10,7 @@ from fleettune.audit import lines
 from fleettune.audit.export import transcribe
 from fleettune.console.trends import Trends
 from fleettune.launch.cluster import Cluster
+from fleettune.launch.health import reported_troubles
 from fleettune.operator.session import store_of
 from fleettune.store.client import Store
 from fleettune.store.context import running
@@ -20,6 +21,7 @@ from fleettune.store.ledger.state import State
 from fleettune.store.presence import BEAT_S, Member, Roster
 
 POLL_S = 1.0
+HEALTH_POLL_S = 5.0
 NIGHTS_REMEMBERED = 2
 
 
@@ -33,6 +35,7 @@ class Watch:
         self.fates: dict[int, dict[str, tuple[str, int]]] = {}
         """By night, for each update that was merged: the cluster and the version."""
         self.store_nodes_up: set[str] = set()
+        self.store_troubles: dict[str, str] = {}
         self.store_answered_at = time.monotonic()
         self.fullest_stream = "", 0.0
 
@@ -72,6 +75,11 @@ class Watch:
                 self.fullest_stream = await asyncio.wait_for(store.fullest(), 2 * POLL_S)
             await asyncio.sleep(POLL_S)
 
+    async def poll_store_health(self) -> NoReturn:
+        while True:
+            self.store_troubles = await reported_troubles(self.cluster.of_role("store"))
+            await asyncio.sleep(HEALTH_POLL_S)
+
 
 @asynccontextmanager
 async def watching(cluster: Cluster) -> AsyncIterator[Watch]:
@@ -81,7 +89,7 @@ async def watching(cluster: Cluster) -> AsyncIterator[Watch]:
         all_heard_at = time.monotonic() + 1.5 * BEAT_S
         watch = Watch(cluster, await starting_state(store, _before_the_latest_round), rosters)
         end = await store.log.last_sequence()
-        async with running(watch.follow(store), watch.poll(store)):
+        async with running(watch.follow(store), watch.poll(store), watch.poll_store_health()):
             while watch.state.sequence < end or time.monotonic() < all_heard_at:
                 await asyncio.sleep(0.05)
             yield watch

@@ -14,7 +14,7 @@ from fleettune.launch.reading import read_toml, validated
 
 Share = Annotated[float, Field(ge=0, le=1)]
 Role = Literal["split", "aggregator", "coordinator", "store"]
-Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew"]
+Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew", "slow_disk"]
 
 POINTS: dict[str, tuple[str, ...]] = {
     "split": ("saving", "saved"),
@@ -39,6 +39,7 @@ class Fault(_Checked):
     point: str | None = None
     direction: Literal["both", "in", "out"] = "both"
     by_s: float = 3600.0
+    sync_s: PositiveFloat = 1.0
     alone: bool = False
     """Waits until every server of the role is back from earlier faults."""
 

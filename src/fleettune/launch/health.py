@@ -27,6 +27,13 @@ async def health_of(server: Server, is_local: bool) -> Health:
         return Health(None, "it does not answer")
 
 
+async def reported_troubles(servers: Iterable[Server]) -> dict[str, str]:
+    """By name, of those that answer. A firewall may keep the others' monitors from this machine."""
+    asked = {server.name: asyncio.create_task(health_of(server, is_local=False)) for server in servers}
+    answers = {name: await answer for name, answer in asked.items()}
+    return {name: trouble for name, (pid, trouble) in answers.items() if pid and trouble}
+
+
 async def troubles(servers: Iterable[Server], host: str) -> dict[str, str]:
     """By name, for those that have one. `host` is this machine."""
     asked = {server.name: asyncio.create_task(health_of(server, server.host == host)) for server in servers}

@@ -22,6 +22,7 @@ from fleettune.launch.vitals import examine_server, examine_store_node
 from fleettune.model.base import BaseModel
 from fleettune.store.client import Store
 from fleettune.store.context import Context, Joining
+from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.link import Link
 from fleettune.store.node import StoreNode, run_store_node
 from fleettune.store.tls import tls_context
@@ -68,10 +69,10 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monito
     with suppress(asyncio.CancelledError):
         if server.role == "store":
             node = _store_node(cluster, server, wiring, keys)
-            link = Link(node.local_address, tls_context(keys))
-            monitor.examine = partial(examine_store_node, node, link)
+            link, disk = Link(node.local_address, tls_context(keys)), DiskProbe(node.folder)
+            monitor.examine = partial(examine_store_node, node, link, disk)
             try:
-                return await run_store_node(node)
+                return await run_store_node(node, disk)
             finally:
                 await link.close()
         role = import_module(f"fleettune.{server.role}.server")

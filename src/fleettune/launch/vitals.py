@@ -12,6 +12,7 @@ from prometheus_client.core import CounterMetricFamily
 
 from fleettune.launch.monitor import Reading
 from fleettune.store.context import Context
+from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import LineCounts
 from fleettune.store.ledger.replica import Ledger
@@ -26,6 +27,7 @@ from fleettune.wire.refusals import Reason
 _PATIENCE_S = 2.0
 _HEARD_WITHIN_NS = 3e9
 _LEVEL_WITHIN_S = 1.0
+_UNWELL_SYNC_S = 0.25
 
 
 async def examine_server(context: Context) -> Reading:
@@ -53,19 +55,23 @@ async def examine_server(context: Context) -> Reading:
     return reading
 
 
-async def examine_store_node(node: StoreNode, link: Link) -> Reading:
-    """It is well if each stream's leader, asked through this node, counts it as up to date."""
-    reading = Reading()
+async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Reading:
+    """It is well if each stream's leader, asked through this node, counts it as up to date, and its disk is not slow."""
+    reading, sync_s = Reading(), disk.quickest_s
     used, quota, current = {}, {}, dict.fromkeys(node.streams, 0.0)
     try:
-        for name in node.streams:
-            stream, level = await _level_followers(Stream(name, [link], _PATIENCE_S / 2))
-            used[name], quota[name] = stream["state"]["bytes"], stream["config"]["max_bytes"]
-            current[name] = 1 + len(level)
-            if not any(each.endswith(f"-{node.index}") for each in [stream["cluster"]["leader"], *level]):
-                reading.trouble = "it is catching up with its peers"
-    except StoreUnavailable:
+        async with asyncio.timeout(2 * _PATIENCE_S):
+            for name in node.streams:
+                stream, level = await _level_followers(Stream(name, [link], _PATIENCE_S / 2))
+                used[name], quota[name] = stream["state"]["bytes"], stream["config"]["max_bytes"]
+                current[name] = 1 + len(level)
+                if not any(each.endswith(f"-{node.index}") for each in [stream["cluster"]["leader"], *level]):
+                    reading.trouble = "it is catching up with its peers"
+    except (StoreUnavailable, TimeoutError):
         reading.trouble = "it is waiting for its peers, or for a leader"
+    if sync_s > _UNWELL_SYNC_S:
+        reading.trouble = f"its disk is slow, at {sync_s:.1f} s for a sync"
+    reading.gauge("store_sync_seconds", "The quickest sync on this node's disk in the last few seconds.", sync_s)
     reading.gauges("store_bytes", "Held in each stream.", "stream", used)
     reading.gauges("store_quota_bytes", "A stream refuses writes beyond this.", "stream", quota)
     reading.gauges("store_replicas", "Of three, those that are up to date.", "stream", current)

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from fleettune.errors import UserError, first_user_error
 from fleettune.launch.cluster import Cluster
+from fleettune.launch.health import reported_troubles
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull, StoreUnavailable
 from fleettune.store.ledger.records import AnyRecord
@@ -27,12 +28,19 @@ async def store_of(cluster: Cluster) -> AsyncIterator[Store]:
     try:
         store = await asyncio.wait_for(Store.connect(cluster.store_addresses, cluster.operator_keys), PATIENCE_S)
     except TimeoutError:
-        nodes = ", ".join(cluster.store_addresses[0])
-        raise UserError(f"The store does not answer at {nodes}: run `fleettune up` on its machines.") from None
+        raise UserError(await _why_no_store(cluster)) from None
     try:
         yield store
     finally:
         await store.close()
+
+
+async def _why_no_store(cluster: Cluster) -> str:
+    if not (unwell := await reported_troubles(cluster.of_role("store"))):
+        nodes = ", ".join(cluster.store_addresses[0])
+        return f"The store does not answer at {nodes}: run `fleettune up` on its machines."
+    reports = " ".join(f"{name} runs, but {trouble}." for name, trouble in unwell.items())
+    return f"The store takes no writes. {reports} See docs/runbook.md."
 
 
 @asynccontextmanager

@@ -14,8 +14,10 @@ from dataclasses import asdict, replace
 from pathlib import Path
 
 from fleettune.errors import UserError
+from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.gate_rules import (
+    SLOW_SYNC_S,
     Copy,
     Decision,
     Report,
@@ -23,6 +25,7 @@ from fleettune.store.gate_rules import (
     decide,
     has_stalled,
     holds_a_peer_back,
+    is_slow_alone,
     must_stop,
     ought_to_serve,
 )
@@ -37,9 +40,11 @@ from fleettune.store.transfer import receive_folder, send_folder
 logger = logging.getLogger(__name__)
 
 _VOUCHED_FILE = "vouched"
+_SYNC_TIME = "sync time"
 _QUICKEST_POLL_S, _SLOWEST_POLL_S = 0.1, 1.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 2.0, 6.0
 _REQUEST_S = 10.0
+_LEADER_ANSWERS_S = 3.0
 
 
 def vouch_for_disk(folder: Path) -> None:
@@ -50,8 +55,9 @@ def vouch_for_disk(folder: Path) -> None:
 
 
 class Gate:
-    def __init__(self, node: StoreNode) -> None:
+    def __init__(self, node: StoreNode, disk: DiskProbe) -> None:
         self._node = node
+        self._disk = disk
         self._tls = tls_context(node.credentials_folder)
         self._vouched = node.folder / _VOUCHED_FILE
         self._report: Report | None = None
@@ -87,8 +93,11 @@ class Gate:
         not_served = set(self._node.streams)
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(self._strike_off_once_served(not_served))
-            logger.warning("%s: stopping the server, because %s", self._node.name, await self._watch(not_served))
-            reading.cancel()
+            watches = [tasks.create_task(self._watch(not_served)), tasks.create_task(self._watch_disk())]
+            reason = await next(asyncio.as_completed(watches))
+            logger.warning("%s: stopping the server, because %s", self._node.name, reason)
+            for task in (reading, *watches):
+                task.cancel()
 
     def fall_silent(self) -> None:
         """Call when the server has stopped."""
@@ -125,6 +134,33 @@ class Gate:
                 return trouble
             await asyncio.sleep(_SLOWEST_POLL_S)
         return "both peers wait to compare disks"
+
+    async def _watch_disk(self) -> str:
+        """Until the server leads on a slow disk. NATS would keep the lead, and every write would wait for that disk.
+
+        The node starts again once its peers have committed without it, and so as a follower.
+        """
+        while True:
+            await asyncio.sleep(_SLOWEST_POLL_S)
+            if await self._is_slow_alone() and not await self._peers_lead() and await self._is_slow_alone():
+                return f"a sync takes {self._disk.quickest_s:.2f} s on its disk, and a peer should lead"
+
+    async def _is_slow_alone(self) -> bool:
+        if (sync_s := self._disk.quickest_s) <= SLOW_SYNC_S:
+            return False
+        return is_slow_alone(sync_s, await asyncio.gather(*map(self._ask_sync_time, self._node.peers)))
+
+    async def _peers_lead(self) -> bool:
+        """Only a stream's leader answers, and one on a slow disk may be too busy to."""
+        links = [Link(address, self._tls) for address in self._node.peers]
+        try:
+            async with asyncio.timeout(_LEADER_ANSWERS_S):
+                leaders = [await Stream(name, links, _LEAST_PATIENCE_S).leader() for name in self._node.streams]
+            return self._node.index not in leaders
+        except (StoreUnavailable, TimeoutError):
+            return False
+        finally:
+            await asyncio.gather(*(link.close() for link in links))
 
     async def _trouble(self, peers: Sequence[Report | None], not_served: set[str]) -> str | None:
         everyone = [self._node.local_address, *self._node.peers]
@@ -186,6 +222,14 @@ class Gate:
                 self._be_more_patient()
             return None
 
+    async def _ask_sync_time(self, peer: Address) -> float | None:
+        """None unless its server runs."""
+        with suppress(OSError, ValueError):
+            async with asyncio.timeout(_MOST_PATIENCE_S), self._call(peer) as (report, reader, writer):
+                writer.write(_SYNC_TIME.encode() + b"\n")
+                return float(await reader.readline()) if report.is_running else None
+        return None
+
     def _be_more_patient(self) -> None:
         self._patience_s = min(1.5 * self._patience_s, _MOST_PATIENCE_S)
 
@@ -203,13 +247,15 @@ class Gate:
                 writer.transport.abort()
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """With this node's report. The caller may then name a folder that it wants."""
+        """With this node's report. The caller may then name a folder that it wants, or ask how slow the disk is."""
         with closing(writer), suppress(OSError, RuntimeError, ValueError):  # the peer has hung up, or is no gate
             if (report := self._report) is not None:
                 writer.write(json.dumps(asdict(report)).encode() + b"\n")
                 path = (await asyncio.wait_for(reader.readline(), _REQUEST_S)).decode().strip()
                 offered = [*map(stream_path, self._node.streams), *map(raft_path, report.positions)]
-                if path in offered and not report.is_running:
+                if path == _SYNC_TIME:
+                    writer.write(f"{self._disk.slowest_s}\n".encode())
+                elif path in offered and not report.is_running:
                     await send_folder(writer, self._node.data_folder / path, lambda: self._report is report)
 
 

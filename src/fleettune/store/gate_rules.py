@@ -12,6 +12,8 @@ from itertools import combinations, permutations
 from fleettune.store.positions import NOTHING, Holding, Position, raft_path, stream_path
 
 STALL_S = 18.0  # an election takes up to 9 s, and may have to be held twice
+SLOW_SYNC_S = 0.05
+SLOW_SYNC_RATIO = 10
 
 
 @dataclass(frozen=True)
@@ -120,6 +122,11 @@ def ought_to_serve(stream: str, holdings: Iterable[Holding], peers: Sequence[Rep
     """It has every message of the stream, and if it restarts, its peers can carry on and let it back in."""
     is_whole = any(holding.stream == stream and holding.is_whole for holding in holdings)
     return is_whole and all(peer is not None and peer.is_running for peer in peers)
+
+
+def is_slow_alone(sync_s: float, peers_sync_s: Sequence[float | None]) -> bool:
+    """Whether both peers run, on far quicker disks. If one does not, every write needs this disk whoever leads."""
+    return sync_s > SLOW_SYNC_S and all(each is not None and sync_s > SLOW_SYNC_RATIO * each for each in peers_sync_s)
 
 
 def has_stalled(stuck_s: float, stalls_in_a_row: int) -> bool:

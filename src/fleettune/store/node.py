@@ -9,6 +9,7 @@ from contextlib import closing
 from typing import IO
 
 from fleettune.errors import UserError
+from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.gate import Gate
 from fleettune.store.provision import provision
 from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
@@ -23,15 +24,15 @@ _LEAST_ROOM = 64 << 20
 _PLACE_FILE = "place"
 
 
-async def run_store_node(node: StoreNode) -> None:
+async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None:
     """Runs until cancelled. Call it on a thread that lives as long as the process: the server dies with the thread."""
     node.folder.mkdir(parents=True, exist_ok=True)
     with (node.folder / "lock").open("ab") as lock:
         await _take(lock, node)
         _check_ports(node)
         _check_place(node)
-        gate = Gate(node)
-        with closing(await gate.listen()):
+        gate = Gate(node, disk := disk or DiskProbe(node.folder))
+        with disk.running(), closing(await gate.listen()):
             while True:
                 await _wait_for_room(node)
                 await gate.wait_for_leave_to_start()
@@ -51,9 +52,9 @@ async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
 
 
 async def _wait_for_room(node: StoreNode) -> None:
-    if trouble := _prepare_disk(node):
+    if trouble := await asyncio.to_thread(_prepare_disk, node):
         logger.error("%s: %s", node.name, trouble)
-        while _prepare_disk(node):
+        while await asyncio.to_thread(_prepare_disk, node):
             await asyncio.sleep(1)
 
 

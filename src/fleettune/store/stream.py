@@ -72,8 +72,12 @@ class Stream:
     async def find_leader(self, patience: float = PATIENCE_S) -> int:
         """Wait for a leader that can commit, and write straight to its node from now on, which saves two hops."""
         await self.barrier(patience)
-        self._favourite = _index_of((await self.call("INFO", {}, patience))["cluster"]["leader"])
+        self._favourite = await self.leader(patience)
         return self._favourite
+
+    async def leader(self, patience: float = PATIENCE_S) -> int:
+        """The node that says it leads."""
+        return _index_of((await self.call("INFO", {}, patience))["cluster"]["leader"])
 
     async def watch_elections(self) -> None:
         """Then a write that an old leader took with it is resent as soon as there is a new one."""

@@ -1,4 +1,5 @@
-"""Runs a server of the cluster file rigged for faults: it can stop at a named point, and its clock can be set wrong.
+"""Runs a server of the cluster file rigged for faults: it can stop at a named point, its clock can be set wrong and
+its disk slowed.
 
 The server's code is unchanged. The points are the moments just before and after its calls to the store and the merge.
 """
@@ -16,13 +17,14 @@ from typing import Any
 import numpy as np
 
 from fleettune.aggregator.merge import Merge
+from fleettune.emulator.faults.slow_disk import delay_syncs
 from fleettune.launch.serve import Wiring, serve
 from fleettune.store.blobs import Blobs
 from fleettune.store.labels import HALF
 from fleettune.store.ledger import records
 from fleettune.store.ledger.replica import Ledger
 
-_SWITCHES = np.dtype([("point", "S16"), ("skew_s", np.float64)])
+_SWITCHES = np.dtype([("point", "S16"), ("skew_s", np.float64), ("sync_s", np.float64), ("slows_disk", np.bool_)])
 _AROUND_PROPOSAL: dict[type, tuple[str | None, str | None]] = {
     records.Update: (None, "acknowledging"),
     records.Publish: ("publishing", "published"),
@@ -67,6 +69,8 @@ def _rig(switch: np.void) -> None:
     surround(Blobs, "delete", lambda key: (None, "deleting"))
     Merge.add = add_then_stop  # type: ignore[method-assign]
     time.time = lambda: true_time() + float(switch["skew_s"])
+    if switch["slows_disk"]:
+        delay_syncs(lambda: float(switch["sync_s"]))
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ def random_faults(count: int, seed: int, nights: int) -> list[Fault]:
     for index in range(count):
         role = random.choice(get_args(Role))
         unfit = ("clock_skew",) if role == "store" else ("full_disk", "old_disk")  # the others keep nothing on disk
+        unfit += ("slow_disk",)  # not every kernel allows it
         points = [point for point in POINTS[role] if point not in _RARE_POINTS]
         faults.append(
             Fault(

@@ -32,7 +32,7 @@ class Victim:
         self._old_disk = share.scratch / server.name
         self._switch_file = share.scratch / f"{server.name}.switches"
         self._switches = rigged.switches(self._switch_file)
-        self._switches["point"], self._switches["skew_s"] = b"", 0.0
+        self._switches["point"], self._switches["skew_s"], self._switches["sync_s"] = b"", 0.0, 0.0
         self._nats: list[psutil.Process] = []
 
     async def rig(self) -> None:
@@ -40,7 +40,8 @@ class Victim:
         cluster, wiring = self._share.cluster, Wiring(self.server.port, self._share.cluster.store_addresses)
         if any(fault.action == "cut_off" for fault in self._faults):
             wiring = await self.cable.plug_in(cluster, self.server)
-        if any(fault.point or fault.action in ("cut_off", "clock_skew") for fault in self._faults):
+        if any(fault.point or fault.action in ("cut_off", "clock_skew", "slow_disk") for fault in self._faults):
+            self._switches["slows_disk"] = any(fault.action == "slow_disk" for fault in self._faults)
             arguments = [self._share.cluster_file, self.server.name, json.dumps(asdict(wiring)), self._switch_file]
             self.supervised.command = [rigged.__name__, *arguments]
 
@@ -86,6 +87,8 @@ class Victim:
                 self._limit_files(0)
             case "clock_skew":
                 self._switches["skew_s"] = fault.by_s
+            case "slow_disk":
+                self._switches["sync_s"] = fault.sync_s
         self._signal(signal.SIGCONT)
         return self._recover
 
@@ -97,7 +100,7 @@ class Victim:
     def _recover(self) -> None:
         self.cable.heal()
         self._limit_files(resource.getrlimit(resource.RLIMIT_FSIZE)[0])
-        self._switches["skew_s"] = 0.0
+        self._switches["skew_s"] = self._switches["sync_s"] = 0.0
 
     def _limit_files(self, size: int) -> None:
         for pid in self.pids():

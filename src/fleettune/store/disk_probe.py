@@ -1,0 +1,52 @@
+"""Times a small synced write on a node's disk about once a second."""
+
+import os
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+_PROBE_FILE = "probe"
+_PAUSE_S = 1.0
+_WINDOW_S = 4.0
+
+
+class DiskProbe:
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / _PROBE_FILE
+        self._finished = [(time.monotonic(), 0.0)]  # when each ended, and how long it took
+        self._began: float | None = None
+
+    @property
+    def quickest_s(self) -> float:
+        """Of the last few seconds' syncs. It is large only if the disk has been slow throughout."""
+        return min(self._recent(), default=self._waited_s())
+
+    @property
+    def slowest_s(self) -> float:
+        return max([*self._recent(), self._waited_s()])
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        """On a thread that nobody joins, since a sync may never return."""
+        threading.Thread(target=self._repeat, args=[stopped := threading.Event()], daemon=True).start()
+        try:
+            yield
+        finally:
+            stopped.set()
+
+    def _repeat(self, stopped: threading.Event) -> None:
+        while not stopped.wait(_PAUSE_S):
+            self._began = began = time.monotonic()
+            with suppress(OSError), self._path.open("r+b" if self._path.exists() else "wb", buffering=0) as file:
+                file.write(os.urandom(512))
+                os.fsync(file.fileno())
+            ended = time.monotonic()
+            self._finished, self._began = [*self._finished[-int(_WINDOW_S / _PAUSE_S) :], (ended, ended - began)], None
+
+    def _recent(self) -> list[float]:
+        return [took_s for ended, took_s in self._finished if ended > time.monotonic() - _WINDOW_S]
+
+    def _waited_s(self) -> float:
+        return time.monotonic() - began if (began := self._began) else 0.0
