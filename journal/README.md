@@ -8,6 +8,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [Versions of the rules](rules-versions.md): how to upgrade a ledger, and stop a release that knows nothing of versions.
 - [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node is held back.
 - [The store's client](store-client.md): reading by number, and when to send again.
+- [A slow disk](slow-disk.md): why a store node that leads on one restarts itself.
 - [The audit](audit.md): where its evidence comes from, and how it was made to fail.
 - [Injecting faults](injecting-faults.md): from outside the product, without root.
 - [Faults](faults.md): an independent check of the promises, and what it found.

@@ -43,3 +43,12 @@ entries a year to each coordinator's and aggregator's memory (projected). One gr
 two cores. My first guess was right but not the whole: any write puts a follower one entry behind for a moment. The other
 cause is that NATS gives a silence of 0 for a follower that it has only just heard, as for one that it has never heard. A
 reading now looks again, for up to a second. It then failed none of 430 polls, where it had failed 4 of 330 and 12 of 250.
+
+## A restart checks first
+
+`restart` parsed the changed cluster file, and so seemed to check it. But a missing model, another token limit, missing keys, a
+taken port or reordered store machines showed only when the successor started, with the old server already gone. It now builds
+each server's context as the successor will, and reads the ledger with a server's own keys, before it stops any
+([`preflight.py`](../src/fleettune/launch/preflight.py)). Starting the successor beside the old server would check everything, but two
+servers of one name would take each other's place in the heartbeats. A restart of store nodes alone does not read the ledger,
+since it is the cure for a full one.

@@ -102,3 +102,9 @@ def test_on_a_running_cluster(tmp_path):
     finally:
         night.terminate()
         night.communicate()
+
+
+def test_it_passes_on_what_a_store_node_says_of_itself(script, watch_of):
+    watch = watch_of(script)
+    watch.store_troubles = {"store-2": "its disk is slow"}
+    assert "store-2 runs, but its disk is slow." in explain_round(watch).sentences

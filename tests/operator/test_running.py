@@ -2,11 +2,13 @@
 
 import datetime
 import json
+import socket
 import urllib.error
 
 import pytest
 
-from tests.support.site import running_site, until
+from tests.support.site import FLEETTUNE, running_site, until
+from tests.support.slow_disks import WITH_SLOW_DISK, needs_slow_disks
 
 DEVICES = ("a", "b", "c")
 
@@ -68,6 +70,41 @@ def test_a_stop_lets_the_leg_under_way_end_and_the_schedule_opens_the_round(tmp_
         legs = len(site.history("a", "handed"))
         until(lambda: len(site.history("a", "acked")) >= legs)
         assert site.history("a", "abandoned", "refused") == []
+
+
+def test_a_restart_stops_nothing_if_a_server_could_not_start_on_the_changed_file(tmp_path):
+    with running_site(tmp_path) as site, socket.create_server(("127.0.0.1", 0)) as taken:
+        port, file = site.cluster.machines[0].port, tmp_path / "cluster.toml"
+        good = file.read_text()
+
+        def pids() -> set[int]:
+            return {json.loads(site.page(name, "/health"))["pid"] for name in site.cluster.servers}
+
+        before = pids()
+        for role, old, new, complaint in (
+            ((), "token_limit = 192", "token_limit = 64", "token_limit is 64 and the cluster's is 192"),
+            ((), "token_limit = 192", 'model = "missing"', "missing"),
+            ((), 'keys = "keys"', 'keys = "elsewhere"', "has no keys"),
+            (("store-1",), "store = 3", "store = 6", "old order and number"),
+            (("split",), f"port = {port}", f"port = {taken.getsockname()[1] - 60}", "cannot listen"),
+        ):
+            site.edit(old, new)
+            error = site.run("restart", *role, code=1)
+            assert "Nothing was restarted" in error and complaint in error, error
+            file.write_text(good)
+            assert pids() == before
+
+
+@needs_slow_disks
+def test_status_names_the_slow_disks_that_stop_the_store(tmp_path):
+    with running_site(tmp_path) as site:
+        site.stop("up")
+        site.start("up", tmp_path / "sync", *FLEETTUNE, "up", command=WITH_SLOW_DISK)
+        site.wait_for("up", "are up")
+        (tmp_path / "sync").write_text("60")
+        until(lambda: site.metric("store-2", "fleettune_store_sync_seconds") > 1)
+        said = site.run("status", code=1)
+        assert "store-2 runs, but its disk is slow" in said and "fleettune up" not in said
 
 
 def test_a_server_on_other_terms_is_refused_and_the_others_go_on(tmp_path):

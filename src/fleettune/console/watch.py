@@ -77,8 +77,11 @@ class Watch:
 
     async def poll_store_health(self) -> NoReturn:
         while True:
-            self.store_troubles = await reported_troubles(self.cluster.of_role("store"))
             await asyncio.sleep(HEALTH_POLL_S)
+            await self.read_store_health()
+
+    async def read_store_health(self) -> None:
+        self.store_troubles = await reported_troubles(self.cluster.of_role("store"))
 
 
 @asynccontextmanager
@@ -90,6 +93,7 @@ async def watching(cluster: Cluster) -> AsyncIterator[Watch]:
         watch = Watch(cluster, await starting_state(store, _before_the_latest_round), rosters)
         end = await store.log.last_sequence()
         async with running(watch.follow(store), watch.poll(store), watch.poll_store_health()):
+            await watch.read_store_health()
             while watch.state.sequence < end or time.monotonic() < all_heard_at:
                 await asyncio.sleep(0.05)
             yield watch

@@ -62,13 +62,12 @@ async def _run_monitored(cluster: Cluster, server: Server, wiring: Wiring) -> No
 
 
 async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monitor) -> None:
-    keys, door = cluster.keys_of(server), f"{server.listen_host}:{server.door_port}"
-    task, loop = asyncio.current_task(), asyncio.get_running_loop()
+    keys, task, loop = cluster.keys_of(server), asyncio.current_task(), asyncio.get_running_loop()
     assert task is not None
     loop.add_signal_handler(signal.SIGTERM, task.cancel)
     with suppress(asyncio.CancelledError):
         if server.role == "store":
-            node = _store_node(cluster, server, wiring, keys)
+            node = store_node_of(cluster, server, wiring)
             link, disk = Link(node.local_address, tls_context(keys)), DiskProbe(node.folder)
             monitor.examine = partial(examine_store_node, node, link, disk)
             try:
@@ -76,18 +75,7 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monito
             finally:
                 await link.close()
         role = import_module(f"fleettune.{server.role}.server")
-        context = Context(
-            credentials=Credentials.load(keys),
-            seal=Seal(load_seal_key(keys)),
-            address=server.address,
-            listen=f"{server.listen_host}:{wiring.port}",
-            base=BaseModel(cluster.model),
-            store=await Store.connect(wiring.store, keys),
-            recipe=cluster.recipe,
-            token_limit=cluster.token_limit,
-            stopping=asyncio.Event(),
-            joining=Joining(door, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
-        )
+        context = context_of(cluster, server, wiring.port, await Store.connect(wiring.store, keys))
         monitor.examine = partial(examine_server, context)
         loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:
@@ -96,13 +84,29 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monito
             await context.store.close()
 
 
-def _store_node(cluster: Cluster, server: Server, wiring: Wiring, keys: Path) -> StoreNode:
+def context_of(cluster: Cluster, server: Server, port: int, store: Store) -> Context:
+    keys, door = cluster.keys_of(server), f"{server.listen_host}:{server.door_port}"
+    return Context(
+        credentials=Credentials.load(keys),
+        seal=Seal(load_seal_key(keys)),
+        address=server.address,
+        listen=f"{server.listen_host}:{port}",
+        base=BaseModel(cluster.model),
+        store=store,
+        recipe=cluster.recipe,
+        token_limit=cluster.token_limit,
+        stopping=asyncio.Event(),
+        joining=Joining(door, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
+    )
+
+
+def store_node_of(cluster: Cluster, server: Server, wiring: Wiring) -> StoreNode:
     group, index = divmod(cluster.of_role("store").index(server), len(wiring.store[0]))
     dialled = list(wiring.store[group])
     dialled[index] = f"{server.host}:{wiring.port}"
     addresses, groups = (dialled[0], dialled[1], dialled[2]), len(wiring.store)
     max_bytes = int(cluster.store.max_gb * 2**30)
-    folder = cluster.folder(server)
+    folder, keys = cluster.folder(server), cluster.keys_of(server)
     return StoreNode(server.name, folder, keys, group, index, addresses, server.listen_host, max_bytes, groups)
 
 

@@ -56,7 +56,7 @@ async def examine_server(context: Context) -> Reading:
 
 
 async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Reading:
-    """It is well if each stream's leader, asked through this node, counts it as up to date, and its disk is not slow."""
+    """It is well if each stream's leader, asked through this node, counts it as up to date, and its disk is quick."""
     reading, sync_s = Reading(), disk.quickest_s
     used, quota, current = {}, {}, dict.fromkeys(node.streams, 0.0)
     try:

@@ -18,6 +18,7 @@ from fleettune.launch.cluster import Cluster, Server
 from fleettune.launch.health import health_of, troubles
 from fleettune.launch.keys import issue_keys, lacking_keys
 from fleettune.launch.logs import LOG_FILE, trim_log
+from fleettune.launch.preflight import check_servers
 from fleettune.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
 from fleettune.store.presence import BEAT_S
@@ -137,18 +138,28 @@ async def reload(cluster: Cluster, host: str) -> None:
     await wait_until_well(cluster, cluster.on(host), host)
 
 
+async def check_restart(cluster: Cluster, servers: Sequence[Server]) -> None:
+    """Raises `UserError` unless every one of them could start on this cluster file."""
+    for server in servers:
+        processes = _processes_of(_supervisor(cluster, server.host), server)
+        with suppress(psutil.NoSuchProcess):
+            listening = [each for process in processes for each in process.net_connections() if not each.raddr]
+            if listening and server.monitor_port not in {each.laddr.port for each in listening}:
+                check_ports([server])
+    await check_servers(cluster, servers)
+
+
 async def restart(cluster: Cluster, server: Server) -> None:
     """Drains the server, and returns once its successor is well. A store node goes only while its group is whole."""
     supervisor = _supervisor(cluster, server.host)
     group = next((group for group in cluster.store_groups if server in group), [])
     await wait_until_well(cluster, group, server.host)
-    for process in supervisor.children():
+    for process in _processes_of(supervisor, server):
         with suppress(psutil.NoSuchProcess):
-            if process.cmdline()[-1:] == [server.name]:
-                process.terminate()
-                with suppress(psutil.TimeoutExpired):
-                    await asyncio.to_thread(process.wait, STOPPING_S)
-                process.kill()
+            process.terminate()
+            with suppress(psutil.TimeoutExpired):
+                await asyncio.to_thread(process.wait, STOPPING_S)
+            process.kill()
     await wait_until_well(cluster, group or [server], server.host)
     await asyncio.sleep(BEAT_S)  # until the others have heard it
 
@@ -160,6 +171,14 @@ async def wait_until_well(cluster: Cluster, servers: Sequence[Server], host: str
             name, trouble = next(iter(unwell.items()))
             raise UserError(f"{name} is not well ({trouble}): see {cluster.data / name / LOG_FILE} on its machine.")
         await asyncio.sleep(_LOOK_S)
+
+
+def _processes_of(supervisor: psutil.Process, server: Server) -> list[psutil.Process]:
+    found = []
+    for process in supervisor.children():
+        with suppress(psutil.NoSuchProcess):
+            found += [process] if process.cmdline()[-1:] == [server.name] else []
+    return found
 
 
 def _lock_file(cluster: Cluster, host: str) -> Path:

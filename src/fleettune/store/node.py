@@ -15,7 +15,7 @@ from fleettune.store.provision import provision
 from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
 from fleettune.wire.files import replace_file
 
-__all__ = ["StoreNode", "run_store_node"]
+__all__ = ["StoreNode", "check_place", "run_store_node"]
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +30,7 @@ async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None
     with (node.folder / "lock").open("ab") as lock:
         await _take(lock, node)
         _check_ports(node)
-        _check_place(node)
+        check_place(node)
         gate = Gate(node, disk := disk or DiskProbe(node.folder))
         with disk.running(), closing(await gate.listen()):
             while True:
@@ -84,7 +84,7 @@ def _place(node: StoreNode) -> str:
     return f"node {node.index + 1} of group {node.group + 1} of {node.groups}"
 
 
-def _check_place(node: StoreNode) -> None:
+def check_place(node: StoreNode) -> None:
     """In another place a disk would vote under another's name, or begin a second ledger, or miss its blobs."""
     path = node.folder / _PLACE_FILE
     if node.data_folder.exists() and path.exists() and (place := path.read_text()) != _place(node):

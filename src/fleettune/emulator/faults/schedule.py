@@ -11,6 +11,7 @@ from fleettune.launch.cluster import Cluster
 from fleettune.store.ledger.state import State
 
 _RARE_POINTS = ("regrouped", "closing", "closed")
+_RANDOM_ACTIONS = [action for action in get_args(Action) if action != "slow_disk"]  # not every kernel allows that
 
 
 def random_faults(count: int, seed: int, nights: int) -> list[Fault]:
@@ -19,14 +20,13 @@ def random_faults(count: int, seed: int, nights: int) -> list[Fault]:
     for index in range(count):
         role = random.choice(get_args(Role))
         unfit = ("clock_skew",) if role == "store" else ("full_disk", "old_disk")  # the others keep nothing on disk
-        unfit += ("slow_disk",)  # not every kernel allows it
         points = [point for point in POINTS[role] if point not in _RARE_POINTS]
         faults.append(
             Fault(
                 night=1 + index % nights,
                 at=round(random.uniform(0, 0.8), 3),
                 role=role,
-                action=random.choice([action for action in get_args(Action) if action not in unfit]),
+                action=random.choice([action for action in _RANDOM_ACTIONS if action not in unfit]),
                 for_s=round(random.uniform(0.5, 12), 1),
                 point=random.choice(points) if points and random.random() < 0.4 else None,
                 direction=random.choice(("both", "both", "in", "out")),

@@ -11,6 +11,7 @@ import ctypes
 import fcntl
 import os
 import platform
+import signal
 import struct
 import subprocess
 import sys
@@ -18,11 +19,13 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 from typing import NoReturn
 
 from fleettune.errors import UserError
+from fleettune.orphans import die_with
 
 _SYSTEM_CALLS = {"x86_64": (317, 74, 75), "aarch64": (277, 82, 83)}  # seccomp, fsync, fdatasync
 _NO_NEW_PRIVILEGES, _SET_FILTER, _NEW_LISTENER = 38, 1, 8
@@ -80,4 +83,7 @@ def _release_in_turn(listener: int, seconds: Callable[[], float]) -> NoReturn:
 
 if __name__ == "__main__":
     delay_syncs(lambda: seconds_in(Path(sys.argv[1])))
-    sys.exit(subprocess.call(sys.argv[2:]))
+    command = subprocess.Popen(sys.argv[2:], preexec_fn=partial(die_with, os.getpid()))
+    signal.signal(signal.SIGTERM, lambda *_: command.terminate())
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the terminal sends it to the command too
+    sys.exit(command.wait())

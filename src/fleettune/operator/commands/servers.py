@@ -109,7 +109,8 @@ def reload(cluster_file: Path, machine: str | None) -> None:
 def restart(names: tuple[str, ...], cluster_file: Path, machine: str | None) -> None:
     """Restart this machine's servers one by one, losing no leg.
 
-    NAMES are servers or roles; by default, all. Do one machine at a time.
+    NAMES are servers or roles; by default, all. Do one machine at a time. None is stopped unless the cluster file,
+    the model and the keys suit them all.
     """
     from fleettune.launch.cluster import Cluster
     from fleettune.operator import machine as servers
@@ -119,7 +120,11 @@ def restart(names: tuple[str, ...], cluster_file: Path, machine: str | None) -> 
     here = cluster.on(cluster.this_host(machine))
     if unknown := set(names) - {name for server in here for name in (server.name, server.role)}:
         raise UserError(f"This machine has no {min(unknown)}: choose from {', '.join(each.name for each in here)}.")
-    for server in here:
-        if not names or server.name in names or server.role in names:
-            session.run(servers.restart(cluster, server))
-            click.echo(f"{server.name} has been restarted.")
+    chosen = [server for server in here if not names or server.name in names or server.role in names]
+    try:
+        session.run(servers.check_restart(cluster, chosen))
+    except UserError as error:
+        raise UserError(f"Nothing was restarted. {error}") from None
+    for server in chosen:
+        session.run(servers.restart(cluster, server))
+        click.echo(f"{server.name} has been restarted.")
