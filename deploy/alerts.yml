@@ -83,6 +83,16 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} devices have data that is not trained: `fleettune status` names them.", runbook: examples-are-left-out }
 
+      - alert: VersionHeld
+        expr: max by (cluster) (fleettune_version_held) == 1
+        labels: { severity: critical }
+        annotations: { summary: "The night made {{ $labels.cluster }} worse, and is held.", runbook: a-version-is-worse }
+
+      - alert: VersionUnmeasured
+        expr: max by (cluster) (fleettune_version_unreleased - fleettune_version_held) == 1
+        labels: { severity: warning }
+        annotations: { summary: "No device measured {{ $labels.cluster }}.", runbook: a-version-is-worse }
+
       - alert: DevicesMisbehaving
         expr: sum by (reason) (increase(fleettune_refusals_total{reason=~"forged|not_yours|not_finite|malformed|bad_token"}[15m])) > 20
         labels: { severity: warning }

@@ -59,6 +59,10 @@ def eventful_run() -> Script:
     script.leg("c", first, 8)
     script.propose(r.Revoke("c"))
     script.close()
+    head = script.state.clusters[first].head
+    script.propose(r.Reviewed(r.Review(first, 2, head.number, head.weights, "held", "it is worse", 1, {})))
+    script.open()
+    script.close()
     return script
 
 

@@ -45,8 +45,9 @@ def test_it_says_what_the_round_waits_for(script, watch_of):
 
 
 def test_it_says_when_the_round_will_end(script, watch_of):
-    assert overview(watch_of(script)).outlook == "Round 1 should end in about 60 s, with 20 s to spare."
-    script.sight("unheard", 200, "c1")
+    # 40 s for the two at work, and the grace for the two that are not.
+    assert overview(watch_of(script)).outlook == "Round 1 should end in about 70 s, with 10 s to spare."
+    script.sight("unheard", 300, "c1")
     assert overview(watch_of(script)).outlook == "Round 1 will end in 80 s, at this pace 100 examples short."
     script.now += 20
     assert "4 of 6 devices are unfinished. That looks like an outage" in overview(watch_of(script)).outlook
@@ -55,6 +56,23 @@ def test_it_says_when_the_round_will_end(script, watch_of):
     assert overview(watch_of(script, waiting=1)).ends_in_s == 60
     script.close()
     assert explain_round(watch_of(script)).sentences[0] == "Round 1 closed 0 s ago: every device is done."
+
+
+def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(watch_of):
+    script = Script(dict.fromkeys(("slow", "a", "b", "c"), "scanner"))
+    script.open(window_s=1000)
+    script.found()
+    script.sight("slow", 110, "c1")
+    slow = script.seat("slow", "c1")
+    for name in "abc":
+        script.sight(name, 1010, "c1")
+        script.leg(name, "c1", 1000)
+    script.now += 7
+    script.hand_in(slow, script.train(slow, 10))
+    script.publish("c1")
+    view = overview(watch_of(script, waiting=1))
+    assert view.examples_left / view.examples_per_s < 1
+    assert view.ends_in_s == pytest.approx(100) and "1 slow device will be the last" in view.outlook
 
 
 def test_it_follows_an_update_through_its_life(script, watch_of):

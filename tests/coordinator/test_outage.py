@@ -71,7 +71,7 @@ async def test_a_quiet_ledger_is_told_the_time():
     view = Mock(ledger=Mock(state=script.state, now=lambda: 20 * HOUR_S))
     view.ledger.propose = AsyncMock(side_effect=lambda _: ticked.set())
     lead = Lead("k", view, Settings())
-    lead._leads, lead._busy_until = lambda: True, lambda now: now
+    lead.leads, lead._busy_until = lambda: True, lambda now: now
     keeping = asyncio.create_task(lead.keep_time())
     async with asyncio.timeout(10):
         await ticked.wait()

@@ -40,3 +40,16 @@ tests:
         exp_samples:
           - { labels: '{alertname="ExamplesLeftOut", kind="trimmed"}', value: 1 }
           - { labels: '{alertname="DevicesCannotUseData"}', value: 1 }
+  - name: a morning with one version held and one that nobody measured
+    interval: 1m
+    input_series:
+      - { series: 'fleettune_version_held{instance="c", cluster="damage"}', values: 1x5 }
+      - { series: 'fleettune_version_unreleased{instance="c", cluster="damage"}', values: 1x5 }
+      - { series: 'fleettune_version_held{instance="c", cluster="chat"}', values: 0x5 }
+      - { series: 'fleettune_version_unreleased{instance="c", cluster="chat"}', values: 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="VersionHeld", cluster="damage"}', value: 1 }
+          - { labels: '{alertname="VersionUnmeasured", cluster="chat"}', value: 1 }

@@ -55,10 +55,10 @@ class Script:
         self.propose(r.Takeover(name, "aggregator0", 1))
         return name
 
-    def sight(self, device: str, usable: int, cluster: str | None = None, sketch=b"", excuse=None) -> None:
+    def sight(self, device: str, usable: int, cluster: str | None = None, sketch=b"", excuse=None, **more) -> None:
         night, position = self.state.round.number, self.state.devices[device].position
         self.note(device, "read", position=position, usable=usable, broken=1, skipped=0, trimmed=0)
-        self.propose(r.Sighting(device, night, self.kinds[device], position + usable, sketch, cluster, excuse))
+        self.propose(r.Sighting(device, night, self.kinds[device], position + usable, sketch, cluster, excuse, **more))
 
     def seat(self, device: str, cluster: str, server: str = "split0") -> Leg:
         state, night = self.state, self.state.round.number

@@ -15,7 +15,7 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     live_legs = {*state.legs, *(leg for cluster in state.clusters.values() for leg in cluster.pending)}
     live_keys = {leg.version.weights for leg in state.legs.values()}
     for cluster in state.clusters.values():
-        live_keys |= {cluster.head.weights, *(kept.weights for kept in cluster.kept.values())}
+        live_keys |= {version.weights for version in cluster.versions}
     labels = {key: Label.of(key) for key in keys}
 
     def is_dead(key: str, label: Label) -> bool:

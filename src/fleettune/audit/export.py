@@ -24,6 +24,8 @@ class _Place(TypedDict):
     night: int
 
 
+_Origin = tuple[str, int] | None
+
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
     records.Publish: "merge",
@@ -31,8 +33,10 @@ _CAUSES: dict[type, lines.Cause] = {
     records.Rollback: "rollback",
     records.Revoke: "revoke",
     records.Restored: "restore",
+    records.OpenRound: "hold",
+    records.Release: "rollback",
 }
-_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored
+_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.OpenRound | records.Release
 
 
 async def export_ledger(store: Store, path: Path) -> None:
@@ -58,6 +62,7 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
     record = envelope.record
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
     pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
+    starts = _starts(state, record)
     earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
@@ -70,8 +75,27 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
         if verdict.reason is None:
             return list(_saved(state, record, verdict, place))
         return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
-    versions = _versions(state, heads, pending, record, place) if type(record) in _CAUSES else ()
+    versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
     return [*_happenings(state, heads, record, place), *versions]
+
+
+def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
+    """The versions that this record may go back to, by their weights."""
+    match record:
+        case records.Rollback(name, number) | records.Release(name, number) if name in state.clusters:
+            versions = sorted(state.clusters[name].versions, key=lambda version: version.number == number)
+            return {version.weights: _origin(state, name, version.number) for version in versions}
+        case records.OpenRound():
+            clusters = state.clusters.items()
+            return {each.released.weights: _origin(state, name, each.released.number) for name, each in clusters}
+    return {}
+
+
+def _origin(state: State, name: str | None, number: int) -> _Origin:
+    """A new cluster's released version is its parent's."""
+    while name and number <= state.clusters[name].founded_from.number:
+        name = state.clusters[name].parent
+    return (name, number) if name else None
 
 
 def _leg(leg: Leg, place: _Place) -> lines.Leg:
@@ -131,18 +155,29 @@ def _happenings(
             yield lines.Regrouped([name for name in state.clusters if name not in heads], ended, why, **place)
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)
+        case records.NameCluster(cluster, label):
+            yield lines.Named(cluster, label, **place)
+        case records.Reviewed(records.Review(cluster, _, version, _, outcome, why, devices, losses)):
+            yield lines.Review(cluster, version, outcome, why, devices, msgspec.to_builtins(losses), **place)
+        case records.Release(cluster, version):
+            yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
 
 
 def _versions(
-    state: State, heads: dict[str, Version], pending: dict[str, list[int]], record: records.AnyRecord, place: _Place
+    state: State,
+    heads: dict[str, Version],
+    starts: dict[str, _Origin],
+    pending: dict[str, list[int]],
+    record: records.AnyRecord,
+    place: _Place,
 ) -> Iterator[lines.Version]:
     for name, cluster in state.clusters.items():
         if (head := cluster.head) is heads.get(name):
             continue
         source = name if name in heads else cluster.parent
         origin = (source, heads[source].number) if source else None
-        if isinstance(record, records.Rollback):
-            origin = record.cluster, record.version
+        if starts:
+            origin = starts[head.weights]
         elif isinstance(record, records.Restored) and head.weights != heads[name].weights:  # the backup lacked them
             origin = next(((name, kept.number) for kept in cluster.kept.values() if kept.weights == head.weights), None)
         line = lines.Version(name, head.number, head.rank, [], _CAUSES[type(record)], origin, head.weights, **place)

@@ -102,7 +102,7 @@ class Arithmetic(msgspec.Struct):
     state_tolerance: float | None
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore"]
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold"]
 
 
 class Version(Line):
@@ -127,6 +127,22 @@ class Version(Line):
         return self.updates if self.cause == "merge" else []
 
 
+class Named(Line):
+    cluster: str
+    label: str
+
+
+class Review(Line):
+    """The verdict on a night's last version. The operator's `release` is one whose outcome is `overruled`."""
+
+    cluster: str
+    version: int
+    outcome: str
+    why: str
+    devices: int = 0
+    losses: dict[str, dict[str, float]] = {}
+
+
 class Rejected(Line):
     """A proposal that changed nothing."""
 
@@ -136,7 +152,8 @@ class Rejected(Line):
 
 AnyLine = (
     Enrolled | Revoked | Opened | Closed | Sighting | Regrouped | Leg | Update | Refusal | Takeover | Version | Rejected
-)
+    | Named | Review
+)  # fmt: skip
 Kind = TypeVar("Kind", bound=Line)
 
 

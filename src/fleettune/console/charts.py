@@ -10,6 +10,7 @@ import numpy as np
 
 from fleettune.console import words
 from fleettune.console.trends import Trend
+from fleettune.store.ledger.state import State
 from fleettune.wire.fingerprint import is_valid, project
 
 WIDTH, HEIGHT = 520, 230
@@ -18,7 +19,7 @@ MOST_POINTS = 150
 MOST_DOTS = 2000
 FORECAST = "forecast"
 
-_TIME_STEPS = (0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400)
+_TIME_STEPS = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400)
 
 Points = Sequence[tuple[float, float]]
 
@@ -44,6 +45,7 @@ def plot(
     label: Callable[[float], str],
     marks: Sequence[tuple[float, str]] = (),
     reach: float = 0.0,
+    x_label: Callable[[float], str] = words.duration,
 ) -> Plot:
     """Values over time, from zero up to `reach` at least. `marks` are moments to draw a line at."""
     series = {name: _thinned(points) for name, points in series.items()}
@@ -61,7 +63,7 @@ def plot(
 
     return Plot(
         lines={name: [(x(seconds), y(value)) for seconds, value in points] for name, points in series.items()},
-        x_ticks=[(x(i * x_step), words.duration(i * x_step)) for i in range(int(until_s / x_step) + 1)],
+        x_ticks=[(x(i * x_step), x_label(i * x_step)) for i in range(int(until_s / x_step) + 1)],
         y_ticks=[(y(i * y_step), label(i * y_step)) for i in range(y_steps + 1)],
         marks=[(x(seconds), text) for seconds, text in marks],
     )
@@ -84,6 +86,18 @@ def night_plots(
         "loss": plot(losses, now_s, words.brief, marks),
         "dropped": plot(dropped, now_s, words.percent, marks, reach=0.004),
     }
+
+
+def held_out_plot(state: State) -> Plot:
+    measured = [
+        review for each in state.clusters.values() if not each.ended for review in each.reviews if review.losses
+    ]
+    first = min((review.round for review in measured), default=1)
+    series: dict[str, list[tuple[float, float]]] = {}
+    for review in measured:
+        series.setdefault(review.cluster, []).append((review.round - first, review.losses["all"].loss))
+    held = [(review.round - first, review.why) for review in measured if review.outcome == "held"]
+    return plot(series, 1, words.brief, held, x_label=lambda nights: f"night {first + nights:.0f}")
 
 
 def fingerprint_map(trend: Trend) -> list[Dot]:

@@ -108,7 +108,9 @@ class Dashboard:
                 if not self._dots or time.monotonic() > self._mapped_at + MAP_FRESH_S:
                     await self._map(trend)
                 view = overview(self._watch)
-                self._panels = render("live.html", view=view, trend=trend, plots=_plots(view, trend), dots=self._dots)
+                plots = _plots(view, trend) | {"held_out": charts.held_out_plot(self._watch.state)}
+                title = self._watch.title
+                self._panels = render("live.html", title, view=view, trend=trend, plots=plots, dots=self._dots)
                 self._drawn_at = time.monotonic()
             return self._panels
 

@@ -31,9 +31,13 @@ def explain_round(watch: Watch) -> Explanation:
     sentences += [fleet_in_words(kind, problem) for kind, problem in view.data_problems.items()]
     for cluster in view.clusters:
         loss = f", loss {brief(cluster.loss)}" if cluster.loss is not None else ""
-        sentences.append(
-            f"Cluster {cluster.name}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}."
-        )
+        title = cluster.name if cluster.title == cluster.name else f"{cluster.title} ({cluster.name})"
+        sentences.append(f"Cluster {title}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}.")
+        if cluster.released:
+            sentences.append(f"  Version {cluster.released} is the released one.")
+        if (review := cluster.review) and review.losses:
+            losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
+            sentences.append(f"  Held-out loss after round {review.round}: {', '.join(losses)}.")
     if view.refusals:
         sentences.append(f"Refused: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")
     roles = Counter(server.role for server in view.servers)
@@ -56,8 +60,8 @@ def explain_device(watch: Watch, name: str) -> Explanation:
     if stage == "refused":
         standing = "revoked" if device.revoked else f"{standing} ({device.excuse})"
     sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
-    if device.cluster:
-        sentences.append(f"It is in cluster {device.cluster}, and has had versions up to {device.highest_version}.")
+    if home := device.cluster and state.title(device.cluster):
+        sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")
     sentences.append(
         f"{plural(saved, 'example')} of its own have been saved in all, and {device.remaining:,} are left."
     )
@@ -107,12 +111,12 @@ def explain_update(watch: Watch, name: str) -> Explanation:
     for home, cluster in state.clusters.items():
         if saved := cluster.pending.get(number):
             waits = f"round {saved.round}" if saved.round > state.round.number else "that cluster's next version"
-            sentence = f"{name} was saved {how}, for cluster {home}. It waits for {waits}."
+            sentence = f"{name} was saved {how}, for cluster {state.title(home)}. It waits for {waits}."
             return fate("saved", sentence, cluster=home, carried=answer.carried)
     for merged in watch.fates.values():
         if name in merged:
             home, version = merged[name]
-            sentence = f"{name} was saved {how}. It is in version {version} of cluster {home}."
+            sentence = f"{name} was saved {how}. It is in version {version} of cluster {state.title(home)}."
             return fate("merged", sentence, cluster=home, version=version, carried=answer.carried)
     return fate("merged", f"{name} was saved {how}, and has been merged.", carried=answer.carried)
 

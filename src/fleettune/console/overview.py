@@ -7,10 +7,13 @@ from typing import Literal
 from msgspec import Struct
 
 from fleettune.console.data_health import Problem, problems
+from fleettune.console.forecast import forecast
 from fleettune.console.trends import Trend
 from fleettune.console.watch import Watch
 from fleettune.console.words import count, duration, plural
 from fleettune.coordinator.outage import outage
+from fleettune.operator.versions import in_words
+from fleettune.store.ledger.records import Review
 from fleettune.store.ledger.state import Device, State
 from fleettune.store.presence import Member
 
@@ -39,6 +42,11 @@ class ClusterView(Struct):
     loss: float | None
     unmerged: int
     owner: str | None
+    title: str
+    """Its label, if it has one."""
+    released: int | None
+    review: Review | None
+    """Of its latest night."""
 
 
 class ServerView(Struct):
@@ -96,7 +104,7 @@ def overview(watch: Watch) -> Overview:
     stages = {stage: sum(number for (_, at), number in tally.items() if at == stage) for stage in STAGES}
     elapsed_s = (now if this.open else this.closed_at) - this.opened_at
     left, pace = sum(device.remaining for device in devices.values()), _pace(trend, elapsed_s)
-    ends_in_s, outlook = _forecast(watch, now, stages, left, pace)
+    ends_in_s, outlook = _forecast(watch, now, stages, pace)
     servers = _servers(watch)
     excuses = Counter(str(device.excuse) for device in devices.values() if device.excuse and not device.strikes)
     return Overview(
@@ -107,7 +115,7 @@ def overview(watch: Watch) -> Overview:
         ends_in_s=ends_in_s,
         outlook=outlook,
         waiting_for=_waiting_for(state, stages, left, servers),
-        warnings=_warnings(watch, servers),
+        warnings=_warnings(watch, servers) + _unreleased(state),
         examples_saved=sum(cluster.trained for cluster in state.clusters.values()),
         examples_left=left,
         examples_per_s=pace,
@@ -127,7 +135,7 @@ def _pace(trend: Trend, elapsed_s: float) -> float:
     return (trend.merged[-1][1] - before) / max(elapsed_s - since_s, 1e-3)
 
 
-def _forecast(watch: Watch, now: float, stages: dict[Stage, int], left: int, pace: float) -> tuple[float | None, str]:
+def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -> tuple[float | None, str]:
     state, this = watch.state, watch.state.round
     if not this.number:
         return None, "No round has opened yet."
@@ -149,11 +157,18 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], left: int, pac
             return ends_s, f"Round {this.number} will end within {duration(ends_s)} unless another device calls."
     if not pace:
         return window_s, f"Round {this.number} will end within {duration(window_s)}. Nothing has been merged lately."
-    if (ends_s := left / pace) < window_s:
-        spare = duration(window_s - ends_s)
-        return ends_s, f"Round {this.number} should end in about {duration(ends_s)}, with {spare} to spare."
-    short = count(left - pace * window_s)
-    return window_s, f"Round {this.number} will end in {duration(window_s)}, at this pace {short} examples short."
+    at_work = [name for name, each in state.devices.items() if stage_of(state, each, now) in ("training", "waiting")]
+    left = {name: state.devices[name].remaining for name in at_work}
+    ends_s, short, slow = forecast(left, watch.trends.rates, pace, window_s)
+    tail = f" {plural(slow, 'slow device')} will be the last." if 0 < slow < len(left) / 2 else ""
+    if ends_s >= window_s:
+        return window_s, (
+            f"Round {this.number} will end in {duration(window_s)}, at this pace {count(short)} examples short.{tail}"
+        )
+    if stages["silent"] or stages["unheard"]:
+        ends_s = min(ends_s + watch.cluster.coordinator.grace_s, window_s)
+    spare = duration(window_s - ends_s)
+    return ends_s, f"Round {this.number} should end in about {duration(ends_s)}, with {spare} to spare.{tail}"
 
 
 def _waiting_for(state: State, stages: dict[Stage, int], left: int, servers: list[ServerView]) -> list[str]:
@@ -167,6 +182,9 @@ def _waiting_for(state: State, stages: dict[Stage, int], left: int, servers: lis
         waits += [f"{plural(stages[stage], 'device')} {STAGES[stage]}" for stage in unfinished]
     if unmerged := sum(len(state.mergeable(cluster)) for cluster in state.clusters.values()):
         waits.append(f"{plural(unmerged, 'saved update')} to be merged")
+    for name, cluster in state.clusters.items():
+        if cluster.measuring and cluster.measuring.awaited:
+            waits.append(f"{plural(len(cluster.measuring.awaited), 'device')} to measure {state.title(name)}")
     return waits
 
 
@@ -180,6 +198,11 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     if down := [server.name for server in servers if server.health == "down"]:
         warnings.append(f"Down: {', '.join(down[:5])}{f' and {len(down) - 5} more' if down[5:] else ''}.")
     return warnings
+
+
+def _unreleased(state: State) -> list[str]:
+    waiting = (name for name, cluster in state.clusters.items() if cluster.is_unreleased and not cluster.ended)
+    return [in_words(state.clusters[name].reviews[-1], state.title(name)) for name in waiting]
 
 
 def _by_kind(tally: Counter[tuple[str | None, Stage]]) -> dict[str, dict[Stage, int]]:
@@ -201,8 +224,11 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
         if cluster.pending or not cluster.ended:
             merges = trend.merges.get(name, [])
             loss, unmerged = merges[-1].loss if merges else None, len(cluster.pending)
+            morning = state.title(name), cluster.released.number or None, next(reversed(cluster.reviews), None)
             views.append(
-                ClusterView(name, sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner)
+                ClusterView(
+                    name, sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner, *morning
+                )
             )
     return views
 

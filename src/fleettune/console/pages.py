@@ -1,6 +1,7 @@
 """The HTML of the report and the dashboard. A page fetches nothing: its charts are SVG and its style is inline."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import jinja2
@@ -49,5 +50,6 @@ _templates.filters |= {
 }
 
 
-def render(template: str, **values: Any) -> str:
-    return _templates.get_template(template).render(values)
+def render(template: str, title: Callable[[str], str] = str, **values: Any) -> str:
+    """`title` gives what to call a cluster."""
+    return _templates.get_template(template).render(values, title_of=title)

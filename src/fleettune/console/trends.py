@@ -1,6 +1,7 @@
 """What the ledger's lines add up to over time, for the report's charts and the dashboard's alike."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from statistics import median
 from typing import NamedTuple
@@ -41,10 +42,19 @@ class Trend:
 
 
 class Trends:
-    def __init__(self) -> None:
+    def __init__(self, title: Callable[[str], str] = str) -> None:
+        """`title` gives what to call a cluster."""
+        self._title = title
         self.nights: dict[int, Trend] = defaultdict(Trend)
         self._unmerged: dict[str, lines.Update] = {}
         self._clusters: dict[str, str] = {}
+        self._seated_at: dict[str, float] = {}
+        self._effort: dict[str, tuple[float, float]] = {}
+
+    @property
+    def rates(self) -> dict[str, float]:
+        """The examples a second of each device's latest legs, from their seating to their acknowledgement."""
+        return {device: examples / seconds for device, (examples, seconds) in self._effort.items() if examples}
 
     def hear(self, line: lines.AnyLine) -> None:
         trend = self.nights[line.night]
@@ -53,9 +63,11 @@ class Trends:
         at_s = line.t - trend.opened_at
         match line:
             case lines.Leg(device=device, cluster=cluster):
+                self._seated_at[device] = line.t
                 self._place(trend, at_s, device, cluster)
             case lines.Update():
                 self._unmerged[line.update] = line
+                self._note_effort(line)
             case lines.Sighting(device=device, cluster=cluster, fingerprint=fingerprint):
                 self._place(trend, at_s, device, cluster)
                 if fingerprint:
@@ -64,7 +76,7 @@ class Trends:
                 trend.refusals[reason] += 1
             case lines.Version(cause="merge"):
                 self._merge(trend, at_s, line)
-            case _ if words := _in_words(line):
+            case _ if words := _in_words(line, self._title):
                 trend.happenings.append((at_s, words))
 
     def _place(self, trend: Trend, at_s: float, device: str, cluster: str | None) -> None:
@@ -73,6 +85,11 @@ class Trends:
                 trend.moves.append(Move(at_s, device, left, cluster))
             trend.clusters[device] = self._clusters[device] = cluster
 
+    def _note_effort(self, line: lines.Update) -> None:
+        if (seated_at := self._seated_at.pop(line.device, None)) is not None and not line.carried:
+            examples, seconds = self._effort.get(line.device, (0.0, 0.0))
+            self._effort[line.device] = examples / 2 + line.examples, seconds / 2 + max(line.t - seated_at, 1e-3)
+
     def _merge(self, trend: Trend, at_s: float, line: lines.Version) -> None:
         if updates := [self._unmerged.pop(name) for name in line.updates if name in self._unmerged]:
             loss, examples = median(u.loss or 0.0 for u in updates), sum(u.examples for u in updates)
@@ -80,19 +97,27 @@ class Trends:
             trend.merged.append((at_s, trend.merged[-1][1] + examples))
 
 
-def _in_words(line: lines.AnyLine) -> str | None:
+def _in_words(line: lines.AnyLine, title: Callable[[str], str]) -> str | None:
     match line:
         case lines.Regrouped(founded=founded, ended=ended, why=why) if founded or ended:
-            changes = (f"{', '.join(names)} {how}" for names, how in ((founded, "founded"), (ended, "ended")) if names)
+            changes = (
+                f"{', '.join(map(title, names))} {how}"
+                for names, how in ((founded, "founded"), (ended, "ended"))
+                if names
+            )
             return f"{'; '.join(changes)}: {why}"
         case lines.Takeover(cluster=cluster, aggregator=aggregator, term=term) if term > 1:
-            return f"{aggregator} took over {cluster}"
+            return f"{aggregator} took over {title(cluster)}"
         case lines.Version(cause="rollback", cluster=cluster, origin=(_, version)):
-            return f"{cluster} was rolled back to version {version}"
+            return f"{title(cluster)} was rolled back to version {version}"
         case lines.Version(cause="revoke", cluster=cluster, updates=updates, why=why):
-            return f"{cluster}'s legs began again, and {len(updates)} updates were muted, since {why}"
+            return f"{title(cluster)}'s legs began again, and {len(updates)} updates were muted, since {why}"
         case lines.Version(cause="restore", cluster=cluster):
-            return f"{cluster} was restored from a backup"
+            return f"{title(cluster)} was restored from a backup"
+        case lines.Version(cause="hold", cluster=cluster, why=why):
+            return f"{title(cluster)}: {why}"
+        case lines.Review(cluster=cluster, version=version, outcome=outcome, why=why):
+            return f"Version {version} of {title(cluster)} is {outcome}: {why}"
         case lines.Revoked(device=device):
             return f"{device} was revoked"
         case lines.Closed(why=why):

@@ -30,7 +30,7 @@ class Watch:
         self.cluster = cluster
         self.state = state
         self.rosters = rosters
-        self.trends = Trends()
+        self.trends = Trends(self.title)
         self.kinds: dict[str, str] = {}
         self.fates: dict[int, dict[str, tuple[str, int]]] = {}
         """By night, for each update that was merged: the cluster and the version."""
@@ -43,6 +43,9 @@ class Watch:
         """On the ledger's clock."""
         from_coordinators = self.rosters["coordinator"].ledger_time()
         return max(self.state.time, from_coordinators or self.state.time + time.time() - self.state.store_time)
+
+    def title(self, cluster: str) -> str:
+        return self.state.title(cluster)
 
     def members(self) -> list[Member]:
         return [member for roster in self.rosters.values() for member in roster.alive()]
@@ -64,7 +67,7 @@ class Watch:
                     async for entry in entries:
                         for line in transcribe(self.state, entry.sequence, entry.time, records.decode(entry.data)):
                             self.hear(line)
-            self.state, self.trends = await starting_state(store), Trends()
+            self.state, self.trends = await starting_state(store), Trends(self.title)
 
     async def poll(self, store: Store) -> NoReturn:
         while True:

@@ -39,7 +39,7 @@ class Lead:
             now = ledger.now()
             was_away, looked_at = now > looked_at + 2, now
             busy_until = max(busy_until, now if was_away else self._busy_until(now))
-            if not self._leads():
+            if not self.leads():
                 continue
             with suppress(StoreUnavailable):
                 if rounds.why_close(state, self._view.census, now, busy_until, self._settings.grace_s):
@@ -54,7 +54,7 @@ class Lead:
         state, seen = self._ledger.state, -1
         while True:
             await asyncio.sleep(0.05)
-            if state.fingerprints_seen == seen or not state.round.open or not self._leads():
+            if state.fingerprints_seen == seen or not state.round.open or not self.leads():
                 continue
             if rounds.may_regroup(state, self._view.census, self._ledger.now()):
                 started, seeing = time.monotonic(), state.fingerprints_seen
@@ -64,7 +64,7 @@ class Lead:
                 if state.centres:
                     await asyncio.sleep(max(REGROUP_EVERY_S, 5 * (time.monotonic() - started)))
 
-    def _leads(self) -> bool:
+    def leads(self) -> bool:
         return [member.name for member in self._view.coordinators.serving()[:1]] == [self._name]
 
     def _busy_until(self, now: float) -> float:

@@ -2,12 +2,14 @@
 
 from contextlib import nullcontext
 
+from fleettune.coordinator.adapters import AdapterDownloads
 from fleettune.coordinator.desk import Desk
 from fleettune.coordinator.door import Door
 from fleettune.coordinator.lead import Lead
 from fleettune.coordinator.library import Library
 from fleettune.coordinator.lobby import Lobby
 from fleettune.coordinator.planning import Planner
+from fleettune.coordinator.reviews import review_nights
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.usher import Usher
 from fleettune.coordinator.view import View
@@ -46,6 +48,7 @@ async def run(context: Context, settings: Settings) -> None:
             calls.CHECK_IN: desk.check_in,
             calls.CATALOGUE: library.catalogue,
             calls.FETCH: library.fetch,
+            calls.ADAPTER: AdapterDownloads(store, ledger, desk.enrolled).fetch,
         }
         async with (
             serving_strangers(joining.listen, context.credentials, {calls.JOIN: Door(ledger, joining.signer).join})
@@ -53,6 +56,7 @@ async def run(context: Context, settings: Settings) -> None:
             else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS),
             running(announce(store, describe), view.refresh(), usher.run(), lead.keep_time(), lead.keep_clusters()),
+            running(review_nights(ledger, settings, lead.leads)),
         ):
             await context.stopping.wait()
             await beat(store, describe())

@@ -1,5 +1,6 @@
-"""`fleettune device`."""
+"""`fleettune device` and `fetch`."""
 
+import json
 import logging
 import os
 from pathlib import Path
@@ -55,3 +56,22 @@ def device(
         if retrain_unsure:
             trainer.retrain_unsure()
         trainer.train_nightly(data, nights)
+
+
+@click.command()
+@click.option(
+    "--state",
+    required=True,
+    metavar="FOLDER",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="The state folder of `fleettune device`, which may be running.",
+)
+@click.option("--base", help="Where this device has the whole base model, for AutoPeftModelForCausalLM to find.")
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def fetch(state: Path, base: str | None, as_json: bool) -> None:
+    """Download the released adapter of this device's cluster, as a PEFT folder."""
+    from fleettune.device.adapter import fetch_adapter
+
+    folder, cluster, version = fetch_adapter(state, base)
+    facts = {"cluster": cluster, "version": version, "folder": str(folder)}
+    click.echo(json.dumps(facts) if as_json else f"Version {version} of {cluster} is in {folder}.")

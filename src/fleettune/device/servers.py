@@ -41,6 +41,9 @@ class Servers:
     def fetch(self, request: pb.FetchRequest) -> pb.FetchReply:
         return self._ask_coordinator(calls.FETCH, request, TIMEOUT_S)
 
+    def adapter(self, request: pb.AdapterRequest) -> pb.AdapterReply:
+        return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)
+
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str], sending_s: float) -> pb.HandInReply:
         failures, crowd_pauses = 0, _crowd_pauses(first_s=0.25)
         while True:

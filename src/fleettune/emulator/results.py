@@ -52,7 +52,8 @@ class Results:
         for name, cluster in state.clusters.items():
             if version := cluster.kept.get(night):
                 adapter = await read_version(store, config, self._share.cluster.recipe, version)
-                export_peft(adapter, config, self._share.run / "adapters" / f"night-{night}" / name)
+                folder = self._share.run / "adapters" / f"night-{night}" / name
+                export_peft(adapter, config, folder, str(self._share.cluster.model.resolve()))
 
     def _figures(self, machines: list[Progress]) -> dict[str, Any]:
         def cpu_seconds(role: str) -> float:

@@ -133,6 +133,9 @@ def _night(reading: Reading, ledger: Ledger) -> None:
     reading.gauges("devices", "By how far they are in the latest round.", "state", {s: devices[s] for s in states})
     for metric, meaning, value_of in (
         ("version", "The newest version's number.", lambda cluster: cluster.head.number),
+        ("released_version", "The released version's number.", lambda cluster: cluster.released.number),
+        ("version_held", "1 while the latest night's version is held.", lambda cluster: cluster.is_held),
+        ("version_unreleased", "1 while it is held, or was not measured.", lambda cluster: cluster.is_unreleased),
         ("examples", "Acknowledged in the latest round.", lambda cluster: cluster.trained),
         ("pending_updates", "Acknowledged, and in no version yet.", lambda cluster: len(cluster.pending)),
         (
@@ -143,4 +146,9 @@ def _night(reading: Reading, ledger: Ledger) -> None:
             ),
         ),
     ):
-        reading.gauges(metric, meaning, "cluster", {name: value_of(cluster) for name, cluster in clusters.items()})
+        reading.gauges(
+            metric, meaning, "cluster", {state.title(name): value_of(cluster) for name, cluster in clusters.items()}
+        )
+    measured = {name: cluster.reviews[-1].losses for name, cluster in clusters.items() if cluster.reviews}
+    losses = {state.title(name): groups["all"].loss for name, groups in measured.items() if groups}
+    reading.gauges("held_out_loss", "Of the latest night's last version.", "cluster", losses)

@@ -10,7 +10,8 @@ from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
 
 
-def export_peft(adapter: Adapter, config: ModelConfig, folder: Path | str) -> None:
+def export_peft(adapter: Adapter, config: ModelConfig, folder: Path | str, base: str | None = None) -> None:
+    """`base` is the base model's folder or its name on a hub. With it, `AutoPeftModelForCausalLM` loads the folder."""
     tensors = {}
     for layer in range(config.layers):
         for projection in PROJECTIONS:
@@ -20,6 +21,7 @@ def export_peft(adapter: Adapter, config: ModelConfig, folder: Path | str) -> No
             tensors[f"{name}.lora_B.weight"] = np.ascontiguousarray(b_RO.T, np.float32)
     settings = {
         "peft_type": "LORA",
+        "base_model_name_or_path": base,
         "task_type": "CAUSAL_LM",
         "r": len(a_RI),
         "lora_alpha": len(a_RI),  # a scale of one: ours is already in the factors

@@ -48,5 +48,11 @@ class Encoder:
         encoded = self.encode(prompt[-longest:], completion) if len(completion) <= longest else None
         return encoded and encoded._replace(trimmed=encoded.trimmed or len(prompt) > longest)
 
+    def prompt(self, text: str) -> list[int]:
+        return self._ids(text + "\n")
+
+    def decode(self, ids: list[int]) -> str:
+        return self._tokenizer.decode(ids)
+
     def _ids(self, text: str) -> list[int]:
         return self._tokenizer.encode(text, add_special_tokens=False).ids

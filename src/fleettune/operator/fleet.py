@@ -65,7 +65,7 @@ async def close_round(ledger: Ledger) -> int:
 
 
 async def wait_for_last_versions(ledger: Ledger, number: int) -> None:
-    while ledger.state.round.number == number and not ledger.state.settled:
+    while ledger.state.round.number == number and not ledger.state.reviewed:
         await ledger.changed(ledger.state.sequence, 1.0)
 
 

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from fleettune.coordinator.clustering import assign
+from fleettune.coordinator.judging import is_worse
 from fleettune.device.examples import Examples, encoder
 from fleettune.device.sources import jsonl_source
 from fleettune.errors import UserError
@@ -17,9 +18,6 @@ from fleettune.model.inference import Inference
 from fleettune.operator import versions
 from fleettune.store.client import Store
 from fleettune.store.ledger.state import State, Version
-
-LEAST_RISE = 0.01
-STANDARD_ERRORS = 2
 
 
 @dataclass(frozen=True)
@@ -44,7 +42,7 @@ async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, nam
         raise UserError(f'{path} has no usable example: write {{"prompt": ..., "completion": ...}} on each line.')
     if not state.centres:
         raise UserError("Nothing has been trained yet: run a round first.")
-    name = name or assign(examples.fingerprint(0), state.centres, None)
+    name = versions.resolve(state, name) if name else assign(examples.fingerprint(0), state.centres, None)
     kept = [each.version for each in versions.kept_versions(state, name)]
     losses = {}
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
@@ -54,14 +52,13 @@ async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, nam
     by_version = {version.number: losses[version.weights] for version in kept}
     means = {number: float(losses_E.mean()) for number, losses_E in by_version.items()}
     return Evaluation(
-        str(path), name, len(examples), float(losses[""].mean()), means, _warn(name, by_version, losses[""])
+        str(path),
+        state.title(name),
+        len(examples),
+        float(losses[""].mean()),
+        means,
+        _warn(state.title(name), by_version, losses[""]),
     )
-
-
-def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
-    """By more than the choice of examples would explain. Both are losses on the same examples."""
-    rise_E = new_E - old_E
-    return bool(rise_E.mean() > max(LEAST_RISE, STANDARD_ERRORS * rise_E.std() / np.sqrt(len(rise_E))))
 
 
 def _warn(name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray) -> str | None:

@@ -97,7 +97,7 @@ def _replay(folder: Path, taken: backup.Backup) -> State:
 def _contents(state: State, taken: backup.Backup) -> Contents:
     missing, clusters = needed_blobs(state) - set(taken.blobs), state.clusters.values()
     pending = [saved for cluster in clusters for saved in cluster.pending.values()]
-    versions = [version for cluster in clusters for version in (cluster.head, *cluster.kept.values())]
+    versions = [version for cluster in clusters for version in cluster.versions]
     return Contents(
         until=datetime.datetime.fromtimestamp(taken.last_time).astimezone().isoformat(" ", "seconds"),
         round=state.round.number,

@@ -196,6 +196,70 @@ class FetchReply(_message.Message):
 Global___FetchReply: _TypeAlias = FetchReply  # noqa: Y015
 
 @_typing.final
+class AdapterRequest(_message.Message):
+    """Asks what the released adapter of the device's cluster is and, if it is the one with this hash, for a piece of it."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SHA256_FIELD_NUMBER: _builtins.int
+    OFFSET_FIELD_NUMBER: _builtins.int
+    sha256: _builtins.bytes
+    offset: _builtins.int
+    def __init__(
+        self,
+        *,
+        sha256: _builtins.bytes = ...,
+        offset: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["offset", b"offset", "sha256", b"sha256"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AdapterRequest: _TypeAlias = AdapterRequest  # noqa: Y015
+
+@_typing.final
+class AdapterReply(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    LABEL_FIELD_NUMBER: _builtins.int
+    VERSION_FIELD_NUMBER: _builtins.int
+    RANK_FIELD_NUMBER: _builtins.int
+    SHA256_FIELD_NUMBER: _builtins.int
+    SIZE_FIELD_NUMBER: _builtins.int
+    DATA_FIELD_NUMBER: _builtins.int
+    cluster: _builtins.str
+    label: _builtins.str
+    """the operator's name for the cluster"""
+    version: _builtins.int
+    """0 if none has been released"""
+    rank: _builtins.int
+    sha256: _builtins.bytes
+    size: _builtins.int
+    """with a piece"""
+    data: _builtins.bytes
+    def __init__(
+        self,
+        *,
+        cluster: _builtins.str = ...,
+        label: _builtins.str = ...,
+        version: _builtins.int = ...,
+        rank: _builtins.int = ...,
+        sha256: _builtins.bytes = ...,
+        size: _builtins.int = ...,
+        data: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "data", b"data", "label", b"label", "rank", b"rank", "sha256", b"sha256", "size", b"size", "version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AdapterReply: _TypeAlias = AdapterReply  # noqa: Y015
+
+@_typing.final
 class HelloRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 

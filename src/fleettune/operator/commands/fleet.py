@@ -12,7 +12,9 @@ if TYPE_CHECKING:
     from fleettune.launch.cluster import Cluster
     from fleettune.store.ledger.replica import Ledger
 
-_wait_option = click.option("--wait", is_flag=True, help="Return only once the round has closed and is merged.")
+_wait_option = click.option(
+    "--wait", is_flag=True, help="Return only once the round has closed, and its versions are released or held."
+)
 
 
 @click.command()
@@ -81,6 +83,7 @@ def close(wait: bool, cluster_file: Path, as_json: bool) -> None:
 
 async def _follow(ledger: "Ledger", number: int, wait: bool, as_json: bool) -> None:
     from fleettune.operator import fleet
+    from fleettune.operator.versions import in_words
 
     state, this = ledger.state, ledger.state.round
     if this.open and not as_json:
@@ -88,7 +91,11 @@ async def _follow(ledger: "Ledger", number: int, wait: bool, as_json: bool) -> N
     if wait:
         await fleet.wait_for_last_versions(ledger, number)
     examples = sum(cluster.trained for cluster in state.clusters.values())
+    reviews = [review for cluster in state.clusters.values() for review in cluster.reviews if review.round == number]
     if as_json:
-        click.echo(json.dumps({"round": number, "open": this.open, "why": this.why_closed, "examples": examples}))
+        facts = {"round": number, "open": this.open, "why": this.why_closed, "examples": examples}
+        click.echo(json.dumps(facts | {"outcomes": {state.title(each.cluster): each.outcome for each in reviews}}))
     elif not this.open:
         click.echo(f"Round {number} has closed with {examples:,} examples saved: {this.why_closed}.")
+        for review in reviews:
+            click.echo(in_words(review, state.title(review.cluster)))

@@ -37,7 +37,9 @@ def _device(old: Fields) -> Fields:
 
 
 def _cluster(old: Fields) -> Fields:
-    return _pick(old, "centre", "head", "parent", "ended", "term", "trained", "earlier_nights", "kept")
+    return _pick(old, "centre", "head", "parent", "ended", "term", "trained", "earlier_nights", "kept") | {
+        "released": old["head"]
+    }
 
 
 def _pick(old: Fields, *names: str) -> Fields:

@@ -6,8 +6,10 @@ cannot be taken back, so it is *muted*: the new head is the one version that hol
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from fleettune.store.ledger.records import Rollback
-from fleettune.store.ledger.state import Answer, Saved, State, Version
+from fleettune.store.ledger.state import Answer, Cluster, Saved, State, Version
 from fleettune.wire.refusals import Reason
 
 
@@ -15,12 +17,13 @@ def roll_back(state: State, record: Rollback) -> str | None:
     """Says why not, or None. A cluster that has ended can be rolled back too, for the sake of those founded from it."""
     if (cluster := state.clusters.get(record.cluster)) is None:
         return "there is no such cluster"
-    if (target := next((kept for kept in cluster.kept.values() if kept.number == record.version), None)) is None:
+    if (target := next((each for each in cluster.versions if each.number == record.version), None)) is None:
         return f"version {record.version} of {record.cluster} is not kept"
     why = f"{record.cluster} was rolled back to version {target.number}"
     descendants = _founded_since(state, record.cluster, target)
     for name in [record.cluster, *descendants]:
-        _begin(state, name, target, why, is_muted=lambda _: True)
+        begin(state, name, target, why)
+        _release_head(state.clusters[name], target)
     for name in descendants:
         state.clusters[name].founded_from = target
     return None
@@ -35,7 +38,7 @@ def shut_out(state: State, device: str) -> None:
     leg = state.legs.get(state.devices[device].leg or 0)
     for name, cluster in state.clusters.items():
         if (leg and leg.seating.cluster == name) or any(map(is_its, cluster.pending.values())):
-            _begin(state, name, cluster.head, f"{device} was revoked", is_its)
+            begin(state, name, cluster.head, f"{device} was revoked", is_its)
 
 
 def resume_from_backup(state: State) -> None:
@@ -43,7 +46,7 @@ def resume_from_backup(state: State) -> None:
         return state.devices[saved.leg.seating.device].revoked
 
     for name, cluster in state.clusters.items():
-        _begin(state, name, cluster.head, "a backup was restored", is_revoked)
+        begin(state, name, cluster.head, "a backup was restored", is_revoked)
 
 
 def _founded_since(state: State, name: str, target: Version) -> list[str]:
@@ -57,7 +60,20 @@ def _founded_since(state: State, name: str, target: Version) -> list[str]:
     return found
 
 
-def _begin(state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool]) -> None:
+def _release_head(cluster: Cluster, target: Version) -> None:
+    """A rollback is the operator's verdict on every night since, and on the version itself."""
+    cluster.released, cluster.measuring = cluster.head, None
+    for index, review in enumerate(cluster.reviews):
+        if review.weights == target.weights:
+            if review.outcome not in ("released", "changed"):
+                cluster.reviews[index] = replace(review, outcome="overruled")
+        elif review.version > target.number:
+            cluster.reviews[index] = replace(review, outcome="withdrawn")
+
+
+def begin(
+    state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool] = lambda _: True
+) -> None:
     cluster = state.clusters[name]
     for leg in [leg for leg in state.legs.values() if leg.seating.cluster == name]:
         state.void_leg(state.devices[leg.seating.device])

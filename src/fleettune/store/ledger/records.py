@@ -1,5 +1,7 @@
 """What can be written to the ledger. A record is only a proposal: the rules decide, from its place in the log."""
 
+from typing import Literal
+
 import msgspec
 
 from fleettune.store.ledger.versioning import RULES, OtherRules, version_of, with_version
@@ -91,6 +93,8 @@ class Sighting(Record, frozen=True):
     excuse: Reason | None = None
     """Why it cannot train at all."""
     lines: LineCounts = LineCounts()
+    measures: bool = False
+    """It holds examples back, and will stay to measure the night's last version."""
 
 
 class Founding(msgspec.Struct, frozen=True, array_like=True):
@@ -219,6 +223,62 @@ class Rollback(Record, frozen=True):
     version: int
 
 
+class NameCluster(Record, frozen=True):
+    cluster: str
+    label: str
+
+
+class Measurement(Record, frozen=True):
+    """One device's loss on each of its held-back examples, under a night's last version and under the released one."""
+
+    cluster: str
+    round: int
+    weights: str
+    device: str
+    kind: str
+    is_slow: bool
+    nights: list[int]
+    """The round in which each example was held back."""
+    losses: list[float]
+    released_losses: list[float]
+
+
+class Loss(msgspec.Struct, frozen=True):
+    examples: int
+    loss: float
+    released_loss: float
+    """On the same examples, of the version that was the released one then."""
+
+
+Outcome = Literal["released", "changed", "held", "unmeasured", "overruled", "withdrawn"]
+"""`changed` is released, for a task that has changed. The last two are an operator's later `release` and `rollback`."""
+
+
+class Review(msgspec.Struct, frozen=True):
+    """The verdict on a night's last version."""
+
+    cluster: str
+    round: int
+    version: int
+    weights: str
+    outcome: Outcome
+    why: str
+    devices: int
+    losses: dict[str, Loss]
+    """For `all` examples that count, those of `tonight`, of `earlier` nights, of `slow` devices, and each `kind:`."""
+
+
+class Reviewed(Record, frozen=True):
+    review: Review
+
+
+class Release(Record, frozen=True):
+    """The operator releases the latest night's version, which was held or not measured."""
+
+    cluster: str
+    version: int
+
+
 class Restored(Record, frozen=True):
     """The log was put back from a backup, so the numbers that followed it may have been used already."""
 
@@ -232,7 +292,7 @@ class Restored(Record, frozen=True):
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | Sighting | Regroup | Seating
     | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored
-    | Terms | Invite | Withdraw | Join
+    | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip
 
 

@@ -7,7 +7,7 @@ from fleettune.wire.refusals import Reason
 def needed_blobs(state: State) -> set[str]:
     keys: set[str] = set()
     for cluster in state.clusters.values():
-        keys |= {cluster.head.weights, *(kept.weights for kept in cluster.kept.values())}
+        keys |= {version.weights for version in cluster.versions}
         keys |= {key for saved in cluster.pending.values() for key in _halves(saved)}
     return keys - {""}
 
@@ -18,6 +18,8 @@ def do_without(state: State, missing: set[str]) -> None:
             if _halves(cluster.pending[leg]) & missing:
                 _give_up(state, cluster, cluster.pending.pop(leg))
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
+        if cluster.released.weights in missing:
+            cluster.released, cluster.measuring = Version(0, 0), None
         if cluster.head.weights in missing:
             older = max(cluster.kept.values(), key=lambda kept: kept.number, default=Version(0, 0))
             cluster.head = Version(state.number, cluster.head.generation + 1, older.weights, rank=older.rank)

@@ -9,7 +9,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.store.ledger import enrolment, lineage, recovery
+from fleettune.store.ledger import enrolment, lineage, recovery, releases
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger.state import Answer, Cluster, Device, Leg, Round, Saved, State, Version
 from fleettune.wire.refusals import Reason
@@ -69,6 +69,14 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _republish(state, record)
         case r.Rollback():
             return _rejected_if(lineage.roll_back(state, record))
+        case r.NameCluster():
+            return _rejected_if(releases.name_cluster(state, record))
+        case r.Measurement():
+            return _rejected_if(releases.measure(state, record))
+        case r.Reviewed():
+            return _rejected_if(releases.review(state, record.review))
+        case r.Release():
+            return _rejected_if(releases.overrule(state, record))
         case r.Restored():
             return _restore(state, record)
         case _:
@@ -107,6 +115,7 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
     for cluster in state.clusters.values():
         cluster.earlier_nights += cluster.trained > 0
         cluster.trained, cluster.cycle_ends, cluster.step_s = 0, 0.0, 0.0
+    releases.set_held_aside(state)
     return None
 
 
@@ -123,6 +132,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
         if not cluster.ended:
             cluster.kept[now.number] = cluster.head
+    releases.begin_measuring(state)
     return None
 
 
@@ -153,7 +163,9 @@ def _regroup(state: State, record: r.Regroup) -> Verdict:
     for new in record.founded:
         start = state.clusters[new.parent].head if new.parent else Version(0, 0)
         head = Version(state.number, 0, start.weights, rank=start.rank)
-        state.clusters[f"c{len(state.clusters) + 1}"] = Cluster(new.centre, head, new.parent, founded_from=start)
+        released = state.clusters[new.parent].released if new.parent else start
+        cluster = Cluster(new.centre, head, new.parent, founded_from=start, released=released)
+        state.clusters[f"c{len(state.clusters) + 1}"] = cluster
     for name in record.ended:
         state.clusters[name].ended = True
     return None
@@ -185,6 +197,7 @@ def _seat(state: State, record: r.Seating) -> Verdict:
     state.void_leg(device)
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
+    device.is_slow = record.is_slow
     state.last_seating[record.server] = state.sequence, record.coordinator
     state.round.hear(record.device, state.time)
     return leg

@@ -2,7 +2,7 @@
 
 from msgspec import Struct, field
 
-from fleettune.store.ledger.records import LineCounts, Seating, Sighting, Terms, Update
+from fleettune.store.ledger.records import LineCounts, Measurement, Review, Seating, Sighting, Terms, Update
 from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
@@ -81,6 +81,12 @@ class Answer(Struct, frozen=True, array_like=True):
     why: str = ""
 
 
+class Measuring(Struct):
+    awaited: list[str]
+    reports: list[tuple[float, Measurement]] = []
+    """Each with the time at which it came."""
+
+
 class Cluster(Struct):
     centre: bytes
     head: Version
@@ -105,6 +111,27 @@ class Cluster(Struct):
     """The parent's version whose weights it began with."""
     lineage_why: str = ""
     """Why the head's lineage began."""
+    label: str = ""
+    """The operator's name for it."""
+    released: Version = Version(0, 0)
+    """The version to use. Until there is one, the initial adapter stands in, with the number 0."""
+    measuring: Measuring | None = None
+    """From a round's close until its last version has been reviewed."""
+    reviews: list[Review] = []
+
+    @property
+    def versions(self) -> list[Version]:
+        """All whose weights the store must keep."""
+        return [self.head, self.released, *self.kept.values()]
+
+    @property
+    def is_held(self) -> bool:
+        return bool(self.reviews) and self.reviews[-1].outcome == "held"
+
+    @property
+    def is_unreleased(self) -> bool:
+        """Its latest night's version waits for the operator."""
+        return bool(self.reviews) and self.reviews[-1].outcome in ("held", "unmeasured")
 
 
 class Device(Struct):
@@ -123,6 +150,8 @@ class Device(Struct):
     """Refused updates in a row."""
     excuse: Reason | None = None
     """Why it sits out the rest of this round."""
+    is_slow: bool = False
+    """In its latest leg."""
 
     @property
     def remaining(self) -> int:
@@ -181,10 +210,19 @@ class State(Struct):
         """Its pending updates, less those that are carried into a round which has not opened."""
         return [saved for saved in cluster.pending.values() if saved.round <= self.round.number]
 
+    def title(self, cluster: str) -> str:
+        """What to call a cluster before a person."""
+        return self.clusters[cluster].label or cluster
+
     def void_leg(self, device: Device) -> None:
         if device.leg is not None:
             del self.legs[device.leg]
             device.leg = None
+
+    @property
+    def reviewed(self) -> bool:
+        """The round is closed, and each of its last versions is released or held."""
+        return self.settled and not any(cluster.measuring for cluster in self.clusters.values())
 
     @property
     def settled(self) -> bool:

@@ -1,0 +1,94 @@
+"""Decides from the devices' held-out losses whether a night's last version is released, and when enough are in."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+
+from fleettune.coordinator.settings import Settings
+from fleettune.store.ledger.records import Loss, Measurement, Outcome, Review
+from fleettune.store.ledger.state import Cluster, Measuring
+
+LEAST_RISE = 0.01
+STANDARD_ERRORS = 2
+MOST_NOISE = 0.25
+"""However few the examples, a larger rise than this is not put down to chance."""
+OUTLYING = 0.02
+"""This share of the rises at each end is drawn in, so that a few lying devices cannot decide."""
+LEAST_WAIT_S = 30.0
+SLOWEST_TIMES = 12
+MOST_KINDS = 8
+
+
+def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
+    """By more than the choice of examples would explain. Both are losses on the same examples."""
+    if not len(rise_E := new_E - old_E):
+        return False
+    rise_E = rise_E.clip(
+        np.quantile(rise_E, OUTLYING, method="lower"), np.quantile(rise_E, 1 - OUTLYING, method="higher")
+    )
+    noise = min(STANDARD_ERRORS * rise_E.std() / np.sqrt(len(rise_E)), MOST_NOISE)
+    return bool(rise_E.mean() > max(LEAST_RISE, noise))
+
+
+def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_s: float) -> bool:
+    """Once half have reported, the rest get the time that the slowest would need. Until then it may be an outage."""
+    if not measuring.awaited or now >= began_at + longest_s:
+        return True
+    half = (len(measuring.awaited) + len(measuring.reports) - 1) // 2
+    if len(measuring.reports) <= half:
+        return False
+    return now >= began_at + LEAST_WAIT_S + SLOWEST_TIMES * max(0.0, measuring.reports[half][0] - began_at)
+
+
+def trusted_nights(reviews: Sequence[Review]) -> list[int]:
+    """Those whose examples a new version must not have got worse on: the released ones, since the task last changed."""
+    nights = []
+    for review in reversed(reviews):
+        if review.outcome in ("released", "changed", "overruled"):
+            nights.append(review.round)
+        if review.outcome in ("changed", "overruled"):
+            break
+    return nights
+
+
+def review(name: str, cluster: Cluster, night: int, reports: Sequence[Measurement], settings: Settings) -> Review:
+    losses_E = np.array([loss for report in reports for loss in report.losses])
+    released_E = np.array([loss for report in reports for loss in report.released_losses])
+    nights_E = np.array([each for report in reports for each in report.nights])
+    kinds_E = np.array([report.kind for report in reports for _ in report.nights])
+    tonight_E, earlier_E = nights_E == night, np.isin(nights_E, trusted_nights(cluster.reviews))
+    counted_E = tonight_E | earlier_E
+    groups = {"all": counted_E, "tonight": tonight_E, "earlier": earlier_E}
+    groups["slow"] = counted_E & np.array([report.is_slow for report in reports for _ in report.nights], bool)
+    for kind, _ in Counter(report.kind for report in reports).most_common(MOST_KINDS):
+        groups[f"kind:{kind}"] = counted_E & (kinds_E == kind)
+    losses = {
+        group: Loss(int(chosen_E.sum()), float(losses_E[chosen_E].mean()), float(released_E[chosen_E].mean()))
+        for group, chosen_E in groups.items()
+        if chosen_E.any()
+    }
+    worse = [group for group in ("tonight", "earlier") if is_worse(losses_E[groups[group]], released_E[groups[group]])]
+    outcome, why = _decide(cluster, losses, worse, settings)
+    return Review(name, night, cluster.head.number, cluster.head.weights, outcome, why, len(reports), losses)
+
+
+def _decide(cluster: Cluster, losses: dict[str, Loss], worse: list[str], settings: Settings) -> tuple[Outcome, str]:
+    if not losses:
+        if not settings.held_back:
+            return "released", "nothing measured it, since coordinator.held_back is 0"
+        if not cluster.released.number:
+            return "released", "no device measured it, and it is the first"
+        return "unmeasured", "no device measured it"
+    # A changed task and a night of wrong labels look alike, except that the change lasts.
+    patience = settings.changed_after_nights - 1
+    latest = [review.outcome for review in cluster.reviews if review.outcome != "unmeasured"][-patience:]
+    if latest == ["held"] * patience and "tonight" in losses and worse == ["earlier"]:
+        return "changed", f"the task has changed, since {patience + 1} nights in a row have contradicted earlier ones"
+    group = worse[0] if worse else "all"
+    examples = {"all": "held-back", "tonight": "of tonight's held-back", "earlier": "of earlier nights' held-back"}
+    loss, before = losses[group], "the released version" if cluster.released.number else "the base model"
+    return "held" if worse else "released", (
+        f"its loss on {loss.examples} {examples[group]} examples is {loss.loss:.3f}, "
+        f"and that of {before} {loss.released_loss:.3f}"
+    )
