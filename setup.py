@@ -10,10 +10,10 @@ FLAGS = ["-O3", "-fno-wrapv", "-fopenmp-simd", "-ffp-contract=fast", "-fno-math-
 INSTRUCTION_SETS: dict[str, list[str]] = {"baseline": []}
 if platform.machine() == "x86_64":
     INSTRUCTION_SETS["avx2"] = ["-mavx2", "-mfma"]
-    INSTRUCTION_SETS["int16"] = [*INSTRUCTION_SETS["avx2"], "-DINT16"]
     INSTRUCTION_SETS["avx512"] = ["-mavx512f", "-mavx512bw", "-mfma", "-mprefer-vector-width=512"]
-    INSTRUCTION_SETS["bf16"] = [*INSTRUCTION_SETS["avx512"], "-mavx512bf16"]
-    INSTRUCTION_SETS["amx"] = [*INSTRUCTION_SETS["bf16"], "-mamx-tile", "-mamx-bf16"]
+    INSTRUCTION_SETS["vnni"] = [*INSTRUCTION_SETS["avx512"], "-mavx512vnni"]
+elif platform.machine() == "aarch64":
+    INSTRUCTION_SETS["dotprod"] = ["-march=armv8.2-a+dotprod"]
 
 setup(
     ext_modules=[

@@ -2,9 +2,9 @@
 
     OMP_NUM_THREADS=1 taskset -c 0-7 python benchmarks/night.py [EMULATE'S OPTIONS]
 
-It runs once in 16 bits, if the processor gains by that, and once in float32, and prints one JSON line last. Useful
+It runs once in int8, if the processor gains by that, and once in float32, and prints one JSON line last. Useful
 arithmetic is `footprint`'s count for the merged updates. It is set against all the split servers' processor time, and
-always against the float32 rate: in 16 bits the share compares with that limit, and is not a utilization.
+always against the float32 rate: in int8 the share compares with that limit, and is not a utilization.
 """
 
 import json
@@ -88,9 +88,9 @@ def measure(workload: Path, run: Path, options: tuple[str, ...], float32: bool) 
 @click.option("--only", type=click.Choice(["narrow", "float32"]))
 @click.argument("options", nargs=-1, type=click.UNPROCESSED)
 def main(devices: int, examples: int, only: str | None, options: tuple[str, ...]) -> None:
-    if only == "narrow" and not kernels.narrow:
+    if only == "narrow" and not kernels.int8_build:
         raise click.ClickException("this processor gains nothing by narrow products")
-    precisions = [only] if only else ["narrow", "float32"] if kernels.narrow else ["float32"]
+    precisions = [only] if only else ["narrow", "float32"] if kernels.int8_build else ["float32"]
     with TemporaryDirectory() as scratch:
         workload = Path(scratch, "workload")
         size = f"--devices={devices}", f"--examples={examples}"

@@ -24,7 +24,7 @@ from fleettune.model.engine import Engine
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import decode_prediction, encode_prediction
 
-VERSION_RANK, SERVER_RANK, RATE = 32, 16, 1e-3
+VERSION_RANK, SERVER_RANK, RATE = 32, 32, 1e-3
 
 
 class Clock(Counter):
@@ -112,14 +112,11 @@ def train(engine: Engine, version: Adapter, legs: list[list[Batch]], cut: int, r
 @click.option("--steps", default=16)
 @click.option("--repeats", default=3)
 @click.option("--keep-graph/--recompute", default=True)
-@click.option(
-    "--build", type=click.Choice([*kernels.BUILDS, *kernels.NARROW_BUILDS]), default=next(iter(kernels.BUILDS))
-)
+@click.option("--build", type=click.Choice(list(kernels.NATIVE)), default=next(iter(kernels.NATIVE)))
 def main(
     model: str, cut: int, rank: int, batch: int, seats: int, steps: int, repeats: int, keep_graph: bool, build: str
 ) -> None:
-    kernels.fastest = kernels.BUILDS.get(build, kernels.fastest)
-    kernels.narrow, _ = kernels.NARROW_BUILDS.get(build, (None, False))
+    kernels.fastest, kernels.int8_build = kernels.BUILDS[build], kernels.NATIVE[build]
     engine, random = Engine(BaseModel(model)), np.random.default_rng(0)
     config = engine.base.config
     version = random_version(config, random)

@@ -54,7 +54,7 @@ def ours(workload: Path, run: Path, float32: bool) -> Figures:
     return {
         RATE: measured["tokens_per_s"],
         f"{RATE} for each server core": measured["tokens_per_s_per_server_core"],
-        "in 16 bits": int(bool(kernels.narrow) and not float32),
+        "in int8": int(bool(kernels.int8_build) and not float32),
         **{f"% of the cores, {role}": 100 * share for role, share in measured["share_of_cores"].items()},
         "split server's useful GFLOP/s": measured["split_useful_gflops"],
         **{f"fp32 GFLOP/s, {which}": rate for which, rate in rates.items()},

@@ -86,6 +86,16 @@ def test_half_a_surrogate_pair_is_skipped():
     assert Encoder(SMALL_MODEL).encode("a \ud83d", "b") is None
 
 
+def test_a_tree_holds_shared_text_once_and_every_answer():
+    examples = [([1, 2, 3, 7, 8], 1), ([9, 9], 1), ([1, 2, 3, 4, 5], 1), ([1, 2, 3, 4, 5], 2), ([1, 2, 6, 6], 1)]
+    batch = Batch.as_tree([(np.array(ids, np.uint16), answer) for ids, answer in examples])
+    assert batch.layout.shared == (0, 2, 3, 2, 0)
+    assert batch.inputs_T.tolist() == [1, 2, 3, 4, 3, 4, 7, 6, 9]
+    assert batch.inputs_T[batch.layout.answer_rows_A].tolist() == [4, 3, 4, 7, 6, 9]
+    assert batch.labels_A.tolist() == [5, 4, 5, 8, 6, 9]
+    assert (batch.layout.positions, batch.layout.tokens) == (9, 21)
+
+
 def test_a_batch_packs_its_examples_end_to_end():
     batch = Batch.of([(np.array([1, 2, 3, 4], np.uint16), 2), (np.array([5, 6], np.uint16), 1)])
     assert batch.inputs_T.tolist() == [1, 2, 3, 5]

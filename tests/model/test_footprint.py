@@ -5,7 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from fleettune.model import footprint, kernels
+from fleettune.model import footprint
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack, unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Layout
@@ -45,19 +45,14 @@ plans = pytest.mark.parametrize(("cut", "rank", "examples"), [(1, 4, 2), (1, 4, 
 
 @plans
 def test_a_device_peaks_where_the_planner_expects(folder, build, cut, rank, examples):
-    if build != "numpy" and folder != SMALL_MODEL:
-        pytest.skip("a large model runs on numpy whatever the build")
     estimate, peak = device_estimate_and_peak(folder, cut, rank, examples, exact=True)
     assert estimate == pytest.approx(peak, rel=0.1)
 
 
 @plans
-@pytest.mark.parametrize("name", kernels.NARROW_BUILDS)
-@pytest.mark.parametrize("folder", ["kept in memory"], indirect=True)
-def test_narrow_kernels_need_no_more(folder, monkeypatch, name, cut, rank, examples):
-    monkeypatch.setattr(kernels, "narrow", kernels.NARROW_BUILDS[name][0])
+def test_int8_kernels_need_no_more(folder, cut, rank, examples):
     estimate, peak = device_estimate_and_peak(folder, cut, rank, examples, exact=False)
-    assert peak < 1.1 * estimate
+    assert peak < 1.05 * estimate
 
 
 def device_estimate_and_peak(folder, cut, rank, examples, exact):

@@ -15,7 +15,8 @@ from fleettune.model.batch import Batch
 from fleettune.model.engine import Engine
 from fleettune.model.export import export_peft
 from fleettune.model.halves import DeviceHalf
-from tests.support.models import random_adapter, random_examples, random_model
+from tests.support import models
+from tests.support.models import WHOLE_BLOCKS, random_adapter, random_examples
 from tests.support.reference import ReferenceLeg, distance, padded, products
 
 RATE = 0.002
@@ -49,7 +50,13 @@ VARIANTS = FAMILIES | {
     "llama 3 rope": {"rope_parameters": LLAMA_3_ROPE | {"rope_theta": 500.0}},
     "all biases": {"attention_bias": True, "mlp_bias": True},
     "wide heads": {"head_dim": 64},
-    "odd sizes": {"hidden_size": 60, "num_attention_heads": 6, "intermediate_size": 77, "vocab_size": 101},
+    "odd sizes": {
+        "hidden_size": 60,
+        "num_attention_heads": 6,
+        "head_dim": 10,
+        "intermediate_size": 77,
+        "vocab_size": 101,
+    },
     "a ragged vocabulary": {"vocab_size": 301},
     "float16": {"dtype": "float16"},
     "bfloat16 shards": {"dtype": "bfloat16", "shard_size": "50KB"},
@@ -63,6 +70,10 @@ def smooth_steps(monkeypatch):
     A larger epsilon removes that, which allows a tight bound, and makes the factors depend on the gradient's scale too.
     """
     monkeypatch.setattr(optimizer, "EPSILON", 1e-4)
+
+
+def random_model(*arguments, **settings):
+    return models.random_model(*arguments, **WHOLE_BLOCKS | settings)
 
 
 def train(base, version, batches, cut, device_rank, server_rank, keep_graph=True):
@@ -129,7 +140,7 @@ def test_every_architecture(tmp_path, build, variant):
 
 
 def test_a_configuration_from_before_transformers_5(tmp_path):
-    path = random_model(tmp_path) / "config.json"
+    path = models.random_model(tmp_path) / "config.json"
     settings = json.loads(path.read_text())
     del settings["rope_parameters"], settings["head_dim"]
     path.write_text(json.dumps(settings | {"rope_theta": 500.0, "rope_scaling": LLAMA_3_ROPE}))

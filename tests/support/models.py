@@ -21,6 +21,8 @@ TINY = {
     "pad_token_id": None,
     "tie_word_embeddings": True,
 }
+WHOLE_BLOCKS = {"head_dim": 32, "intermediate_size": 128}
+"""With these, its sizes suit the native kernels."""
 
 
 def random_model(

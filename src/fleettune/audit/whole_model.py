@@ -10,8 +10,7 @@ from fleettune.model import kernels
 from fleettune.model.arrays import Adapter, Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.kernels.interface import Norm
-from fleettune.model.kernels.portable import rms_norm, rms_norm_gradient
+from fleettune.model.kernels.portable import Norm
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
 from fleettune.model.tokens import Encoded
@@ -73,11 +72,11 @@ class WholeModel:
         total = np.zeros_like(self.stack.parameters)
         for batch in corpus.batches(rows):
             output_AD, graphs = self.stack.forward(self._base.embed(batch.inputs_T), batch.layout)
-            gradient_AD = rms_norm_gradient(output_AD, self._norm, self._head(output_AD, batch.labels_A)[1])
+            gradient_AD = self._run.normalize_gradient(output_AD, self._norm, self._head(output_AD, batch.labels_A)[1])
             total += self.stack.backward(graphs, gradient_AD)[1]
         return total
 
     def _head(self, output_AD: Floats, labels_A: Indices) -> tuple[float, Floats]:
-        normed_AD, label_rows_AD = rms_norm(output_AD, self._norm), self._base.head.rows(labels_A)
+        normed_AD, label_rows_AD = self._run.normalize(output_AD, self._norm), self._base.head.rows(labels_A)
         mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
         return float((log_sum_exp_A - np.vecdot(normed_AD, label_rows_AD)).sum()), mean_row_AD - label_rows_AD

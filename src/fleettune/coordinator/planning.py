@@ -14,7 +14,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 from fleettune.wire.tensors import max_positions
 
-SPARE_SHARE = 1 / 6
+SPARE_SHARE = 0.18
 """One layer may take all of a device's allowance. More layers only relieve the servers, so they get this share."""
 TIME_SHARE = 0.5
 """A plan must finish in this share of the time left, since the device also waits for seats."""

@@ -13,7 +13,6 @@ from fleettune.model.footprint import device_flops
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory, return_freed_memory
 from fleettune.model.prediction import EncodedPrediction, decode_prediction
-from fleettune.model.projection import folds
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
@@ -45,7 +44,7 @@ class Leg:
 
     def run(self, batches: Iterable[Batch], least_steps: int = 1) -> pb.HandInRequest:
         ends_at = time.monotonic() + self.ticket.seconds
-        if folds(self._base.config):
+        if self._base.config.is_small:
             keep_freed_memory()
         try:
             return self._train(self.open(), batches, least_steps, ends_at)

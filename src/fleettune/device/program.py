@@ -20,7 +20,6 @@ from fleettune.device.sources import Source
 from fleettune.model.base import BaseModel
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
-from fleettune.model.projection import folds
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
@@ -102,7 +101,7 @@ class Device:
         if self._given_base and (own := identity_of(self._given_base)) != hello.model:
             raise Refused(Reason.WRONG_MODEL, f"this device has the model {own} and the cluster {hello.model}")
         self._base = self._given_base or self._download.complete(layers=1)
-        if not folds(self._base.config):
+        if not self._base.config.is_small:
             map_large_blocks()
 
     def _read(self) -> Backlog:

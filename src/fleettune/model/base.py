@@ -59,8 +59,8 @@ class BaseModel:
             names["attention_output"] = "post_attention_layernorm"
             names |= {"mlp_input": "pre_feedforward_layernorm", "mlp_output": "post_feedforward_layernorm"}
         gains = {role: self._gain(f"model.layers.{layer}.{name}.weight", config.width) for role, name in names.items()}
-        for side in "qk" if config.head_norms else "":
-            gains[side] = self._gain(f"model.layers.{layer}.self_attn.{side}_norm.weight", config.head_dim)
+        for role in ("query", "key") if config.head_norms else ():
+            gains[role] = self._gain(f"model.layers.{layer}.self_attn.{role[0]}_norm.weight", config.head_dim)
         return gains
 
     def _gain(self, name: str, width: int) -> Floats:

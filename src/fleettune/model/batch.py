@@ -1,7 +1,12 @@
-"""Examples packed end to end, without padding."""
+"""Examples packed end to end, without padding.
+
+Examples that begin alike may be packed as a prefix tree, depth first: each then leaves out the positions that it has
+in common with the one before. Those positions' activations are the same in both, and their gradients add up, so
+nothing is approximated.
+"""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -15,10 +20,20 @@ class Layout:
 
     lengths: tuple[int, ...]  # each example's input positions: all its tokens but the last
     answers: tuple[int, ...]  # how many of the last of those predict a completion token or the eos
+    shared: tuple[int, ...] = ()  # how many first positions each has in common with the one before; none, if empty
+
+    @property
+    def shared_lengths(self) -> tuple[int, ...]:
+        return self.shared or (0,) * len(self.lengths)
+
+    @cached_property
+    def own_lengths(self) -> tuple[int, ...]:
+        return tuple(length - shared for length, shared in zip(self.lengths, self.shared_lengths, strict=True))
 
     @property
     def positions(self) -> int:
-        return sum(self.lengths)
+        """Those that are computed and sent."""
+        return sum(self.own_lengths)
 
     @property
     def answer_positions(self) -> int:
@@ -26,11 +41,11 @@ class Layout:
 
     @property
     def tokens(self) -> int:
-        return self.positions + len(self.lengths)
+        return sum(self.lengths) + len(self.lengths)
 
     @cached_property
     def answer_rows_A(self) -> Indices:
-        prompt_positions_so_far = np.cumsum(np.subtract(self.lengths, self.answers))
+        prompt_positions_so_far = np.cumsum(np.subtract(self.own_lengths, self.answers))
         return np.arange(self.answer_positions) + np.repeat(prompt_positions_so_far, self.answers)
 
 
@@ -47,3 +62,20 @@ class Batch:
         inputs_T = np.concatenate([ids[:-1] for ids, _ in examples], dtype=np.int64)
         labels_A = np.concatenate([ids[len(ids) - int(answer) :] for ids, answer in examples], dtype=np.int64)
         return cls(layout, inputs_T, labels_A)
+
+    @classmethod
+    def as_tree(cls, examples: Sequence[tuple[np.ndarray, int]]) -> "Batch":
+        """The same examples in another order, with shared text only once. An answer's positions are never left out."""
+        examples = sorted(examples, key=lambda example: example[0].tolist())
+        inputs = [ids[:-1] for ids, _ in examples]
+        shared = [0] + [
+            _common(before, ids[: -1 - answer]) for before, (ids, answer) in zip(inputs, examples[1:], strict=False)
+        ]
+        whole, own = cls.of(examples), [ids[first:] for ids, first in zip(inputs, shared, strict=True)]
+        return cls(replace(whole.layout, shared=tuple(shared)), np.concatenate(own, dtype=np.int64), whole.labels_A)
+
+
+def _common(first: np.ndarray, second: np.ndarray) -> int:
+    """How many ids they begin with alike."""
+    shorter = min(len(first), len(second))
+    return int(np.append(first[:shorter] != second[:shorter], True).argmax())

@@ -9,14 +9,12 @@ A vector holds one value a token, so it has nothing to share a scale with and al
 
 import math
 from enum import IntEnum
-from functools import reduce
 
 import numpy as np
 
 from fleettune.model import kernels
 from fleettune.model.arrays import Floats
-
-BLOCK = 64
+from fleettune.model.kernels.portable import BLOCK
 
 
 class Codec(IntEnum):
@@ -32,9 +30,6 @@ class BadTensor(ValueError):
 
 _BITS = {Codec.INT8: 8, Codec.INT4: 4}
 _HALF_LEVELS = 32767
-_SIGNS = np.array([1 - 2 * (0x9E3779B97F4A7C15 >> bit & 1) for bit in range(BLOCK)])
-_ROTATION = (_SIGNS[:, None] * reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 6) / 8).astype(np.float32)
-_ROTATION_BACK = _ROTATION.T.copy()
 
 
 def encoded_size(shape: tuple[int, ...], codec: Codec) -> int:
@@ -95,9 +90,9 @@ def _encode_blocks(rows: Floats, codec: Codec) -> bytes:
     if rows.shape[1] % BLOCK:
         rows = np.pad(rows, ((0, 0), (0, -rows.shape[1] % BLOCK)))
     blocks = np.ascontiguousarray(rows).reshape(-1, BLOCK)
-    return kernels.fastest.encode_blocks(blocks, _ROTATION, _BITS[codec])
+    return kernels.fastest.encode_blocks(blocks, _BITS[codec])
 
 
 def _decode_blocks(data: bytes, rows: int, width: int, codec: Codec) -> Floats:
-    blocks = kernels.fastest.decode_blocks(data, _ROTATION_BACK, _BITS[codec])
+    blocks = kernels.fastest.decode_blocks(data, _BITS[codec])
     return np.ascontiguousarray(blocks.reshape(rows, -1)[:, :width])

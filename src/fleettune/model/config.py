@@ -1,6 +1,7 @@
 """The shape of a model, read from a Hugging Face folder's config.json."""
 
 import json
+import math
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -43,10 +44,9 @@ class ModelConfig:
         return self.query_scale or self.head_dim**-0.5
 
     @property
-    def is_plain(self) -> bool:
-        """Whether every layer is just as Llama's."""
-        alike = len(set(self.attention)) == 1 and self.attention[0].window is None
-        return alike and self.activation == "silu" and not self.head_norms
+    def is_small(self) -> bool:
+        """Whether a layer is so small that each process may as well keep a copy of its own."""
+        return sum(math.prod(self.shape(projection)) for projection in PROJECTIONS) < 1 << 20
 
     def attention_at(self, layer: int) -> Attention:
         return self.attention[layer % len(self.attention)]

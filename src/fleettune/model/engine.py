@@ -2,16 +2,14 @@
 
 from collections.abc import Sequence
 
-from fleettune.model import kernels
 from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.halves import ServerHalf
 from fleettune.model.heap import keep_freed_memory
-from fleettune.model.kernels import portable
 from fleettune.model.prediction import Prediction
-from fleettune.model.projection import Start, folds
+from fleettune.model.projection import Start
 
 
 class Engine:
@@ -20,10 +18,9 @@ class Engine:
 
     def __init__(self, base: BaseModel) -> None:
         self.base = base
-        self.is_quick = kernels.for_model(base.config) is not portable
+        self.is_quick = base.config.is_small
         """Whether a pass takes only milliseconds."""
-        if folds(base.config):
-            keep_freed_memory()
+        keep_freed_memory()
 
     def load(self, version: Adapter, rank: int) -> Start:
         return Start(self.base, version, rank)

@@ -1,27 +1,26 @@
 """What a leg costs in memory and arithmetic, from the model's shape alone. Tests hold these to measurements.
 
-The bytes are for float32. Narrow kernels need less for a graph and a version, but no planner knows who has them.
+The bytes are for float32. In int8 a graph takes half, but no planner knows who has those kernels.
 """
 
 import math
 
 from fleettune.model.config import PROJECTIONS, ModelConfig
-from fleettune.model.projection import folds
 from fleettune.model.weights import TILE, is_kept
 
 _FLOAT = 4
-_USUAL_RANK = 16  # the fused kernels also keep each product with a first factor, a fifteenth of a graph at this rank
+_USUAL_RANK = 32  # a graph also keeps each product with a first factor
 
 
 def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, positions: int) -> int:
-    """A device's peak above the runtime's fixed cost, in the numpy kernels. The fused ones need a little less."""
+    """A device's peak above the runtime's fixed cost, in float32."""
     tables = [(config.vocab, config.width)] * (1 if config.tied_head else 2)
     matrices = [config.shape(projection) for projection in PROJECTIONS]
     weights = sum(math.prod(shape) for shape in tables + matrices * cut if is_kept(shape))
     tile = 0 if all(map(is_kept, matrices)) else TILE
-    leg = cut * (_start(config, version_rank) + 3 * rank * _direction(config))
-    widest = positions * config.mlp_width
-    in_flight = 2 * widest + tile + max(widest, 3 * tile // 2)  # a product's result, or the next tile as it is read
+    leg = cut * (version_rank + 3 * rank) * _direction(config)
+    # The widest gradient, and a part of a product or else the next tile as it is read.
+    in_flight = positions * config.mlp_width + tile + max(min(positions, 256) * config.mlp_width, 3 * tile // 2)
     backward = positions * (cut * _graph(config) + 2 * config.width) + in_flight
     return _FLOAT * (weights + leg + max(backward, 3 * cut * rank * _direction(config)))
 
@@ -33,13 +32,12 @@ def seat_bytes(config: ModelConfig, cut: int, rank: int, positions: int) -> int:
 
 def graph_bytes(config: ModelConfig, cut: int, positions: int) -> int:
     """What it holds besides, between a step's two trips, if it keeps the graph and every position is an answer."""
-    between_factors = len(PROJECTIONS) * _USUAL_RANK if folds(config) else 0
-    return _FLOAT * positions * ((config.layers - cut) * (_graph(config) + between_factors) - config.width)
+    return _FLOAT * positions * ((config.layers - cut) * _graph(config) - config.width)
 
 
 def start_bytes(config: ModelConfig, version_rank: int) -> int:
-    """What it holds for each version that legs start from. No leg runs the first layer there."""
-    return _FLOAT * (version_rank * _direction(config) + (config.layers - 1) * _start(config, version_rank))
+    """What it holds for each version that legs start from."""
+    return _FLOAT * config.layers * version_rank * _direction(config)
 
 
 def device_flops(config: ModelConfig, cut: int, rank: int) -> float:
@@ -58,12 +56,6 @@ def _flops(config: ModelConfig, rank: int, projections: tuple[str, ...]) -> int:
     return sum(4 * math.prod(config.shape(name)) + 6 * rank * sum(config.shape(name)) for name in projections)
 
 
-def _start(config: ModelConfig, version_rank: int) -> int:
-    """The values in one layer of a version, with its two folded copies of each matrix."""
-    folded = 2 * sum(math.prod(config.shape(projection)) for projection in PROJECTIONS) if folds(config) else 0
-    return version_rank * _direction(config) + folded
-
-
 def _direction(config: ModelConfig) -> int:
     """The values in one direction of one layer's factors."""
     return sum(sum(config.shape(projection)) for projection in PROJECTIONS)
@@ -71,4 +63,5 @@ def _direction(config: ModelConfig) -> int:
 
 def _graph(config: ModelConfig) -> int:
     """The values in one position of one layer's graph."""
-    return 2 * (config.width + config.mlp_width + (config.heads + config.kv_heads) * config.head_dim)
+    heads = (2 + config.head_norms) * (config.heads + config.kv_heads) * config.head_dim
+    return (4 + 2 * config.output_norms) * config.width + 3 * config.mlp_width + heads + len(PROJECTIONS) * _USUAL_RANK

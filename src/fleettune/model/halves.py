@@ -1,6 +1,6 @@
 """The two halves of a leg. Together they are LoRA training of the whole model, and only the device sees a label.
 
-A half that need not be `exact` multiplies in 16 bits, if its processor gains by that. Each half decides for itself.
+A half that need not be `exact` multiplies in int8, if its processor gains by that. Each half decides for itself.
 """
 
 from typing import NamedTuple
@@ -12,8 +12,7 @@ from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Layout
-from fleettune.model.kernels.interface import Norm
-from fleettune.model.kernels.portable import rms_norm, rms_norm_gradient
+from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Graph
 from fleettune.model.optimizer import Optimizer
 from fleettune.model.prediction import Prediction
@@ -30,7 +29,7 @@ class DeviceHalf:
     def __init__(self, base: BaseModel, version: Adapter, cut: int, rank: int, rate: float, exact: bool = True) -> None:
         _check_cut(base, cut)
         self._base = base
-        self._stack = Stack(Start(base, version, rank), range(cut), kernels.for_model(base.config, exact))
+        self._stack = Stack(Start(base, version, rank), range(cut), kernels.for_model(base.config, exact, sparing=True))
         self._optimizer = Optimizer(self._stack.parameters, self._stack.widths, rate)
 
     def forward(self, batch: Batch) -> Floats:
@@ -76,7 +75,7 @@ class ServerHalf:
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool) -> Prediction:
         output_AD, graphs = self._stack.forward(hidden_TD, layout, keep_graph)
         self._pending = _Pending(hidden_TD, layout, output_AD, graphs)
-        normed_AD = rms_norm(output_AD, self._norm)
+        normed_AD = self._run.normalize(output_AD, self._norm)
         mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
         return Prediction(mean_row_AD, normed_AD, log_sum_exp_A)
 
@@ -85,7 +84,7 @@ class ServerHalf:
         if self._pending is None:
             raise ValueError("no forward pass awaits a gradient")
         (input_TD, layout, output_AD, graphs), self._pending = self._pending, None
-        gradient_AD = rms_norm_gradient(output_AD, self._norm, gradient_AD)
+        gradient_AD = self._run.normalize_gradient(output_AD, self._norm, np.ascontiguousarray(gradient_AD, np.float32))
         gradient_TD, gradient = self._stack.backward(graphs or self._stack.forward(input_TD, layout)[1], gradient_AD)
         self._optimizer.step(gradient)
         return gradient_TD

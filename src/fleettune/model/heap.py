@@ -5,16 +5,15 @@ import ctypes
 HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1"}
 """For the environment of a process that takes steps. Only the first arena grows by huge pages."""
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
-_KEPT_BYTES = 32 << 20
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 _LIBC = ctypes.CDLL(None)
 
 
 def keep_freed_memory() -> None:
-    """A step frees megabytes that the next needs again. Left alone, glibc returns them, and every page faults anew."""
+    """A pass frees memory that the next needs again. Left alone, glibc returns them, and every page faults anew."""
     if hasattr(_LIBC, "mallopt"):
-        _LIBC.mallopt(_M_MMAP_THRESHOLD, _KEPT_BYTES)
-        _LIBC.mallopt(_M_TRIM_THRESHOLD, 2 * _KEPT_BYTES)
+        _LIBC.mallopt(_M_MMAP_MAX, 0)
+        _LIBC.mallopt(_M_TRIM_THRESHOLD, -1)
 
 
 def return_freed_memory() -> None:

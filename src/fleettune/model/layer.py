@@ -1,110 +1,120 @@
-"""One transformer layer with its LoRA factors, forward and backward. Devices and split servers both run this."""
+"""One transformer layer with its LoRA factors, forward and backward. Devices and split servers both run this.
 
-from collections.abc import Sequence
-from typing import Any, NamedTuple
+Only the frozen embedding feeds the model's first layer, so that one gives no gradient for its input. Only the head
+reads the last, so there a prompt's positions give keys and values and go no further.
+"""
+
+from typing import Any
+
+import numpy as np
 
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.batch import Layout
-from fleettune.model.kernels.interface import Group, Heads, Kernels, Norm
-from fleettune.model.kernels.portable import rms_norm, rms_norm_gradient
+from fleettune.model.config import PROJECTIONS
+from fleettune.model.kernels.portable import Heads, Kernels, Norm, Operand
 from fleettune.model.projection import Projection, Start
 from fleettune.model.rope import rope_angles
 
-
-class Graph(NamedTuple):
-    """What a layer's backward pass needs from its forward pass."""
-
-    layout: Layout
-    heads: Heads
-    input_TD: Floats
-    qkv: Sequence[Floats]
-    attended: Floats
-    middle_TD: Floats
-    saved: tuple[Any, Any, Any]  # by the kernels, for the way into attention, the way out, and the MLP
-    unnormed: dict[str, Floats]  # projections' outputs that a norm follows
+Graph = dict[str, Any]
+"""What a layer's backward pass needs from its forward pass, by the name of the part that left it."""
 
 
 class Layer:
-    """Only the frozen embedding feeds the model's first layer, so that one gives no gradient for its input."""
-
     def __init__(self, start: Start, index: int, trained: Adapter, run: Kernels) -> None:
-        base, config = start.base, start.base.config
-
-        self._norms = norms = {role: Norm(gain, config.norm_epsilon) for role, gain in base.gains(index).items()}
-
-        def projections(*names: str) -> tuple[Projection, ...]:
-            keys = [(index, name) for name in names]
-            return tuple(Projection(key, start.frozen(*key, run.fold), base.bias(*key), trained[key]) for key in keys)
-
-        self._qkv = Group(norms["attention_input"], projections("q", "k", "v"))
-        self._out = Group(None, projections("o"))
-        mlp = projections("gate", "up", "down")
-        self._mlp = Group(norms["mlp_input"], mlp, config.activation, norms.get("mlp_output"))
-        self._run, self._config, self._is_first = run, config, index == 0
-        self._attention = config.attention_at(index)
+        self._run, self._config = run, start.base.config
+        self._projections = {name: Projection(start, (index, name), trained[index, name], run) for name in PROJECTIONS}
+        self._norms = {role: Norm(gain, self._config.norm_epsilon) for role, gain in start.base.gains(index).items()}
+        self._attention = self._config.attention_at(index)
+        self._is_first, self._is_last = index == 0, index == self._config.layers - 1
 
     def forward(self, input_TD: Floats, layout: Layout) -> tuple[Floats, Graph]:
-        qkv, residual_TD, saved_qkv = self._into_attention(input_TD, layout)
-        unnormed = {}
-        if "q" in self._norms:
-            unnormed["q"], unnormed["k"], v = qkv
-            qkv = [*(rms_norm(self._by_head(x), self._norms[side]).reshape(x.shape) for side, x in unnormed.items()), v]
-        attended = self._run.attend(qkv, heads := self._heads(layout))
-        if norm := self._norms.get("attention_output"):
-            [unnormed["o"]], saved_out = self._run.project(self._out, attended, None)
-            middle_TD = residual_TD + rms_norm(unnormed["o"], norm)
-        else:
-            [middle_TD], saved_out = self._run.project(self._out, attended, residual_TD)
-        output_TD, saved_mlp = self._run.mlp(self._mlp, middle_TD)
-        saved = saved_qkv, saved_out, saved_mlp
-        return output_TD, Graph(layout, heads, input_TD, qkv, attended, middle_TD, saved, unnormed)
+        graph: Graph = {"layout": layout}
+        return self._mlp(self._attend(input_TD, layout, graph), graph), graph
 
     def backward(self, graph: Graph, gradient_TD: Floats, into: Adapter) -> Floats:
         """Uses up the graph, writes its factors' gradients, and returns the input's."""
-        _, saved_out, saved_mlp = graph.saved
-        out_TD = middle_TD = self._run.mlp_gradient(self._mlp, graph.middle_TD, saved_mlp, gradient_TD, into)
-        if norm := self._norms.get("attention_output"):
-            out_TD = rms_norm_gradient(graph.unnormed["o"], norm, middle_TD)
-        attended = self._run.project_gradient(self._out, graph.attended, saved_out, [out_TD], into, None, True)
-        qkv = list(self._run.attend_gradient(graph.qkv, graph.heads, attended))
-        for i, side in enumerate("qk" if "q" in self._norms else ""):
-            x = graph.unnormed[side]
-            qkv[i] = rms_norm_gradient(self._by_head(x), self._norms[side], self._by_head(qkv[i])).reshape(x.shape)
-        return self._back_from_attention(graph, qkv, middle_TD, into)
+        return self._attend_gradient(graph, self._mlp_gradient(graph, gradient_TD, into), into)
 
-    def _by_head(self, x: Floats) -> Floats:
-        return x.reshape(-1, self._config.head_dim)
+    def _attend(self, input_TD: Floats, layout: Layout, graph: Graph) -> Floats:
+        asking = x = self._run.operand(self._normalize("attention_input", input_TD, graph))
+        if self._is_last:
+            asking, input_TD = x[layout.answer_rows_A], input_TD[layout.answer_rows_A]
+        q = self._normalize("query", self._project("q", asking, graph), graph)
+        k = self._normalize("key", self._project("k", x, graph), graph)
+        graph["attend"] = (q, k, self._project("v", x, graph)), self._heads(layout)
+        attended = self._run.operand(self._run.attend(*graph["attend"]))
+        return self._add_to_stream(input_TD, "o", "attention_output", attended, graph)
+
+    def _attend_gradient(self, graph: Graph, stream_TD: Floats, into: Adapter) -> Floats:
+        attended = self._back_from_stream(stream_TD, "o", "attention_output", graph, into)
+        qkv, heads = graph.pop("attend")
+        q, k, v = self._run.attend_gradient(qkv, heads, attended)
+        q, k = self._normalize_gradient("query", q, graph), self._normalize_gradient("key", k, graph)
+        q, k, v = map(self._run.operand, (q, k, v))
+        if self._is_first:
+            for name, gradient in zip("qkv", (q, k, v), strict=True):
+                self._projections[name].backward_to_factors(graph.pop(name), gradient, into)
+            return stream_TD[:0]
+        normed_TD = self._project_gradient("q", q, graph, into)
+        if self._is_last:
+            normed_TD, stream_TD = (_at_every_position(x, graph["layout"]) for x in (normed_TD, stream_TD))
+        for name, gradient in ("k", k), ("v", v):
+            normed_TD = self._project_gradient(name, gradient, graph, into, normed_TD)
+        return self._normalize_gradient("attention_input", normed_TD, graph, stream_TD)
+
+    def _mlp(self, input_TD: Floats, graph: Graph) -> Floats:
+        x = self._run.operand(self._normalize("mlp_input", input_TD, graph))
+        gate_TF, up_TF = self._project("gate", x, graph), self._project("up", x, graph)
+        product, graph["activation"] = self._run.gate(gate_TF, up_TF, self._config.activation)
+        return self._add_to_stream(input_TD, "down", "mlp_output", product, graph)
+
+    def _mlp_gradient(self, graph: Graph, stream_TD: Floats, into: Adapter) -> Floats:
+        product_TF = self._back_from_stream(stream_TD, "down", "mlp_output", graph, into)
+        gate, up = self._run.gate_gradient(graph.pop("activation"), product_TF, self._config.activation)
+        normed_TD = self._project_gradient("up", up, graph, into, self._project_gradient("gate", gate, graph, into))
+        return self._normalize_gradient("mlp_input", normed_TD, graph, stream_TD)
+
+    def _add_to_stream(self, stream_TD: Floats, projection: str, norm: str, x: Operand, graph: Graph) -> Floats:
+        if norm not in self._norms:
+            return self._project(projection, x, graph, stream_TD)
+        normed_TD = self._normalize(norm, self._project(projection, x, graph), graph)
+        return np.add(normed_TD, stream_TD, out=normed_TD)
+
+    def _back_from_stream(self, stream_TD: Floats, projection: str, norm: str, graph: Graph, into: Adapter) -> Floats:
+        gradient = self._run.operand(self._normalize_gradient(norm, stream_TD, graph))
+        return self._project_gradient(projection, gradient, graph, into)
+
+    def _project(self, name: str, x: Operand, graph: Graph, start: Floats | None = None) -> Floats:
+        y, graph[name] = self._projections[name].forward(x, start)
+        return y
+
+    def _project_gradient(
+        self, name: str, gradient: Operand, graph: Graph, into: Adapter, start: Floats | None = None
+    ) -> Floats:
+        return self._projections[name].backward(graph.pop(name), gradient, into, start)
+
+    def _normalize(self, role: str, x: Floats, graph: Graph) -> Floats:
+        """If the layer has such a norm. One that is narrower than the rows acts on each head."""
+        if not (norm := self._norms.get(role)):
+            return x
+        graph[role] = x.reshape(-1, len(norm.gain_D)), norm
+        return self._run.normalize(*graph[role]).reshape(x.shape)
+
+    def _normalize_gradient(self, role: str, gradient: Floats, graph: Graph, start: Floats | None = None) -> Floats:
+        if role not in graph:
+            return gradient
+        x, norm = graph.pop(role)
+        return self._run.normalize_gradient(x, norm, gradient.reshape(x.shape), start).reshape(gradient.shape)
 
     def _heads(self, layout: Layout) -> Heads:
-        angles = rope_angles(self._attention.rope, self._config.head_dim, max(layout.lengths))
-        return Heads(layout.lengths, layout.lengths, *angles, self._config.score_scale, self._attention.window)
-
-    def _into_attention(self, input_TD: Floats, layout: Layout) -> tuple[Sequence[Floats], Floats, Any]:
-        qkv, saved = self._run.project(self._qkv, input_TD, None)
-        return qkv, input_TD, saved
-
-    def _back_from_attention(self, graph: Graph, qkv: Sequence[Floats], residual_TD: Floats, into: Adapter) -> Floats:
-        saved, wanted = graph.saved[0], not self._is_first
-        return self._run.project_gradient(self._qkv, graph.input_TD, saved, qkv, into, residual_TD, wanted)
+        longest, (rope, window) = max(layout.lengths), self._attention
+        queries = layout.answers if self._is_last else layout.own_lengths
+        examples_E3 = np.array([layout.lengths, layout.shared_lengths, queries], np.float32).T.copy()
+        angles = rope_angles(rope, self._config.head_dim, longest)
+        return Heads(examples_E3, *angles, self._config.score_scale, min(window or longest, longest))
 
 
-class LastLayer(Layer):
-    """Only the head reads its output, so a prompt's positions give keys and values and go no further."""
-
-    def _heads(self, layout: Layout) -> Heads:
-        return super()._heads(layout)._replace(queries=layout.answers)
-
-    def _into_attention(self, input_TD: Floats, layout: Layout) -> tuple[Sequence[Floats], Floats, Any]:
-        input_AD, (norm, projections) = input_TD[layout.answer_rows_A], self._qkv[:2]
-        q, saved_q = self._run.project(Group(norm, projections[:1]), input_AD, None)
-        kv, saved_kv = self._run.project(Group(norm, projections[1:]), input_TD, None)
-        return (*q, *kv), input_AD, (saved_q, saved_kv)
-
-    def _back_from_attention(self, graph: Graph, qkv: Sequence[Floats], residual_AD: Floats, into: Adapter) -> Floats:
-        rows_A, (norm, projections), (saved_q, saved_kv) = graph.layout.answer_rows_A, self._qkv[:2], graph.saved[0]
-        back = self._run.project_gradient
-        gradient_TD = back(Group(norm, projections[1:]), graph.input_TD, saved_kv, qkv[1:], into, None, True)
-        gradient_TD[rows_A] += back(
-            Group(norm, projections[:1]), graph.input_TD[rows_A], saved_q, qkv[:1], into, residual_AD, True
-        )
-        return gradient_TD
+def _at_every_position(x_AD: Floats, layout: Layout) -> Floats:
+    x_TD = np.zeros((layout.positions, x_AD.shape[1]), np.float32)
+    x_TD[layout.answer_rows_A] = x_AD
+    return x_TD

@@ -10,7 +10,7 @@ import numpy as np
 
 from fleettune.model import kernels
 from fleettune.model.arrays import Floats
-from fleettune.model.kernels.interface import Pace
+from fleettune.model.kernels.portable import Pace
 
 DECAY = 0.99
 EPSILON = 1e-8

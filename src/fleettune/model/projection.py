@@ -1,86 +1,64 @@
-"""An adapted matrix: the part that a leg leaves alone, and the directions that it trains."""
+"""An adapted matrix: the frozen weight, and the adapter's directions, of which the first are trained."""
 
-import math
-from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.base import BaseModel
-from fleettune.model.config import PROJECTIONS, ModelConfig
-from fleettune.model.weights import Weight, is_kept
-
-
-def folds(config: ModelConfig) -> bool:
-    """Whether a whole layer is small enough to be copied for each version."""
-    return is_kept((sum(math.prod(config.shape(projection)) for projection in PROJECTIONS),))
-
-
-class Folded(NamedTuple):
-    """A small matrix with the version's frozen directions added in, so that they cost a step nothing.
-
-    Narrow kernels keep two 16-bit values in each float's place, and only they can read that.
-    """
-
-    matrix_OI: Floats
-    matrix_IO: Floats  # again, so that each direction reads its own in order
-
-    def forward(self, x_TI: Floats) -> Floats:
-        return x_TI @ self.matrix_IO
-
-    def backward(self, gradient_TO: Floats) -> Floats:
-        return gradient_TO @ self.matrix_OI
-
-
-Fold = Callable[[Floats], Folded]
-
-
-class Shared(NamedTuple):
-    """A large matrix, which is never copied, with the frozen directions beside it."""
-
-    weight: Weight
-    directions: Factors
-
-    def forward(self, x_TI: Floats) -> Floats:
-        y_TO = x_TI @ self.directions.a_RI.T @ self.directions.b_RO
-        for rows, tile in self.weight.tiles():
-            y_TO[:, rows] += x_TI @ tile.T
-        return y_TO
-
-    def backward(self, gradient_TO: Floats) -> Floats:
-        gradient_TI = gradient_TO @ self.directions.b_RO.T @ self.directions.a_RI
-        for rows, tile in self.weight.tiles():
-            gradient_TI += gradient_TO[:, rows] @ tile
-        return gradient_TI
-
-
-class Projection(NamedTuple):
-    key: tuple[int, str]  # in an adapter
-    frozen: Folded | Shared
-    bias_O: Floats | None
-    trained: Factors
+from fleettune.model.kernels.portable import Kernels, Operand
 
 
 class Start:
-    """What all legs from one version share: its top `rank` directions to start from, and everything else, frozen."""
+    """What all legs from one version share: its top `rank` directions to start from, and the rest, frozen."""
 
     def __init__(self, base: BaseModel, version: Adapter, rank: int) -> None:
         if not all(1 <= rank <= len(a_RI) for a_RI, _ in version.values()):
             raise ValueError(f"cannot train {rank} directions of this version")
         self.base, self.version, self.rank = base, version, rank
-        self._frozen: dict[tuple[int, str, Fold], Folded | Shared] = {}
 
     def top(self, layer: int, projection: str) -> Factors:
-        a_RI, b_RO = self.version[layer, projection]
-        return Factors(a_RI[: self.rank], b_RO[: self.rank])
+        return Factors(*(factor[: self.rank] for factor in self.version[layer, projection]))
 
-    def frozen(self, layer: int, projection: str, fold: Fold) -> Folded | Shared:
-        if (key := (layer, projection, fold)) not in self._frozen:
-            a_RI, b_RO = (factor[self.rank :] for factor in self.version[layer, projection])
-            weight = self.base.matrix(layer, projection)
-            if folds(self.base.config):
-                self._frozen[key] = fold(np.add(weight.values, b_RO.T @ a_RI, dtype=np.float32))
-            else:
-                self._frozen[key] = Shared(weight, Factors(a_RI, b_RO))
-        return self._frozen[key]
+    def rest(self, layer: int, projection: str) -> Factors:
+        return Factors(*(factor[self.rank :] for factor in self.version[layer, projection]))
+
+
+class Saved(NamedTuple):
+    """What a projection's backward pass needs from its forward pass."""
+
+    x: Operand
+    thin_TR: Floats
+
+
+class Projection:
+    def __init__(self, start: Start, key: tuple[int, str], trained: Factors, run: Kernels) -> None:
+        self._weight, self._bias_O = start.base.matrix(*key), start.base.bias(*key)
+        self._key, self._trained, self._rest, self._run = key, trained, start.rest(*key), run
+
+    def forward(self, x: Operand, start_TO: Floats | None = None) -> tuple[Floats, Saved]:
+        a_RI, b_RO = self._factors()
+        y_TO, thin_TR = self._run.multiply_adapted(x, self._weight, False, a_RI, b_RO, start_TO)
+        if self._bias_O is not None:
+            y_TO += self._bias_O
+        return y_TO, Saved(x, thin_TR)
+
+    def backward(self, saved: Saved, gradient: Operand, into: Adapter, start_TI: Floats | None = None) -> Floats:
+        """Writes the factors' gradients, and returns the input's."""
+        a_RI, b_RO = self._factors()
+        gradient_TI, gradient_TR = self._run.multiply_adapted(gradient, self._weight, True, b_RO, a_RI, start_TI)
+        self._write_gradients(saved, gradient, gradient_TR, into)
+        return gradient_TI
+
+    def backward_to_factors(self, saved: Saved, gradient: Operand, into: Adapter) -> None:
+        """For an input that needs no gradient."""
+        self._write_gradients(saved, gradient, self._run.thin(gradient, self._trained.b_RO), into)
+
+    def _write_gradients(self, saved: Saved, gradient: Operand, gradient_TR: Floats, into: Adapter) -> None:
+        self._run.sum_outer(saved.thin_TR, gradient, into[self._key].b_RO)
+        self._run.sum_outer(gradient_TR, saved.x, into[self._key].a_RI)
+
+    def _factors(self) -> Factors:
+        if not len(self._rest.a_RI):
+            return self._trained
+        return Factors(*(np.vstack(parts, dtype=np.float32) for parts in zip(self._trained, self._rest, strict=True)))

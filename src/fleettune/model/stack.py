@@ -6,8 +6,8 @@ from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
-from fleettune.model.kernels.interface import Kernels
-from fleettune.model.layer import Graph, LastLayer, Layer
+from fleettune.model.kernels.portable import Kernels
+from fleettune.model.layer import Graph, Layer
 from fleettune.model.projection import Start
 
 
@@ -18,8 +18,7 @@ class Stack:
         """The trained factors, end to end. An optimizer moves them in place."""
         self.widths = [x.shape[1] for pair in self._start.values() for x in pair]
         self._trained = self._as_factors(self.parameters)
-        last = start.base.config.layers - 1
-        self._layers = [(LastLayer if i == last else Layer)(start, i, self._trained, run) for i in layers]
+        self._layers = [Layer(start, i, self._trained, run) for i in layers]
 
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
         """The model's last layer gives only the answer positions."""

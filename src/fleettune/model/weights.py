@@ -6,10 +6,12 @@ time, so a process holds megabytes of a model of gigabytes, and processes share 
 
 import json
 import math
+import mmap
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -32,6 +34,8 @@ class Weight:
     dtype: str
     shape: tuple[int, ...]
     size: int  # bytes
+    derived: dict[str, Any] = field(default_factory=dict, compare=False, repr=False)
+    """What the kernels have made of it."""
 
     @cached_property
     def values(self) -> Floats:
@@ -39,6 +43,16 @@ class Weight:
         values = self.read(0, self.shape[0])
         values.flags.writeable = False
         return values
+
+    def map(self) -> np.ndarray:
+        """The tensor as it is stored. What is read of it counts as this process's memory while the array lasts."""
+        with self.path.open("rb") as file:
+            pages = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+        if len(pages) < self.offset + self.size:
+            raise UserError(f"{self.path} is cut short: download it again.")
+        return np.frombuffer(pages, self._stored_as, math.prod(self.shape), self.offset).reshape(self.shape)
+
+    mapped = cached_property(map)
 
     def tiles(self) -> Iterator[tuple[slice, Floats]]:
         """Runs of rows that together cover the tensor."""
@@ -60,10 +74,14 @@ class Weight:
         """A fresh copy of these rows."""
         return self._gather([(first, last - first)])
 
-    def _gather(self, runs: list[tuple[int, int]]) -> Floats:
+    @property
+    def _stored_as(self) -> str:
         if self.dtype not in _STORED_AS:
             raise UserError(f"{self.path} holds {self.dtype} weights: use a float32, float16 or bfloat16 model.")
-        stored = np.empty((sum(count for _, count in runs), *self.shape[1:]), _STORED_AS[self.dtype])
+        return _STORED_AS[self.dtype]
+
+    def _gather(self, runs: list[tuple[int, int]]) -> Floats:
+        stored = np.empty((sum(count for _, count in runs), *self.shape[1:]), self._stored_as)
         row_bytes, filled = stored[:1].nbytes, 0
         with self.path.open("rb") as file:
             for first, count in runs:
@@ -73,9 +91,13 @@ class Weight:
                 if file.readinto(stored[filled : filled + count].data) != count * row_bytes:
                     raise UserError(f"{self.path} is cut short: download it again.")
                 filled += count
-        if self.dtype == "BF16":
-            return np.left_shift(stored, 16, dtype=np.uint32).view(np.float32)
-        return stored.astype(np.float32, copy=False)
+        return widen(stored)
+
+
+def widen(stored: np.ndarray) -> Floats:
+    if stored.dtype == _STORED_AS["BF16"]:
+        return np.left_shift(stored, 16, dtype=np.uint32, order="C").view(np.float32)
+    return np.require(stored, np.float32, ["C", "A"])
 
 
 def read_index(path: Path) -> dict[str, Weight]:

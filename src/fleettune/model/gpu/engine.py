@@ -27,7 +27,12 @@ _UNFRAGMENTED_SHARE = 0.85
 
 
 def suits(config: ModelConfig) -> bool:
-    return config.is_plain and all(size % ALIGNMENT == 0 for name in PROJECTIONS for size in config.shape(name))
+    is_llama = len(set(config.attention)) == 1 and not config.attention[0].window and not config.head_norms
+    return (
+        is_llama
+        and config.activation == "silu"
+        and all(size % ALIGNMENT == 0 for name in PROJECTIONS for size in config.shape(name))
+    )
 
 
 class GpuEngine:

@@ -1,24 +1,29 @@
-"""The arithmetic of a step.
+"""The primitives that a layer is made of.
 
-`interface.py` says what the kernels compute, and `portable.py` computes it in numpy for any model. A small model
-spends more time between its matrix products than in them, so `fused.py` does the same in C (`native/`), where that
-was compiled at install. Its narrow builds multiply in 16 bits, for legs whose tensors are rounded on the wire anyway,
-unless FLEETTUNE_FLOAT32 is set.
+`portable.py` says what they compute, and computes it in numpy. `compiled.py` does the same in C (`native/`), where
+that was compiled at install. `int8.py` also multiplies in int8, for passes whose tensors are rounded on the wire
+anyway, unless FLEETTUNE_FLOAT32 is set.
 """
 
 import os
 
 from fleettune.model.config import ModelConfig
-from fleettune.model.kernels import fused, portable
-from fleettune.model.kernels.interface import Kernels
+from fleettune.model.kernels import compiled
+from fleettune.model.kernels.int8 import Int8
+from fleettune.model.kernels.portable import Kernels
 
-BUILDS: dict[str, Kernels] = {**fused.runnable(), "numpy": portable}  # fastest first
+PORTABLE = Kernels()
+NATIVE = compiled.runnable()
+BUILDS: dict[str, Kernels] = {name: compiled.Compiled(build) for name, build in NATIVE.items()} | {"numpy": PORTABLE}
 fastest = next(iter(BUILDS.values()))
-NARROW_BUILDS = {} if os.environ.get("FLEETTUNE_FLOAT32") else fused.runnable_narrow()
-narrow: Kernels | None = next((build for build, gains in NARROW_BUILDS.values() if gains), None)
+int8_build = next((build for name, build in NATIVE.items() if name != "baseline"), None)
+"""The baseline build has no instruction for dot products, so it would lose by rounding."""
+if os.environ.get("FLEETTUNE_FLOAT32"):
+    int8_build = None
 
 
-def for_model(config: ModelConfig, exact: bool = True) -> Kernels:
-    if not fused.suits(config):
-        return portable
-    return fastest if exact or narrow is None else narrow
+def for_model(config: ModelConfig, exact: bool = True, sparing: bool = False) -> Kernels:
+    """`sparing` kernels hold one frozen matrix in memory at a time, as a device must."""
+    if not compiled.suits(config):
+        return PORTABLE
+    return fastest if exact or int8_build is None else Int8(int8_build, shared=not config.is_small, sparing=sparing)

@@ -1,209 +1,237 @@
-"""The kernels in plain numpy, for any model on any machine."""
+"""The primitives in plain numpy, for any model on any machine. The other builds are held to these."""
 
 from collections.abc import Iterator, Sequence
+from functools import reduce
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from fleettune.model.arrays import Adapter, Floats
-from fleettune.model.kernels.interface import Group, Heads, Norm, Pace
-from fleettune.model.projection import Folded, Projection
+from fleettune.model.arrays import Floats, Indices
 from fleettune.model.weights import Weight
 
+Operand = Any
+"""Rows in the form in which a build multiplies them."""
+
+ACTIVATIONS = {"silu": (1.0, 0.0), "gelu_pytorch_tanh": (1.5957691216, 0.0713548163)}
+"""Each is x * sigmoid(ax + bx³), with these a and b."""
+BLOCK = 64
+_SIGNS = np.array([1 - 2 * (0x9E3779B97F4A7C15 >> bit & 1) for bit in range(BLOCK)])
+_ROTATION = (_SIGNS[:, None] * reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 6) / 8).astype(np.float32)
 _WORDS_AT_ONCE = 512
-_LOGIT = {"silu": (1.0, 0.0), "gelu_pytorch_tanh": (1.5957691216, 0.0713548163)}
-"""An activation is x * sigmoid(ax + bx³), with these a and b."""
+_POSITIONS_AT_ONCE = 256
+_QUERIES_AT_ONCE = 64
 
 
-def fold(matrix_OI: Floats) -> Folded:
-    return Folded(matrix_OI, matrix_OI.T.copy())
+class Norm(NamedTuple):
+    gain_D: Floats
+    epsilon: float
 
 
-def project(group: Group, x: Floats, start: Floats | None) -> tuple[Sequence[Floats], None]:
-    normed = rms_norm(x, group.norm) if group.norm else x
-    outputs = [_forward(projection, normed) for projection in group.projections]
-    if start is not None:
-        outputs[0] += start
-    return outputs, None
+class Heads(NamedTuple):
+    """How to read attention's tensors."""
+
+    examples_E3: Floats  # each one's length, how many first positions it shares, and how many last ones are queries
+    cosine: Floats  # RoPE's, for each place in an example and each pair of a head's values
+    sine: Floats
+    scale: float
+    window: int
 
 
-def project_gradient(
-    group: Group, x: Floats, saved: None, gradients: Sequence[Floats], into: Adapter, start: Floats | None, wanted: bool
-) -> Floats:
-    normed = rms_norm(x, group.norm) if group.norm else x
-    total = np.zeros_like(x if wanted else x[:0])
-    for projection, gradient_TO in zip(group.projections, gradients, strict=True):
-        gradient_TR = _factor_gradients(projection, normed, gradient_TO, into)
-        if wanted:
-            total += _backward(projection, gradient_TO, gradient_TR)
-    if wanted and group.norm:
-        total = rms_norm_gradient(x, group.norm, total)
-    return start + total if wanted and start is not None else total
+class Pace(NamedTuple):
+    """Of one step of the optimizer, which explains them."""
+
+    blend: float
+    rate: float
+    epsilon: float
+    floor: float
 
 
-def mlp(group: Group, x_TD: Floats) -> tuple[Floats, Sequence[Floats]]:
-    (gate_TF, up_TF), _ = project(Group(group.norm, group.projections[:2]), x_TD, None)
-    product_TF = _sigmoid(gate_TF, group.activation)
-    product_TF *= gate_TF
-    product_TF *= up_TF
-    y_TD = _forward(group.projections[2], product_TF)
-    if group.output_norm:
-        return x_TD + rms_norm(y_TD, group.output_norm), (gate_TF, up_TF, y_TD)
-    return x_TD + y_TD, (gate_TF, up_TF)
+class Kernels:
+    def operand(self, x: Floats) -> Operand:
+        return x
 
+    def multiply_adapted(
+        self, x: Operand, weight: Weight, backward: bool, down: Floats, up: Floats, start: Floats | None
+    ) -> tuple[Floats, Floats]:
+        """start + x @ weight.T + thin @ up, and thin, which is x @ down.T. Backward, the weight is not transposed."""
+        out = (thin := self.thin(x, down)) @ up
+        for rows, tile in weight.tiles():
+            for some in _runs(len(x), _POSITIONS_AT_ONCE):
+                if backward:
+                    out[some] += x[some, rows] @ tile
+                else:
+                    out[some, rows] += x[some] @ tile.T
+        return _plus(out, start), thin
 
-def mlp_gradient(group: Group, x_TD: Floats, saved: Sequence[Floats], gradient_TD: Floats, into: Adapter) -> Floats:
-    """Works in the memory of what was saved: these are a step's widest tensors."""
-    (gate_TF, up_TF), down = saved[:2], group.projections[2]
-    y_TD = rms_norm_gradient(saved[2], group.output_norm, gradient_TD) if group.output_norm else gradient_TD
-    active_TF = _sigmoid(gate_TF, group.activation)
-    active_TF *= gate_TF
-    gradient_TR = _factor_gradients(down, active_TF * up_TF, y_TD, into)
-    up_TF *= _sigmoid(gate_TF, group.activation)
-    linear, cubic = _LOGIT[group.activation]
-    gate_TF[:] = 1 + (gate_TF - active_TF) * (linear + 3 * cubic * gate_TF**2) if cubic else gate_TF - active_TF + 1
-    gate_TF *= up_TF
-    product_TF = _backward(down, y_TD, gradient_TR)
-    gate_TF *= product_TF
-    np.multiply(active_TF, product_TF, out=up_TF)
-    del active_TF, product_TF
-    return project_gradient(Group(group.norm, group.projections[:2]), x_TD, None, saved[:2], into, gradient_TD, True)
+    def thin(self, x: Operand, down: Floats) -> Floats:
+        """x @ down.T. A build may add columns of zeros."""
+        return x @ down.T
 
+    def sum_outer(self, thin: Floats, x: Operand, out: Floats) -> None:
+        """Fills `out` with the first rows of thin.T @ x."""
+        np.matmul(thin[:, : len(out)].T, x, out=out)
 
-def rms_norm(x_TD: Floats, norm: Norm) -> Floats:
-    return x_TD * _inverse_rms(x_TD, norm) * norm.gain_D
+    def gate(self, gate_TF: Floats, up_TF: Floats, activation: str) -> tuple[Operand, Any]:
+        """activation(gate) * up, and what its gradient needs. The arguments are used up."""
+        product_TF = _sigmoid(gate_TF, activation)
+        product_TF *= gate_TF
+        product_TF *= up_TF
+        return product_TF, (gate_TF, up_TF)
 
+    def gate_gradient(self, saved: Any, gradient_TF: Floats, activation: str) -> tuple[Operand, Operand]:
+        """The gate's and the up's. It uses up its arguments, since these are a step's widest tensors."""
+        (gate_TF, up_TF), (linear, cubic) = saved, ACTIVATIONS[activation]
+        for some in _runs(len(gate_TF), _POSITIONS_AT_ONCE // 8):
+            x, up, gradient = gate_TF[some], up_TF[some], gradient_TF[some]
+            gradient *= (sigmoid := _sigmoid(x, activation))
+            up *= gradient * (1 + x * (1 - sigmoid) * (linear + 3 * cubic * x * x if cubic else linear))
+            x *= gradient
+        return up_TF, gate_TF
 
-def rms_norm_gradient(x_TD: Floats, norm: Norm, gradient_TD: Floats) -> Floats:
-    inverse_T1 = _inverse_rms(x_TD, norm)
-    scaled_TD = gradient_TD * norm.gain_D * inverse_T1
-    scaled_TD -= x_TD * (_mean_product(scaled_TD, x_TD) * inverse_T1**2)
-    return scaled_TD
+    def normalize(self, x_TD: Floats, norm: Norm) -> Floats:
+        """By the root of each row's mean square."""
+        return x_TD * _inverse_rms(x_TD, norm) * norm.gain_D
 
+    def normalize_gradient(self, x_TD: Floats, norm: Norm, gradient_TD: Floats, start: Floats | None = None) -> Floats:
+        inverse_T1 = _inverse_rms(x_TD, norm)
+        scaled_TD = gradient_TD * norm.gain_D * inverse_T1
+        scaled_TD -= x_TD * (_mean_product(scaled_TD, x_TD) * inverse_T1**2)
+        return _plus(scaled_TD, start)
 
-def attend(qkv: Sequence[Floats], heads: Heads) -> Floats:
-    (q, k, v), out = qkv, np.empty_like(qkv[0])
-    _rotate(q, k, heads, heads.sine)
-    for q_LK, out_LK, k_LK, v_LK in _by_example((q, out), (k, v), heads):
-        out_LK[:] = _attention_weights(q_LK, k_LK, heads) @ v_LK
-    return out
+    def attend(self, qkv: Sequence[Floats], heads: Heads) -> Floats:
+        """RoPE, and then causal attention within each example."""
+        out = np.empty_like(qkv[0])
+        for block in _blocks(qkv, heads):
+            out[block.asking] = _by_position(block.weights @ block.values)
+        return out
 
+    def attend_gradient(self, qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
+        """Works the weights out again, so that a graph's size does not depend on its examples' lengths."""
+        dq, dk, dv = map(np.zeros_like, qkv)
+        for block in _blocks(qkv, heads):
+            given = _by_head(gradient[block.asking], dk, heads)
+            slopes = given @ block.values.mT
+            slopes -= np.vecdot(slopes, block.weights)[..., None]
+            slopes *= block.weights
+            dq[block.asking] = _by_position(_turned(slopes @ block.keys, heads, block.query_places, -1)) * heads.scale
+            key_slopes = (slopes.mT @ block.queries).sum(axis=1, keepdims=True)
+            dk[block.seen] += _by_position(_turned(key_slopes, heads, block.key_places, -1))
+            dv[block.seen] += _by_position((block.weights.mT @ given).sum(axis=1, keepdims=True))
+        return dq, dk, dv
 
-def attend_gradient(qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
-    (q, k, v), (dq, dk, dv) = qkv, map(np.empty_like, qkv)
-    for q_LK, gradient_LK, dq_LK, k_LK, v_LK, dk_LK, dv_LK in _by_example((q, gradient, dq), (k, v, dk, dv), heads):
-        weights_LL = _attention_weights(q_LK, k_LK, heads)
-        slopes_LL = gradient_LK @ v_LK.mT
-        slopes_LL -= np.vecdot(slopes_LL, weights_LL)[..., None]
-        slopes_LL *= weights_LL
-        slopes_LL *= heads.scale
-        dq_LK[:] = slopes_LL @ k_LK
-        dk_LK[:] = (slopes_LL.mT @ q_LK).sum(axis=1, keepdims=True)
-        dv_LK[:] = (weights_LL.mT @ gradient_LK).sum(axis=1, keepdims=True)
-    _rotate(dq, dk, heads, -heads.sine)
-    return dq, dk, dv
+    def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
+        """The softmax-weighted mean of the head's rows, and the log-sum-exp. The logits are never held whole."""
+        peak_A1 = np.full((len(hidden_AD), 1), -np.inf, np.float32)
+        total_A1, sum_AD = np.zeros_like(peak_A1), np.zeros_like(hidden_AD)
+        for _, tile in head.tiles():
+            for first in range(0, len(tile), _WORDS_AT_ONCE):
+                rows_VD = tile[first : first + _WORDS_AT_ONCE]
+                weights_AV = hidden_AD @ rows_VD.T
+                last_peak_A1, peak_A1 = peak_A1, np.maximum(peak_A1, weights_AV.max(axis=1, keepdims=True))
+                weights_AV -= peak_A1
+                np.exp(weights_AV, out=weights_AV)
+                shrink_A1 = np.exp(last_peak_A1 - peak_A1)
+                total_A1 = total_A1 * shrink_A1 + weights_AV.sum(axis=1, keepdims=True)
+                sum_AD = sum_AD * shrink_A1 + weights_AV @ rows_VD
+        return sum_AD / total_A1, (peak_A1 + np.log(total_A1))[:, 0]
 
+    def step_factors(self, values: Floats, gradient: Floats, squares: Floats, widths: Floats, pace: Pace) -> None:
+        """The optimizer's step, on factors of one rank that lie end to end.
 
-def predict(head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
-    peak_A1 = np.full((len(hidden_AD), 1), -np.inf, np.float32)
-    total_A1, sum_AD = np.zeros_like(peak_A1), np.zeros_like(hidden_AD)
-    for _, tile in head.tiles():
-        for first in range(0, len(tile), _WORDS_AT_ONCE):
-            rows_VD = tile[first : first + _WORDS_AT_ONCE]
-            weights_AV = hidden_AD @ rows_VD.T
-            last_peak_A1, peak_A1 = peak_A1, np.maximum(peak_A1, weights_AV.max(axis=1, keepdims=True))
-            weights_AV -= peak_A1
-            np.exp(weights_AV, out=weights_AV)
-            shrink_A1 = np.exp(last_peak_A1 - peak_A1)
-            total_A1 = total_A1 * shrink_A1 + weights_AV.sum(axis=1, keepdims=True)
-            sum_AD = sum_AD * shrink_A1 + weights_AV @ rows_VD
-    return sum_AD / total_A1, (peak_A1 + np.log(total_A1))[:, 0]
+        `squares` has each factor's running mean squares: its rows', and then its columns'.
+        """
+        rank = len(values) // int(widths.sum())
+        for width in map(int, widths):
+            size, shape = rank * width, (rank, width)
+            self._step_factor(values[:size].reshape(shape), gradient[:size].reshape(shape), squares[: sum(shape)], pace)
+            values, gradient, squares = values[size:], gradient[size:], squares[sum(shape) :]
 
-
-def step_factors(values: Floats, gradient: Floats, squares: Floats, widths: Floats, pace: Pace) -> None:
-    rank = len(values) // int(widths.sum())
-    for width in map(int, widths):
-        size, rows_R, columns_W = rank * width, squares[:rank], squares[rank : rank + width]
-        gradient_RW = gradient[:size].reshape(rank, width)
+    def _step_factor(self, values_RW: Floats, gradient_RW: Floats, squares: Floats, pace: Pace) -> None:
+        rows_R, columns_W = np.split(squares, [len(values_RW)])
         rows_R += pace.blend * (np.square(gradient_RW).mean(axis=1) - rows_R)
         step_RW = gradient_RW / (np.sqrt(rows_R[:, None]) + pace.epsilon)
         columns_W += pace.blend * (np.square(step_RW).mean(axis=0) - columns_W)
-        values[:size] -= (step_RW * (pace.rate / np.sqrt(columns_W + pace.floor))).ravel()
-        values, gradient, squares = values[size:], gradient[size:], squares[rank + width :]
+        values_RW -= step_RW * (pace.rate / np.sqrt(columns_W + pace.floor))
+
+    def encode_blocks(self, blocks: Floats, bits: int) -> bytes:
+        """Each rotated block's scale as a bfloat16, and then the levels. At 4 bits, a block's halves share bytes."""
+        blocks = blocks @ _ROTATION
+        scales = np.maximum(np.abs(blocks).max(axis=1, keepdims=True), np.float32(1e-30)) / (2 ** (bits - 1) - 1)
+        upper_bits = (scales.view(np.uint32) + 0xFFFF) >> 16  # rounded up, so that no level overflows
+        levels = np.rint(blocks / (upper_bits << 16).view(np.float32)).astype(np.int8)
+        if bits == 4:
+            low, high = np.hsplit(levels, 2)
+            levels = low & 15 | high << 4
+        return upper_bits.astype("<u2").tobytes() + levels.tobytes()
+
+    def decode_blocks(self, data: bytes, bits: int) -> Floats:
+        upper_bits = np.frombuffer(data, "<u2", len(data) // (2 + BLOCK * bits // 8))
+        levels = np.frombuffer(data, np.int8, offset=upper_bits.nbytes).reshape(len(upper_bits), -1)
+        if bits == 4:
+            levels = np.hstack([levels << 4 >> 4, levels >> 4])
+        return levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None] @ _ROTATION.T
 
 
-def encode_blocks(blocks: Floats, rotation: Floats, bits: int) -> bytes:
-    blocks = blocks @ rotation
-    scales = np.maximum(np.abs(blocks).max(axis=1, keepdims=True) / (2 ** (bits - 1) - 1), np.float32(1e-30))
-    upper_bits = (scales.view(np.uint32) + 0xFFFF) >> 16  # rounded up, so that no level overflows
-    levels = np.rint(blocks / (upper_bits << 16).view(np.float32)).astype(np.int8)
-    if bits == 4:
-        low, high = np.hsplit(levels, 2)
-        levels = low & 15 | high << 4
-    return upper_bits.astype("<u2").tobytes() + levels.tobytes()
+class _Block(NamedTuple):
+    """A few of one example's queries, and the keys that they see. Its tensors are as `_by_head` gives them."""
+
+    asking: slice  # the queries' rows
+    seen: Indices  # the keys' rows
+    query_places: slice
+    key_places: slice
+    queries: Floats
+    keys: Floats
+    values: Floats
+    weights: Floats
 
 
-def decode_blocks(data: bytes, rotation: Floats, bits: int) -> Floats:
-    upper_bits = np.frombuffer(data, "<u2", len(data) // (2 + len(rotation) * bits // 8))
-    levels = np.frombuffer(data, np.int8, offset=upper_bits.nbytes).reshape(len(upper_bits), -1)
-    if bits == 4:
-        levels = np.hstack([levels << 4 >> 4, levels >> 4])
-    return levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None] @ rotation
+def _blocks(qkv: Sequence[Floats], heads: Heads) -> Iterator[_Block]:
+    (q, k, v), path, next_key, next_query = qkv, np.arange(0), 0, 0
+    for length, shared, asking in heads.examples_E3.astype(int):
+        path = np.concatenate([path[:shared], next_key + np.arange(length - shared)])
+        keys, values = _turned(_by_head(k[path], k, heads), heads, slice(length), 1), _by_head(v[path], k, heads)
+        next_key += length - shared
+        for first in range(length - asking, length, _QUERIES_AT_ONCE):
+            end = min(first + _QUERIES_AT_ONCE, length)
+            own, seen = slice(first, end), slice(max(0, first + 1 - heads.window), end)
+            rows = slice(next_query, next_query := next_query + end - first)
+            queries = _turned(_by_head(q[rows] * heads.scale, k, heads), heads, own, 1)
+            weights = queries @ keys[:, :, seen].mT
+            behind = np.arange(first, end)[:, None] - np.arange(seen.start, end)
+            weights += np.where((behind >= 0) & (behind < heads.window), np.float32(0), -np.inf)
+            weights -= weights.max(axis=-1, keepdims=True)
+            np.exp(weights, out=weights)
+            weights /= weights.sum(axis=-1, keepdims=True)
+            yield _Block(rows, path[seen], own, seen, queries, keys[:, :, seen], values[:, :, seen], weights)
 
 
-def _forward(projection: Projection, x_TI: Floats) -> Floats:
-    y_TO = projection.frozen.forward(x_TI)
-    y_TO += x_TI @ projection.trained.a_RI.T @ projection.trained.b_RO
-    if projection.bias_O is not None:
-        y_TO += projection.bias_O
-    return y_TO
+def _by_head(x: Floats, k: Floats, heads: Heads) -> Floats:
+    """As (key head, query head that shares it, position, value)."""
+    width = 2 * heads.sine.shape[1]
+    return x.reshape(len(x), k.shape[1] // width, -1, width).transpose(1, 2, 0, 3)
 
 
-def _factor_gradients(projection: Projection, x_TI: Floats, gradient_TO: Floats, into: Adapter) -> Floats:
-    """Returns the gradient between the two factors."""
-    gradient_TR = gradient_TO @ projection.trained.b_RO.T
-    np.matmul(gradient_TR.T, x_TI, out=into[projection.key].a_RI)
-    np.matmul((x_TI @ projection.trained.a_RI.T).T, gradient_TO, out=into[projection.key].b_RO)
-    return gradient_TR
+def _by_position(x: Floats) -> Floats:
+    return x.transpose(2, 0, 1, 3).reshape(x.shape[2], -1)
 
 
-def _backward(projection: Projection, gradient_TO: Floats, gradient_TR: Floats) -> Floats:
-    gradient_TI = projection.frozen.backward(gradient_TO)
-    gradient_TI += gradient_TR @ projection.trained.a_RI
-    return gradient_TI
+def _turned(x: Floats, heads: Heads, places: slice, direction: int) -> Floats:
+    half, cosine, sine = x.shape[-1] // 2, heads.cosine[places], direction * heads.sine[places]
+    first, second = x[..., :half], x[..., half:]
+    return np.concatenate([first * cosine - second * sine, second * cosine + first * sine], axis=-1)
 
 
-def _rotate(q: Floats, k: Floats, heads: Heads, sines: Floats) -> None:
-    for x, counts in (q, heads.queries), (k, heads.keys):
-        places = np.concatenate([np.arange(keys - count, keys) for keys, count in zip(heads.keys, counts, strict=True)])
-        halves = x.reshape(len(x), -1, 2, heads.width // 2)
-        first, second, cosine, sine = halves[:, :, 0], halves[:, :, 1], heads.cosine[places, None], sines[places, None]
-        first[:], second[:] = first * cosine - second * sine, second * cosine + first * sine
+def _runs(count: int, most: int) -> Iterator[slice]:
+    return (slice(first, first + most) for first in range(0, count, most))
 
 
-def _by_example(asked: Sequence[Floats], keyed: Sequence[Floats], heads: Heads) -> Iterator[list[Floats]]:
-    """Each example's view of each tensor as (key head, query head that shares it, position, value)."""
-    shape = keyed[0].shape[1] // heads.width, -1, heads.width
-    asked, keyed = ([x.reshape(len(x), *shape).transpose(1, 2, 0, 3) for x in side] for side in (asked, keyed))
-    query = key = 0
-    for queries, keys in zip(heads.queries, heads.keys, strict=True):
-        yield [x[:, :, query : query + queries] for x in asked] + [x[:, :, key : key + keys] for x in keyed]
-        query, key = query + queries, key + keys
-
-
-def _attention_weights(q_LK: Floats, k_LK: Floats, heads: Heads) -> Floats:
-    queries, keys = q_LK.shape[-2], k_LK.shape[-2]
-    scores_LL = (q_LK * heads.scale) @ k_LK.mT
-    behind_LL = np.arange(keys - queries, keys)[:, None] - np.arange(keys)
-    scores_LL += np.where((behind_LL >= 0) & (behind_LL < (heads.window or keys)), np.float32(0), -np.inf)
-    scores_LL -= scores_LL.max(axis=-1, keepdims=True)
-    np.exp(scores_LL, out=scores_LL)
-    scores_LL /= scores_LL.sum(axis=-1, keepdims=True)
-    return scores_LL
+def _plus(x: Floats, start: Floats | None) -> Floats:
+    return x if start is None else np.add(x, start, out=x)
 
 
 def _sigmoid(x: Floats, activation: str) -> Floats:
-    linear, cubic = _LOGIT[activation]
-    y = x * (linear / 2 + cubic / 2 * x * x if cubic else 0.5)  # by way of tanh, which cannot overflow
+    linear, cubic = ACTIVATIONS[activation]
+    y = x * (linear / 2 + cubic / 2 * x * x if cubic else linear / 2)  # by way of tanh, which cannot overflow
     np.tanh(y, out=y)
     y += 1
     y *= 0.5

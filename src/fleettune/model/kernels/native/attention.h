@@ -1,125 +1,159 @@
-/* Causal attention for one head of one example. The queries are the example's last positions.
+/* Causal attention in float32, for one head and a few queries at a time.
 
-   Weights are held with a key in each row and a few queries across it, so the softmax runs down the columns and no
-   sum crosses a vector's lanes. Those queries see only the keys up to the last of them. */
+   Weights are held with a key in each row and the queries across it, so the softmax runs down the columns and no sum
+   crosses a vector's lanes. */
 #pragma once
 
-#include <math.h>
-
-#include "multiply.h"
+#include "matrix.h"
 
 #define QUERIES (2 * LANES)
-#define EACH_QUERY(i) _Pragma("omp simd") for (int i = 0; i < QUERIES; i++)
-typedef float Across[QUERIES];
 
-/* RoPE on every head of an example's last positions. Its gradient is the same turn in the other direction. */
-static void rotate(Matrix heads, Matrix cosines, Matrix sines, Index length, float direction) {
-    const Index half = cosines.columns;
-    for (Index i = 0; i < heads.rows; i++) {
-        const float *cosine = row(cosines, length - heads.rows + i), *sine = row(sines, length - heads.rows + i);
-        for (float *x = row(heads, i); x < row(heads, i) + heads.columns; x += 2 * half)
-#pragma omp simd
-            for (Index j = 0; j < half; j++) {
-                const float first = x[j], second = x[half + j];
-                x[j] = first * cosine[j] - second * (sine[j] * direction);
-                x[half + j] = second * cosine[j] + first * (sine[j] * direction);
+/* out = a @ b, or a's transpose @ b, added to what out holds if so asked. */
+INLINE void multiply_floats(Matrix a, bool turned, Matrix b, bool adding, Matrix out) {
+    enum { TALL = REGISTERS / 4 };
+    const Index down = turned ? 1 : a.down, across = turned ? a.down : 1, depth = turned ? a.rows : a.columns;
+    for (Index i = 0; i < out.rows; i += TALL)
+        for (Index j = 0; j < out.columns / LANES; j += 2) {
+            Vector sums[TALL][2] = {0};
+            const float *left = a.values + i * down; /* scratch has room for a whole tile's rows */
+            for (Index k = 0; k < depth; k++, left += across)
+                UNROLLED(r, TALL)
+                    UNROLLED(v, 2) sums[r][v] += left[r * down] * vectors(b, k)[j + v];
+            UNROLLED(r, TALL) {
+                if (i + r == out.rows) break;
+                UNROLLED(v, 2)
+                    vectors(out, i + r)[j + v] = sums[r][v] + (adding ? vectors(out, i + r)[j + v] : (Vector){0});
             }
-    }
+        }
 }
 
-/* products[key][query]. The rows after the keys' hold the queries, turned over. */
-static Matrix pair_up(Matrix keys, Matrix queries, Across *products, Errands *errands) {
-    Matrix turned = {products[keys.rows], queries.columns, queries.rows, QUERIES, 1};
-    Matrix pairs = {products[0], keys.rows, queries.rows, QUERIES, 1};
-    transpose(queries, turned.values, QUERIES);
-    multiply(keys, turned, NONE, pairs, errands);
-    return pairs;
+/* out[key][query] = keys @ queries.T. */
+static Matrix pair_up(Matrix keys, Matrix queries, Matrix turned, Matrix out) {
+    UNROLLED(half, 2) transpose(rows_of(queries, half * LANES, LANES), turned.values + half * LANES, QUERIES);
+    multiply_floats(keys, false, turned, false, out = rows_of(out, 0, keys.rows));
+    return out;
 }
 
-static Matrix attention_weights(Matrix q, Matrix k, Across *restrict weights, Errands *errands) {
-    const Matrix pairs = pair_up(k, q, weights, errands);
-    const float scale = 1 / sqrtf(q.columns);
-    Across peak, total;
-    EACH_QUERY(i) peak[i] = -INFINITY, total[i] = 0;
-    for (Index j = 0; j < k.rows; j++) {
-        const int first_to_see = j - (k.rows - q.rows);
-        EACH_QUERY(i) {
-            float score = weights[j][i] * scale;
-            weights[j][i] = score = i < first_to_see ? -INFINITY : score;
-            peak[i] = score > peak[i] ? score : peak[i];
+/* The first query is `behind` places after the first key. */
+static void softmax_columns(Matrix scores, int behind, int window) {
+    float(*restrict weights)[QUERIES] = (void *)scores.values, peak[QUERIES], total[QUERIES];
+    EACH(i, QUERIES) peak[i] = -INFINITY, total[i] = 0;
+    for (int j = 0; j < scores.rows; j++) {
+#pragma omp simd
+        for (int i = 0; i < QUERIES; i++) {
+            const float score = weights[j][i] =
+                (unsigned)(behind + i - j) < (unsigned)window ? weights[j][i] : -INFINITY;
+            peak[i] = GREATER(score, peak[i]);
         }
     }
-    for (Index j = 0; j < k.rows; j++)
-        EACH_QUERY(i) total[i] += weights[j][i] = exponential(weights[j][i] - peak[i]);
-    EACH_QUERY(i) total[i] = 1 / total[i];
-    for (Index j = 0; j < k.rows; j++)
-        EACH_QUERY(i) weights[j][i] *= total[i];
-    return pairs;
+    for (Index j = 0; j < scores.rows; j++)
+        EACH(i, QUERIES) total[i] += weights[j][i] = exponential(weights[j][i] - peak[i]);
+    EACH(i, QUERIES) total[i] = 1 / total[i];
+    for (Index j = 0; j < scores.rows; j++)
+        EACH(i, QUERIES) weights[j][i] *= total[i];
 }
 
-INLINE Index attention_scratch(Index keys, Index head_dim) { return 2 * (keys + head_dim) * QUERIES; }
+static void softmax_gradient(Matrix weights, Matrix slopes) {
+    Vector mean[2] = {0};
+    for (Index j = 0; j < weights.rows; j++)
+        UNROLLED(v, 2) mean[v] += vectors(weights, j)[v] * vectors(slopes, j)[v];
+    for (Index j = 0; j < weights.rows; j++)
+        UNROLLED(v, 2) vectors(slopes, j)[v] = (vectors(slopes, j)[v] - mean[v]) * vectors(weights, j)[v];
+}
 
-/* Queries are taken from the end, so that the short run is the one with the fewest keys. */
-static void attend_head(Matrix q, Matrix k, Matrix v, Matrix out, float *scratch, Errands *errands) {
-    for (Index end = q.rows; end > 0; end -= QUERIES) {
-        Index count = LESSER(end, QUERIES), first = end - count, keys = k.rows - q.rows + end;
-        Matrix weights = attention_weights(rows_of(q, first, count), rows_of(k, 0, keys), (Across *)scratch, errands);
-        multiply(transposed(weights), v, NONE, rows_of(out, first, count), errands);
+/* RoPE on one head of one position, times a scale. Its gradient is the same turn in the other direction. */
+INLINE void turn(const float *from, const Matrix *angles, Index place, float direction, float scale, bool adding,
+                 float *to) {
+    const Index half = angles[0].columns / LANES;
+    for (Index j = 0; j < half; j++) {
+        const Vector cosine = vectors(angles[0], place)[j] * scale,
+                     sine = vectors(angles[1], place)[j] * (scale * direction);
+        const Vector first = ((const Vector *)from)[j], second = ((const Vector *)from)[half + j];
+        Vector *out = (Vector *)to + j;
+        out[0] = first * cosine - second * sine + (adding ? out[0] : (Vector){0});
+        out[half] = second * cosine + first * sine + (adding ? out[half] : (Vector){0});
     }
 }
 
-/* Adds to dk and dv if an earlier head that shares them has written them. */
-static void attend_head_gradient(Matrix q, Matrix k, Matrix v, Matrix gradient, Matrix dq, Matrix dk, Matrix dv,
-                                 bool written, float *scratch, Errands *errands) {
-    Across *weights = (Across *)scratch, *slopes = weights + k.rows + k.columns;
-    const float scale = 1 / sqrtf(q.columns);
-    for (Index end = q.rows; end > 0; end -= QUERIES, written = true) {
-        Index count = LESSER(end, QUERIES), first = end - count, keys = k.rows - q.rows + end;
-        Matrix some_q = rows_of(q, first, count), some_gradient = rows_of(gradient, first, count);
-        Matrix weight_pairs = attention_weights(some_q, rows_of(k, 0, keys), weights, errands);
-        Matrix slope_pairs = pair_up(rows_of(v, 0, keys), some_gradient, slopes, errands);
-        Across mean = {0};
-        for (Index j = 0; j < keys; j++)
-            EACH_QUERY(i) mean[i] += weights[j][i] * slopes[j][i];
-        for (Index j = 0; j < keys; j++)
-            EACH_QUERY(i) slopes[j][i] = (slopes[j][i] - mean[i]) * weights[j][i] * scale;
-        multiply(transposed(slope_pairs), k, NONE, rows_of(dq, first, count), errands);
-        multiply(slope_pairs, some_q, written ? dk : NONE, rows_of(dk, 0, keys), errands);
-        multiply(weight_pairs, some_gradient, written ? dv : NONE, rows_of(dv, 0, keys), errands);
-    }
+/* A head's values lie a row apart, which the processor does not foresee. So the next example's are asked for early. */
+INLINE void fetch(const float *values, Index count) {
+    for (Index j = 0; j < count; j += 16) __builtin_prefetch(values + j, 0, 2);
 }
 
-typedef struct {
-    Index examples, longest;
-    Index (*counts)[2]; /* each example's keys and queries */
-    Matrix cosines, sines;
-} Heads;
-
-/* Every head of every example: forward into out, or backward from it if there are gradients to fill. */
-static void attend(const Matrix *qkv, Heads heads, Matrix out, const Matrix *gradients, float *scratch) {
-    const Index width = 2 * heads.sines.columns, sharers = qkv[0].columns / qkv[1].columns;
-    for (Index i = 0, key = 0, query = 0; i < heads.examples;
-         key += heads.counts[i][0], query += heads.counts[i++][1]) {
-        const Index keys = heads.counts[i][0], queries = heads.counts[i][1];
-        Errands errands = {0}; /* about the next example's rows */
-        for (int j = 0; j < 3; j++)
-            fetch_rows_soon(&errands, qkv[j], j ? key + keys : query + queries, j ? keys : queries);
-        fetch_rows_soon(&errands, out, query + queries, queries);
-        for (int j = 0; j < 3; j++)
-            fetch_rows_soon(&errands, gradients[j], j ? key + keys : query + queries, j ? keys : queries);
-#define KEYED(m) part(m, key, keys, head / sharers * width, width)
-#define ASKED(m) part(m, query, queries, head *width, width)
-        if (gradients[0].values) {
-            for (Index head = 0; head < qkv[0].columns / width; head++)
-                attend_head_gradient(ASKED(qkv[0]), KEYED(qkv[1]), KEYED(qkv[2]), ASKED(out), ASKED(gradients[0]),
-                                     KEYED(gradients[1]), KEYED(gradients[2]), head % sharers > 0, scratch, &errands);
-            rotate(rows_of(gradients[0], query, queries), heads.cosines, heads.sines, keys, -1);
-            rotate(rows_of(gradients[1], key, keys), heads.cosines, heads.sines, keys, -1);
-        } else {
-            rotate(rows_of(qkv[0], query, queries), heads.cosines, heads.sines, keys, 1);
-            rotate(rows_of(qkv[1], key, keys), heads.cosines, heads.sines, keys, 1);
-            for (Index head = 0; head < qkv[0].columns / width; head++)
-                attend_head(ASKED(qkv[0]), KEYED(qkv[1]), KEYED(qkv[2]), ASKED(out), scratch, &errands);
+/* Forward into `attended`, or backward from it if there are gradients to fill. Each row of `examples` has a length,
+   how many first positions are the example before's, and how many last ones ask. */
+KERNEL(attend) {
+    const Matrix q = arguments[0], k = arguments[1], v = arguments[2], examples = arguments[3], *angles = &arguments[4];
+    const Matrix attended = arguments[8], dq = arguments[9], dk = arguments[10], dv = arguments[11];
+    const float scale = *arguments[6].values;
+    const Index window = *arguments[7].values, width = 2 * angles[0].columns;
+    REQUIRE(width > 0 && width % QUERIES == 0 && alike(angles[0], angles[1]) && examples.columns == 3 && window > 0);
+    REQUIRE(k.columns > 0 && k.columns % width == 0 && q.columns % k.columns == 0 && alike(k, v) && alike(q, attended));
+    REQUIRE(!dq.values || (alike(dq, q) && alike(dk, k) && alike(dv, v)));
+    Index longest = 0, all_keys = 0, all_queries = 0;
+    for (Index i = 0, before = 0; i < examples.rows; i++) {
+        const Index length = row(examples, i)[0], shared = row(examples, i)[1], asking = row(examples, i)[2];
+        REQUIRE(0 < length && length <= angles[0].rows && 0 <= shared && shared <= before && 0 < asking &&
+                asking <= length - shared);
+        longest = GREATER(longest, length), all_keys += length - shared, all_queries += asking, before = length;
+    }
+    REQUIRE(all_keys == k.rows && all_queries == q.rows && 0 < all_keys && all_keys < 1 << 24);
+    const Index room = longest + 8, sharers = q.columns / k.columns;
+    SCRATCH(path, 1, longest); /* the row of each of this example's places */
+    SCRATCH(keyed, 4 * room, width);
+    SCRATCH(asked, 2 * QUERIES, width);
+    SCRATCH(pairs, 2 * room, QUERIES);
+    SCRATCH(turned, width, QUERIES);
+    for (Index i = 0, next_key = 0, next_query = 0; i < examples.rows; next_query += (Index)row(examples, i++)[2]) {
+        const Index length = row(examples, i)[0], shared = row(examples, i)[1], silent = length - row(examples, i)[2];
+        const Matrix keys = rows_of(keyed, 0, length), values = rows_of(keyed, room, length);
+        const Matrix key_slopes = rows_of(keyed, 2 * room, length), value_slopes = rows_of(keyed, 3 * room, length);
+        for (Index place = shared; place < length; place++) path.values[place] = next_key++;
+        for (Index column = 0; column < k.columns; column += width) {
+#define KEYED(m) (row(m, path.values[place]) + column)
+            for (Index place = 0; place < length; place++) {
+                turn(KEYED(k), angles, place, 1, 1, false, row(keys, place));
+                fetch(KEYED(k) + length * k.down, width), fetch(KEYED(v) + length * k.down, width);
+                if (dq.values) fetch(KEYED(dk), width), fetch(KEYED(dv), width);
+                EACH(j, width) row(values, place)[j] = KEYED(v)[j];
+            }
+            if (dq.values)
+                memset(key_slopes.values, 0, 4 * length * width), memset(value_slopes.values, 0, 4 * length * width);
+            for (Index head = column * sharers; head < (column + width) * sharers; head += width)
+                /* From the end, so that the short run of queries is the one with the fewest keys. */
+                for (Index end = length; end > silent; end -= QUERIES) {
+                    const Index first = GREATER(silent, end - QUERIES), count = end - first,
+                                from = GREATER(0, first + 1 - window);
+#define ASKED(m) ((Matrix){row(m, next_query + first - silent) + head, count, width, m.down})
+#define SEEN(m) rows_of(m, from, end - from)
+                    const Matrix queries = rows_of(asked, 0, count), query_slopes = rows_of(asked, QUERIES, count);
+                    for (Index j = 0; j < count; j++)
+                        turn(row(ASKED(q), j), angles, first + j, 1, scale, false, row(queries, j));
+                    for (Index j = 0; j < count; j++) {
+                        const Index later = j + length - silent;
+                        fetch(row(ASKED(q), later), width), fetch(row(ASKED(attended), later), width);
+                        if (dq.values) fetch(row(ASKED(dq), j), width);
+                    }
+                    Matrix weights = pair_up(SEEN(keys), queries, turned, pairs);
+                    softmax_columns(weights, first - from, window);
+                    if (!dq.values) {
+                        multiply_floats(weights, true, SEEN(values), false, ASKED(attended));
+                        continue;
+                    }
+                    Matrix slopes = pair_up(SEEN(values), ASKED(attended), turned, rows_of(pairs, room, room));
+                    softmax_gradient(weights, slopes);
+                    weights.columns = slopes.columns = count;
+                    multiply_floats(slopes, true, SEEN(keys), false, query_slopes);
+                    multiply_floats(slopes, false, queries, true, SEEN(key_slopes));
+                    multiply_floats(weights, false, ASKED(attended), true, SEEN(value_slopes));
+                    for (Index j = 0; j < count; j++)
+                        turn(row(query_slopes, j), angles, first + j, -1, scale, false, row(ASKED(dq), j));
+                }
+            for (Index place = 0; dq.values && place < length; place++) {
+                turn(row(key_slopes, place), angles, place, -1, 1, place < shared, KEYED(dk));
+                EACH(j, width) KEYED(dv)[j] = row(value_slopes, place)[j] + (place < shared ? KEYED(dv)[j] : 0);
+            }
         }
     }
+    return NULL;
 }

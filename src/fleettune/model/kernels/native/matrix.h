@@ -1,9 +1,11 @@
-/* Vectors as wide as this build's instruction set, and views of float32 matrices. */
+/* Vectors as wide as this build's instruction set, views of matrices, and what every kernel needs. */
 #pragma once
 
+#include <math.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <string.h>
 
 #if defined(__AVX512F__)
@@ -18,131 +20,114 @@
 #define ZIP(n) n, 4 + n, 1 + n, 5 + n
 #endif
 
-#ifdef __AVX512BF16__ /* see operands.h */
-#define BFLOAT16 1
+#if defined(__AVX512F__) || defined(__aarch64__)
+#define REGISTERS 32
 #else
-#define BFLOAT16 0
-#endif
-#ifndef INT16
-#define INT16 0
-#endif
-#define NARROW (BFLOAT16 || INT16)
-#if NARROW
-#include <immintrin.h>
-#endif
-#ifdef __AMX_BF16__
-#define TILED 1
-#else
-#define TILED 0
+#define REGISTERS 16
 #endif
 
 #define INLINE static inline __attribute__((always_inline))
-#define ALIGNED __attribute__((aligned(64)))
 #define UNROLLED(i, count) _Pragma("GCC unroll 16") for (int i = 0; i < (count); i++)
+#define EACH(i, count) _Pragma("omp simd") for (Index i = 0; i < (count); i++)
 #define LESSER(a, b) ((a) < (b) ? (a) : (b))
+#define GREATER(a, b) ((a) > (b) ? (a) : (b))
 
 typedef ptrdiff_t Index;
 typedef float Vector __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
+typedef int32_t Integers __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
+typedef uint32_t Words __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
+typedef uint32_t Word __attribute__((may_alias));
 
 #ifdef __clang__
 #define SHUFFLE __builtin_shufflevector
 #else
-typedef int32_t Lanes __attribute__((vector_size(4 * LANES)));
-#define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (Lanes){__VA_ARGS__})
+#define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (Integers){__VA_ARGS__})
 #endif
 
 typedef struct {
     float *values;
     Index rows, columns;
-    Index down, across; /* the distance to the next row, and to the next column */
+    Index down; /* the distance to the next row */
 } Matrix;
 
 static const Matrix NONE = {0};
 
 INLINE float *row(Matrix m, Index i) { return m.values + i * m.down; }
+INLINE Vector *vectors(Matrix m, Index i) { return (Vector *)row(m, i); }
+INLINE bool has_shape(Matrix m, Index rows, Index columns) { return m.rows == rows && m.columns == columns; }
+INLINE bool alike(Matrix a, Matrix b) { return has_shape(a, b.rows, b.columns); }
+INLINE Index rounded_up(Index count, Index unit) { return (count + unit - 1) / unit * unit; }
 
-INLINE Matrix part(Matrix m, Index first_row, Index rows, Index first_column, Index columns) {
-    return (Matrix){row(m, first_row) + first_column * m.across, rows, columns, m.down, m.across};
+/* So many rows, or as many as are left. */
+INLINE Matrix rows_of(Matrix m, Index first, Index rows) {
+    return m.values ? (Matrix){row(m, first), LESSER(rows, m.rows - first), m.columns, m.down} : NONE;
 }
 
-INLINE Matrix rows_of(Matrix m, Index first, Index rows) { return part(m, first, rows, 0, m.columns); }
+/* A kernel returns NULL, or what it needed and did not get. It checks every shape before it touches memory. */
+#define KERNEL(name) static const char *name(const Matrix *arguments)
+#define REQUIRE(condition) \
+    if (!(condition)) return #condition
 
-INLINE Matrix dense(float *values, Index rows, Index columns) { return (Matrix){values, rows, columns, columns, 1}; }
+static void free_scratch(Matrix *m) { free(m->values); }
 
-INLINE Index whole_vectors(Index count) { return (count + LANES - 1) / LANES * LANES; }
+/* Declares a matrix that lasts until the kernel returns. */
+#define SCRATCH(name, height, width)                                                                     \
+    __attribute__((cleanup(free_scratch)))                                                               \
+    Matrix name = {aligned_alloc(64, rounded_up(4 * (height) * (width) + 1, 64)), height, width, width}; \
+    if (!name.values) return "more memory"
 
-INLINE Matrix transposed(Matrix m) { return (Matrix){m.values, m.columns, m.rows, m.across, m.down}; }
-
-/* A square of LANES, or its top left corner, turned over in registers. It reads and writes whole vectors. */
-INLINE void transpose_square(const float *from, Index from_down, Index rows, float *to, Index to_down, Index columns) {
-    Vector square[LANES], zipped[LANES];
-    UNROLLED(i, LANES) {
-        square[i] = (Vector){0};
-        if (i < rows) square[i] = *(const Vector *)(from + i * from_down);
-    }
-#if LANES == 8 /* a zip across a vector's halves would take two shuffles, so halves are swapped first */
-    UNROLLED(i, 4) {
-        zipped[i] = SHUFFLE(square[i], square[i + 4], 0, 1, 2, 3, 8, 9, 10, 11);
-        zipped[i + 4] = SHUFFLE(square[i], square[i + 4], 4, 5, 6, 7, 12, 13, 14, 15);
-    }
-    UNROLLED(round, 2) {
-        UNROLLED(i, 4) {
-            const Vector first = zipped[i + i / 2 * 2], second = zipped[i + i / 2 * 2 + 2];
-            square[2 * i] = SHUFFLE(first, second, 0, 8, 1, 9, 4, 12, 5, 13);
-            square[2 * i + 1] = SHUFFLE(first, second, 2, 10, 3, 11, 6, 14, 7, 15);
-        }
-        UNROLLED(i, LANES) zipped[i] = square[i];
-    }
-#else
-    UNROLLED(round, __builtin_ctz(LANES)) {
-        UNROLLED(i, LANES / 2) {
-            zipped[2 * i] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(0));
-            zipped[2 * i + 1] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(LANES / 2));
-        }
-        UNROLLED(i, LANES) square[i] = zipped[i];
-    }
-#endif
-    UNROLLED(i, LANES)
-        if (i < columns) *(Vector *)(to + i * to_down) = square[i];
-}
-
-/* The rows of both must have room for whole vectors. Those of `to` are padded with zeros. */
+/* Turns over LANES rows, or fewer and then zeros, into as many columns of `to`. */
 static void transpose(Matrix from, float *to, Index to_down) {
-    for (Index i = 0; i < from.rows; i += LANES)
-        for (Index j = 0; j < from.columns; j += LANES) {
-            Index rows = from.rows - i, columns = from.columns - j;
-            if (rows >= LANES && columns >= LANES)
-                transpose_square(row(from, i) + j, from.down, LANES, to + j * to_down + i, to_down, LANES);
-            else
-                transpose_square(row(from, i) + j, from.down, rows, to + j * to_down + i, to_down, columns);
+    for (Index j = 0; j < from.columns; j += LANES) {
+        Vector square[LANES], zipped[LANES];
+        UNROLLED(i, LANES) square[i] = i < from.rows ? *(Vector *)(row(from, i) + j) : (Vector){0};
+        UNROLLED(round, __builtin_ctz(LANES)) {
+            UNROLLED(i, LANES / 2) {
+                zipped[2 * i] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(0));
+                zipped[2 * i + 1] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(LANES / 2));
+            }
+            UNROLLED(i, LANES) square[i] = zipped[i];
         }
+        UNROLLED(i, LANES) *(Vector *)(to + (j + i) * to_down) = square[i];
+    }
 }
+
+typedef union {
+    float value;
+    uint32_t bits;
+} Either;
+
+INLINE uint32_t bits_of(float x) { return (Either){.value = x}.bits; }
+INLINE float float_of(uint32_t x) { return (Either){.bits = x}.value; }
 
 #define ROUNDER 0x1.8p23f /* adding it leaves a small number, rounded, in the low bits */
 
-INLINE uint32_t bits_of(float x) {
-    return (union {
-               float value;
-               uint32_t bits;
-           }){.value = x}
-        .bits;
+INLINE float sum_of(Vector v) {
+    UNROLLED(round, __builtin_ctz(LANES)) v = SHUFFLE(v, v, ZIP(0)) + SHUFFLE(v, v, ZIP(LANES / 2));
+    return v[0];
 }
 
-INLINE float float_of(uint32_t x) {
-    return (union {
-               float value;
-               uint32_t bits;
-           }){.bits = x}
-        .value;
+INLINE float dot(const float *a, const float *b, Index count) {
+    Vector sums = {0};
+    for (Index j = 0; j < count / LANES; j++) sums += ((const Vector *)a)[j] * ((const Vector *)b)[j];
+    float sum = sum_of(sums);
+    for (Index j = count / LANES * LANES; j < count; j++) sum += a[j] * b[j];
+    return sum;
 }
 
-/* e to the x within 3e-7, or 1e-3 in a narrow build, in plain arithmetic so that loops around it vectorize. NaN stays
- * NaN. */
+/* The largest magnitude in whole vectors, and never zero. They are compared as bits, so that a NaN is the largest. */
+INLINE float peak_of(const float *values, Index count) {
+    uint32_t peak = 0;
+    for (Index j = 0; j < (count & -LANES); j++) peak = GREATER(bits_of(values[j]) & 0x7FFFFFFF, peak);
+    return float_of(GREATER(LESSER(peak, 0x7FC00000), bits_of(1e-30f)));
+}
+
+/* e to the x within 3e-7, in plain arithmetic so that loops around it vectorize. NaN stays NaN. */
 INLINE float exponential(float x) {
     x = x < -88.0f ? -88.0f : x; /* which gives exactly zero */
     x = x > 88.0f ? 88.0f : x;
     const float biased = x * 1.44269504f + (ROUNDER + 127), whole = biased - (ROUNDER + 127);
     const float r = x - whole * 0.693359375f + whole * 2.12194440e-4f; /* ln 2 in two parts */
-    const float tail = NARROW ? 1 / 6.0f : 1 / 6.0f + r * (1 / 24.0f + r * (1 / 120.0f + r * (1 / 720.0f)));
+    const float tail = 1 / 6.0f + r * (1 / 24.0f + r * (1 / 120.0f + r * (1 / 720.0f)));
     return float_of(bits_of(biased) << 23) * (1 + r * (1 + r * (1 / 2.0f + r * tail)));
 }

@@ -1,0 +1,106 @@
+"""Every matrix product in int8, which a core does four times as fast as float32.
+
+Both operands are rotated in blocks of 64 along the summed dimension, as on the wire, so that an outlier spreads out.
+Then each row is rounded under one scale. Norms, attention, the residual stream and the factors stay in float32.
+"""
+
+from collections.abc import Callable, Iterator
+from types import ModuleType
+
+import numpy as np
+
+from fleettune.model.arrays import Floats
+from fleettune.model.kernels import packed
+from fleettune.model.kernels.compiled import Compiled
+from fleettune.model.kernels.portable import ACTIVATIONS, BLOCK, Operand
+from fleettune.model.weights import Weight, widen
+
+_THIN = 32  # as in products.h
+_RUN = 512  # of the head's rows: their logits stay in the cache, and their weights share a scale
+
+
+class Int8(Compiled):
+    def __init__(self, build: ModuleType, shared: bool, sparing: bool) -> None:
+        """If `shared`, the frozen matrices are packed into files, which all the machine's processes map."""
+        super().__init__(build)
+        self._shared, self._sparing = shared, sparing
+
+    def operand(self, x: Floats) -> Operand:
+        self._build.operand(x, out := self._empty_operand(*x.shape))
+        return out
+
+    def multiply_adapted(
+        self, x: Operand, weight: Weight, backward: bool, down: Floats, up: Floats, start: Floats | None
+    ) -> tuple[Floats, Floats]:
+        matrix = self._packed(weight, self._columns if backward else self._rows)
+        out, thin = self._empty(len(x), up.shape[1]), self._empty(len(x), len(down) + -len(down) % _THIN)
+        self._build.multiply_adapted(x, matrix.words, down, up, start, thin, out)
+        if self._sparing:
+            matrix.release()
+        return out, thin
+
+    def thin(self, x: Operand, down: Floats) -> Floats:
+        thin = self._empty(len(x), len(down) + -len(down) % _THIN)
+        self._build.multiply_adapted(x, None, down, None, None, thin, None)
+        return thin
+
+    def sum_outer(self, thin: Floats, x: Operand, out: Floats) -> None:
+        self._build.sum_outer(thin, x, out)
+
+    def gate(self, gate_TF: Floats, up_TF: Floats, activation: str) -> tuple[Operand, Floats]:
+        self._build.gate(gate_TF, up_TF, *ACTIVATIONS[activation], gate_TF, out := self._empty_operand(*up_TF.shape))
+        return out, gate_TF
+
+    def gate_gradient(self, saved: Floats, gradient_TF: Floats, activation: str) -> tuple[Operand, Operand]:
+        gradients = self._empty_operand(*saved.shape), self._empty_operand(*saved.shape)
+        self._build.gate_gradient(saved, gradient_TF, *ACTIVATIONS[activation], *gradients)
+        return gradients
+
+    def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
+        (answers, width), build, hidden = hidden_AD.shape, self._build, self.operand(hidden_AD)
+        to_logits = self._packed(head, self._rows_in_runs).words.reshape(-1, _RUN, width // 4 + 1)
+        from_logits = self._packed(head, self._columns_in_runs).words.reshape(-1, width, _RUN // 4 + 1)
+        logits_AV, weights = self._empty(answers, _RUN), self._empty_operand(answers, _RUN)
+        peak_A, total_A = np.full(answers, -np.inf, np.float32), np.zeros(answers, np.float32)
+        (sum_AD := self._empty(answers, width)).fill(0)
+        for rows, to_run, from_run in zip(_runs(head.mapped), to_logits, from_logits, strict=True):
+            build.multiply(hidden, to_run, None, logits_AV)
+            is_half = head.dtype == "F16"
+            build.softmax_run(logits_AV, hidden_AD, rows, len(rows), is_half, peak_A, total_A, sum_AD, weights)
+            build.multiply(weights, from_run, sum_AD, sum_AD)
+        return sum_AD / total_A[:, None], peak_A + np.log(total_A)
+
+    def _empty_operand(self, rows: int, values: int) -> Operand:
+        return self._empty(rows, values // 4 + 2)
+
+    def _packed(self, weight: Weight, pieces: Callable[[np.ndarray], Iterator[np.ndarray]]) -> packed.Packed:
+        """Made once. The pieces, one below another, are the transpose of what operands are multiplied by."""
+        if (form := f"{self._build.__name__.rpartition('_')[2]}{pieces.__name__}") not in weight.derived:
+
+            def pack() -> Iterator[Floats]:
+                for piece in map(widen, pieces(weight.map())):
+                    self._build.pack(piece, words := self._empty(len(piece), piece.shape[1] // 4 + 1))
+                    yield words
+
+            weight.derived[form] = packed.in_file(weight, form, pack) if self._shared else packed.in_memory(pack)
+        return weight.derived[form]
+
+    @staticmethod
+    def _rows(stored: np.ndarray) -> Iterator[np.ndarray]:
+        return _runs(stored, BLOCK)
+
+    @staticmethod
+    def _columns(stored: np.ndarray) -> Iterator[np.ndarray]:
+        return (np.ascontiguousarray(run.T).T for run in _runs(stored.T, BLOCK))
+
+    @staticmethod
+    def _rows_in_runs(stored: np.ndarray) -> Iterator[np.ndarray]:
+        return (np.pad(run, ((0, _RUN - len(run)), (0, 0))) for run in _runs(stored))
+
+    @staticmethod
+    def _columns_in_runs(stored: np.ndarray) -> Iterator[np.ndarray]:
+        return (run.T for run in Int8._rows_in_runs(stored))
+
+
+def _runs(matrix: np.ndarray, rows: int = _RUN) -> Iterator[np.ndarray]:
+    return (matrix[first : first + rows] for first in range(0, len(matrix), rows))

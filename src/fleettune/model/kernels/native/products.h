@@ -1,0 +1,166 @@
+/* The kernels that round to int8 and multiply. `portable.py` says what each computes. */
+#pragma once
+
+#include "int8.h"
+
+#define THIN 32 /* a thin matrix's columns are padded to a multiple of this */
+
+KERNEL(operand) {
+    const Matrix x = arguments[0], out = arguments[1];
+    REQUIRE(is_operand(out, x.rows, x.columns));
+    SCRATCH(spare, 1, x.columns);
+    for (Index i = 0; i < x.rows; i++) rotate_and_round(row(x, i), x.columns, TOP, row(out, i), spare.values);
+    return NULL;
+}
+
+/* Python knows nothing of lanes, so it holds panels with a row for each column. */
+INLINE Matrix as_panels(Matrix m) { return (Matrix){m.values, m.rows / LANES, m.columns * LANES, m.columns * LANES}; }
+
+KERNEL(pack) {
+    const Matrix m = arguments[0], out = arguments[1];
+    REQUIRE(m.columns % BLOCK == 0 && out.rows % BLOCK == 0 && out.rows >= m.rows && out.columns == m.columns / 4 + 1);
+    return pack_panels(m, as_panels(out));
+}
+
+KERNEL(multiply) {
+    const Matrix x = arguments[0], packed = arguments[1], start = arguments[2], out = arguments[3];
+    REQUIRE(x.columns > 2 && out.columns % BLOCK == 0 && out.rows == x.rows && (!start.values || alike(start, out)));
+    REQUIRE(has_shape(packed, out.columns, depth_of(x) + 1));
+    add_products(&(Product){x, as_panels(packed)}, 1, start, out);
+    return NULL;
+}
+
+KERNEL(multiply_adapted) {
+    const Matrix x = arguments[0], packed = arguments[1], down = arguments[2], up = arguments[3], start = arguments[4];
+    const Matrix thin = arguments[5], out = arguments[6];
+    const Index rank = rounded_up(down.rows, THIN), outputs = out.columns;
+    REQUIRE(rank > 0 && is_operand(x, thin.rows, down.columns) && thin.columns == rank && outputs % BLOCK == 0);
+    REQUIRE(!out.values || (has_shape(packed, outputs, depth_of(x) + 1) && has_shape(up, down.rows, outputs)));
+    REQUIRE(!out.values || (out.rows == x.rows && (!start.values || alike(start, out))));
+    /* A matrix that stays in the cache meets a few rows at a time, and a larger one is read as seldom as may be. */
+    const Index most = packed.rows * packed.columns <= 1 << 16 ? 48 : 512, blocks = x.rows / most + 1;
+    const Index height = rounded_up(x.rows / blocks + 1, HEIGHT);
+    SCRATCH(down_panels, rank / LANES, (depth_of(x) + 1) * LANES);
+    SCRATCH(up_rounded, down.rows, outputs / 4 + 2);
+    SCRATCH(up_panels, outputs / LANES, (rank / 4 + 1) * LANES);
+    SCRATCH(weights, height, rank / 4 + 2);
+    SCRATCH(spare, 2, rank);
+    REQUIRE(pack_panels(down, down_panels) == NULL);
+    for (Index i = 0; i < down.rows; i++) round_row(out.values ? row(up, i) : NULL, outputs, 127, row(up_rounded, i));
+    interleave(up_rounded, up_panels, row(spare, 0));
+    for (Index i = 0; i < x.rows; i += height) {
+        const Product products[] = {{rows_of(x, i, height), as_panels(packed)}, {weights, up_panels}};
+        add_products(&(Product){products[0].operand, down_panels}, 1, NONE, rows_of(thin, i, height));
+        if (!out.values) continue;
+        round_weights(rows_of(thin, i, height), row(spare, 0), weights, row(spare, 1));
+        add_products(products, 2, rows_of(start, i, height), rows_of(out, i, height));
+    }
+    return NULL;
+}
+
+/* Positions differ much in the size of their gradients, so only a run of them shares a scale. */
+KERNEL(sum_outer) {
+    enum { RUN = 128 };
+    const Matrix thin = arguments[0], x = arguments[1], out = arguments[2];
+    REQUIRE(thin.rows > 0 && is_operand(x, thin.rows, out.columns) && thin.columns % THIN == 0 &&
+            out.rows <= thin.columns);
+    SCRATCH(turned, thin.columns, RUN);
+    SCRATCH(weights, out.rows, RUN / 4 + 2);
+    SCRATCH(panels, out.columns / LANES, (RUN / 4 + 1) * LANES);
+    float scales[RUN], spare[RUN];
+    for (Index first = 0; first < x.rows; first += RUN) {
+        const Index count = rounded_up(LESSER(RUN, x.rows - first), LANES);
+        weights.columns = count / 4 + 2, panels.columns = (count / 4 + 1) * LANES;
+        for (Index i = 0; i < count; i += LANES) transpose(rows_of(thin, first + i, LANES), turned.values + i, RUN);
+        interleave(rows_of(x, first, RUN), panels, scales);
+        round_weights((Matrix){turned.values, out.rows, count, RUN}, scales, weights, spare);
+        add_products(&(Product){weights, panels}, 1, first ? out : NONE, out);
+    }
+    rotate(out.values, out.values, out.rows * out.columns, true);
+    return NULL;
+}
+
+/* The activation is x * sigmoid(linear * x + cubic * x³). Each gate and its up are saved as a pair of bfloat16. */
+KERNEL(gate) {
+    const Matrix gates = arguments[0], ups = arguments[1], saved = arguments[4], out = arguments[5];
+    const float linear = *arguments[2].values, cubic = *arguments[3].values;
+    REQUIRE(alike(gates, ups) && alike(gates, saved) && is_operand(out, gates.rows, gates.columns));
+    SCRATCH(product, 1, gates.columns);
+    for (Index i = 0; i < gates.rows; i++) {
+        EACH(j, gates.columns) {
+            const float x = row(gates, i)[j], up = row(ups, i)[j];
+            row(saved, i)[j] = float_of(((bits_of(x) + 0x8000) & 0xFFFF0000) | (bits_of(up) + 0x8000) >> 16);
+            product.values[j] = x * up / (1 + exponential(-x * (linear + cubic * x * x)));
+        }
+        rotate_and_round(product.values, product.columns, TOP, row(out, i), product.values);
+    }
+    return NULL;
+}
+
+KERNEL(gate_gradient) {
+    const Matrix saved = arguments[0], gradient = arguments[1], *outs = &arguments[4];
+    const float linear = *arguments[2].values, cubic = *arguments[3].values;
+    REQUIRE(alike(saved, gradient) && is_operand(outs[0], saved.rows, saved.columns) && alike(outs[0], outs[1]));
+    SCRATCH(slopes, 2, saved.columns);
+    for (Index i = 0; i < saved.rows; i++) {
+        EACH(j, saved.columns) {
+            const uint32_t pair = bits_of(row(saved, i)[j]);
+            const float x = float_of(pair & 0xFFFF0000), up = float_of(pair << 16);
+            const float sigmoid = 1 / (1 + exponential(-x * (linear + cubic * x * x))),
+                        g = row(gradient, i)[j] * sigmoid;
+            row(slopes, 0)[j] = g * up * (1 + x * (1 - sigmoid) * (linear + 3 * cubic * x * x));
+            row(slopes, 1)[j] = g * x;
+        }
+        UNROLLED(k, 2) rotate_and_round(row(slopes, k), saved.columns, TOP, row(outs[k], i), row(slopes, k));
+    }
+    return NULL;
+}
+
+/* A row as a safetensors file stores it: in float32, or else in float16 if `is_half`, or else in bfloat16. */
+INLINE void widen(const char *stored, Index size, bool is_half, float *to, Index count) {
+    if (size == 4) return (void)memcpy(to, stored, 4 * count);
+    EACH(j, count) {
+        uint16_t x;
+        memcpy(&x, stored + 2 * j, 2);
+        const float half = float_of((uint32_t)(x & 0x8000) << 16 | (x & 0x7FFF) << 13) * 0x1p112f;
+        to[j] = is_half ? half : float_of((uint32_t)x << 16);
+    }
+}
+
+/* One run of words in a softmax that goes on over many: updates each position's peak, total and sum of rows, and
+   gives the run's weights as an operand. The device subtracts its label's row from the mean, and once the model is
+   sure, little is left but that row's rounding. So each likely word is taken out, and added to the sum in float32. */
+KERNEL(softmax_run) {
+    const Matrix logits = arguments[0], hidden = arguments[1], stored = arguments[2];
+    const Matrix peaks = arguments[5], totals = arguments[6], sums = arguments[7], out = arguments[8];
+    const Index words = *arguments[3].values, width = hidden.columns;
+    REQUIRE(0 < words && words <= logits.columns && width > 0 && is_operand(out, logits.rows, logits.columns));
+    REQUIRE(hidden.rows == logits.rows && alike(hidden, sums) && has_shape(peaks, 1, sums.rows) &&
+            alike(peaks, totals));
+    REQUIRE(stored.columns == 2 * words * width || stored.columns == 4 * words * width);
+    SCRATCH(exact, 1, width);
+    for (Index i = 0; i < logits.rows; i++) {
+        float *weights = row(logits, i), *sum = row(sums, i), best = -INFINITY, total = 0;
+#pragma omp simd reduction(max : best)
+        for (Index j = 0; j < words; j++) best = GREATER(weights[j], best);
+        const float peak = GREATER(best, peaks.values[i]), shrink = exponential(peaks.values[i] - peak);
+        if (peak != peaks.values[i])
+            EACH(j, width) sum[j] *= shrink;
+#pragma omp simd reduction(+ : total)
+        for (Index j = 0; j < words; j++) total += weights[j] = exponential(weights[j] - peak);
+        memset(weights + words, 0, 4 * (logits.columns - words));
+        const float likely = (total += shrink * totals.values[i]) / 32;
+        for (Index j = exponential(best - peak) > likely ? 0 : words; j < words; j++) {
+            if (j % BLOCK == 0 && peak_of(weights + j, BLOCK) <= likely) j += BLOCK - 1;
+            if (!(weights[j] > likely)) continue;
+            const Index row_bytes = stored.columns / words;
+            widen((char *)stored.values + j * row_bytes, row_bytes / width, *arguments[4].values, exact.values, width);
+            const float weight = exponential(dot(exact.values, row(hidden, i), width) - peak);
+            EACH(k, width) sum[k] += weight * exact.values[k];
+            total += weight - weights[j], weights[j] = 0;
+        }
+        peaks.values[i] = peak, totals.values[i] = total;
+        rotate_and_round(weights, logits.columns, TOP, row(out, i), weights);
+    }
+    return NULL;
+}

@@ -1,0 +1,72 @@
+/* The rotation that spreads an outlier over a block of 64 values, and the wire's codec, which rounds such blocks. */
+#pragma once
+
+#include "matrix.h"
+
+#define BLOCK 64
+#define SIGN(j) (0x9E3779B97F4A7C15 >> (j)&1 ? -0.125f : 0.125f)
+#define SIGNS_4(j) SIGN(j), SIGN(j + 1), SIGN(j + 2), SIGN(j + 3)
+#define SIGNS_16(j) SIGNS_4(j), SIGNS_4(j + 4), SIGNS_4(j + 8), SIGNS_4(j + 12)
+static const float SIGNS[BLOCK] = {SIGNS_16(0), SIGNS_16(16), SIGNS_16(32), SIGNS_16(48)};
+
+/* Signs and then Hadamard's matrix, or back. Every round sets the sums of the two halves between their differences. */
+INLINE void rotate(const float *from, float *to, Index count, bool back) {
+    enum { COUNT = BLOCK / LANES };
+    const Vector *signs = (const Vector *)SIGNS;
+    for (Index j = 0; j < count; j += BLOCK) {
+        Vector block[COUNT], next[COUNT];
+        UNROLLED(v, COUNT) block[v] = ((const Vector *)(from + j))[v];
+        if (!back)
+            UNROLLED(v, COUNT) block[v] *= signs[v];
+        UNROLLED(round, __builtin_ctz(BLOCK)) {
+            UNROLLED(v, COUNT / 2) {
+                const Vector first = block[v], second = block[v + COUNT / 2];
+                next[2 * v] = SHUFFLE(first + second, first - second, ZIP(0));
+                next[2 * v + 1] = SHUFFLE(first + second, first - second, ZIP(LANES / 2));
+            }
+            UNROLLED(v, COUNT) block[v] = next[v];
+        }
+        if (back)
+            UNROLLED(v, COUNT) block[v] *= signs[v];
+        UNROLLED(v, COUNT) {
+            ((Vector *)(to + j))[v] = block[v];
+        }
+    }
+}
+
+KERNEL(encode_blocks) {
+    const Matrix blocks = arguments[0], data = arguments[2];
+    const int bits = *arguments[1].values;
+    REQUIRE(blocks.columns == BLOCK && (bits == 4 || bits == 8) && data.columns == blocks.rows * (2 + 8 * bits));
+    int8_t *next = (int8_t *)data.values + 2 * blocks.rows, levels[BLOCK];
+    for (Index i = 0; i < blocks.rows; i++, next += 8 * bits) {
+        float block[BLOCK];
+        rotate(row(blocks, i), block, BLOCK, false);
+        const uint16_t scale = (bits_of(peak_of(block, BLOCK) / ((1 << (bits - 1)) - 1)) + 0xFFFF) >> 16;
+        const float inverse = 1 / float_of((uint32_t)scale << 16);
+        EACH(j, BLOCK) levels[j] = (int8_t)bits_of(block[j] * inverse + ROUNDER);
+        if (bits == 8) memcpy(next, levels, BLOCK);
+        for (int j = 0; j < BLOCK / 2 && bits == 4; j++) next[j] = (levels[j] & 15) | levels[BLOCK / 2 + j] * 16;
+        memcpy((char *)data.values + 2 * i, &scale, 2);
+    }
+    return NULL;
+}
+
+KERNEL(decode_blocks) {
+    const Matrix data = arguments[0], blocks = arguments[2];
+    const int bits = *arguments[1].values;
+    REQUIRE(blocks.columns == BLOCK && (bits == 4 || bits == 8) && data.columns == blocks.rows * (2 + 8 * bits));
+    const int8_t *next = (const int8_t *)data.values + 2 * blocks.rows;
+    for (Index i = 0; i < blocks.rows; i++, next += 8 * bits) {
+        uint16_t scale;
+        int8_t halves[BLOCK];
+        float block[BLOCK];
+        memcpy(&scale, (char *)data.values + 2 * i, 2);
+        for (int j = 0; j < BLOCK / 2 && bits == 4; j++)
+            halves[j] = (int8_t)(next[j] * 16) >> 4, halves[BLOCK / 2 + j] = next[j] >> 4;
+        const int8_t *levels = bits == 8 ? next : halves;
+        EACH(j, BLOCK) block[j] = levels[j] * float_of((uint32_t)scale << 16);
+        rotate(block, row(blocks, i), BLOCK, true);
+    }
+    return NULL;
+}
