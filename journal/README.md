@@ -21,7 +21,8 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [Slow nights](slow-nights.md): why real links cost learning, and four cures.
 - [The fingerprint](fingerprint.md): 1 KB that tells tasks apart, and depots not.
 - [Clustering](clustering.md): how many clusters there are.
-- [Scoring](scoring.md): making the references hard to beat.
+- [Scoring](scoring.md): the first measure, gain.
+- [Data efficiency](data-efficiency.md): tasks that are not solved, and references that are hard to beat.
 - [The small model](small-model.md): its text and its training.
 - [A real model](real-model.md): what broke with SmolLM2, and what the codec costs there.
 

@@ -1,5 +1,7 @@
 # Scoring a run
 
+[Data efficiency](data-efficiency.md) has replaced gain. What this page says of drift still holds.
+
 **The problem.** The gain is (blind - ours) / (blind - central), so a weak *central* flatters us. The measure fixes rank,
 batch, passes and three rates, and leaves three things open: LoRA's alpha, which task a drifting device's lines belong to, and
 the cost.
