@@ -20,7 +20,7 @@ from fleettune.cli import main
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import export_peft
-from fleettune.model.tokens import Encoder
+from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
 
 OPPOSITES = {"up": "down", "hot": "cold", "old": "new", "day": "night"}
 FILLER = ["the", "a", "very", "quite", "is", "was", "so", "now"]
@@ -131,7 +131,7 @@ def test_a_night_that_learns_from_a_quarter_of_its_examples_has_that_efficiency(
     options = "--devices 3 --examples 300 --tasks route --instruction none --heldout 100"
     assert CliRunner().invoke(main, ["workload", str(workload), *options.split()]).exit_code == 0
     base = BaseModel(SMALL_MODEL)
-    references = References(workload, base, pooled.Method(), tmp_path / "other cache", print)
+    references = References(workload, base, DEFAULT_LIMIT, pooled.Method(), tmp_path / "other cache", print)
     quarter, total = references.point("route", 2), references.examples("route")
     devices = {f"k0000{row}": {"cluster": home, "examples_merged": total // 3} for row, home in enumerate("aab")}
     export_peft(pooled.new_adapter(base.config, pooled.Method()), base.config, run / "adapters/night-1/a")

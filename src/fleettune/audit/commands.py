@@ -73,6 +73,7 @@ def score(
 @click.command()
 @click.argument("workload", type=click.Path(path_type=Path))
 @click.option("--model", type=click.Path(path_type=Path), help="A model's folder.  [default: the small model]")
+@click.option("--token-limit", type=click.IntRange(min=2), default=192, show_default=True)
 @click.option("--rank", type=click.IntRange(min=1), default=32, show_default=True)
 @click.option("--task", "tasks", multiple=True, help="[default: each in turn]")
 @click.option(
@@ -84,6 +85,7 @@ def score(
 def references(
     workload: Path,
     model: Path | None,
+    token_limit: int,
     rank: int,
     tasks: tuple[str, ...],
     halvings: tuple[int, ...],
@@ -102,7 +104,7 @@ def references(
 
     if not set(rates) <= set(RATES):
         raise UserError(f"Choose each --rate from {', '.join(map(str, RATES))}.")
-    kept = references_for(workload, BaseModel(model or SMALL_MODEL), rank)
+    kept = references_for(workload, BaseModel(model or SMALL_MODEL), token_limit, rank)
     if not set(tasks) <= kept.heldout.keys():
         raise UserError(f"Choose each --task from {', '.join(kept.heldout)}.")
     for task, halving in product(tasks or kept.heldout, halvings or range(FIRST_HALVINGS, -1, -1)):
@@ -116,10 +118,11 @@ def _references_for(optimizer: str, cache: Path | None) -> Any:
     from fleettune.audit.pooled import Method
     from fleettune.audit.references import References, default_cache
 
-    say = partial(click.echo, err=True)
-    return lambda workload, base, rank: References(
-        workload, base, Method(rank, optimizer), cache or default_cache(), say
-    )
+    def references_for(workload: Path, base: Any, token_limit: int, rank: int) -> References:
+        say = partial(click.echo, err=True)
+        return References(workload, base, token_limit, Method(rank, optimizer), cache or default_cache(), say)
+
+    return references_for
 
 
 @click.command(context_settings={"show_default": True})

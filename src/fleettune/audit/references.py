@@ -45,10 +45,16 @@ def default_cache() -> Path:
 
 class References:
     def __init__(
-        self, workload: Path, base: BaseModel, method: pooled.Method, cache: Path, say: Callable[[str], None]
+        self,
+        workload: Path,
+        base: BaseModel,
+        token_limit: int,
+        method: pooled.Method,
+        cache: Path,
+        say: Callable[[str], None],
     ) -> None:
         self._base, self.method, self._say = base, method, say
-        self._encoder = Encoder(base.folder)
+        self._encoder = Encoder(base.folder, token_limit)
         self.truth = Truth(workload, self._encoder)
         self._pools: dict[str, Corpus] = {}
         model = [
@@ -58,7 +64,7 @@ class References:
         ]
         heldout = [workload / "heldout" / f"{task}.jsonl" for task in self.truth.heldout]
         files = [*model, workload / "truth.csv", *heldout, *map(self.truth.file, self.truth.days)]
-        self._folder = cache / _digest(repr((method, self._encoder.limit)), files)
+        self._folder = cache / _digest(repr((method, token_limit)), files)
 
     @cached_property
     def heldout(self) -> dict[str, Corpus]:

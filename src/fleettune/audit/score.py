@@ -15,6 +15,7 @@ from fleettune.errors import UserError
 from fleettune.model.arrays import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
+from fleettune.model.tokens import DEFAULT_LIMIT
 
 Nights = Mapping[int, Mapping[str, Any]]
 """Each night's devices, from `report.json`."""
@@ -24,7 +25,7 @@ def score_run(
     run: Path,
     workload: Path | None,
     night: int | None,
-    references_for: Callable[[Path, BaseModel, int], References],
+    references_for: Callable[[Path, BaseModel, int, int], References],
     losses_only: bool = False,
 ) -> dict[str, Any]:
     """Scores every night of the run, or only the one named, and leaves the result in the run's score.json."""
@@ -40,7 +41,7 @@ def score_run(
     base = BaseModel(run / "base")
     any_adapter = next(run.glob("adapters/night-*/*/adapter_config.json"), None)
     rank = json.loads(any_adapter.read_bytes())["r"] if any_adapter else pooled.Method().rank
-    references = references_for(workload or Path(report["workload"]), base, rank)
+    references = references_for(workload or Path(report["workload"]), base, _token_limit(run), rank)
     scores = [{"night": n, "tasks": _score_night(run, base, references, nights, n, losses_only)} for n in chosen]
     result = {"rank": rank, "optimizer": references.method.optimizer, "nights": scores}
     (run / "score.json").write_text(json.dumps(result, indent=2) + "\n")
@@ -91,6 +92,11 @@ def _score_night(
                 "references": [point._asdict() for point in curve],
             }
     return scores
+
+
+def _token_limit(run: Path) -> int:
+    path = run / "emulation.json"
+    return json.loads(path.read_bytes())["settings"]["token_limit"] if path.exists() else DEFAULT_LIMIT
 
 
 def _adapter(folder: Path, base: BaseModel) -> Adapter:
