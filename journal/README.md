@@ -57,3 +57,4 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Operating](operating.md): restarts, restores and monitors.
 - [The console](console.md): one way to draw, for the report and the dashboard.
+- [Libraries](libraries.md): HTTP/2, charts and the supervisor, each measured beside the libraries that could replace it.

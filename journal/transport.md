@@ -28,7 +28,7 @@ prefix, flow control and the status trailer. HTTP/2 itself is the library's. It 
 which is all that a device makes. In return a device's install loses grpcio, a device can be forked at any moment, and the
 emulator lost its rationing of connections and its thread-stack tricks.
 
-`h2` was later replaced too, by framing of our own: see [around the step](around-the-step.md).
+`h2` was later replaced too, by framing of our own: see [the libraries, measured side by side](libraries.md).
 
 **A wrong guess.** The study before the design measured transport on the server, where gRPC is cheap, and took a call to
 cost 0.34 ms. The cost was on the other side, and it shows only when hundreds of clients each wake rarely.
