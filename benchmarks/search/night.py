@@ -18,8 +18,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory
-from fleettune.model.kernels.interface import Norm
-from fleettune.model.kernels.portable import rms_norm, rms_norm_gradient
+from fleettune.model.kernels.portable import Norm
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
 
@@ -41,6 +40,9 @@ class Options:
     inner: str = "muon"  # adam | rowcol | muon | shampoo
     rate: float = 0.004
     a_rate: float = 1.0
+    qk_rate: float = 1.0
+    warm: float = 0.0  # of the night
+    refresh: int = 20
     beta: float = 0.8
     columns: int = 1
     power: float = 0.5
@@ -101,7 +103,7 @@ class Inner:
                 whole = lambda x: x.transpose(0, 2, 1, 3).reshape(self.layers, 32, -1)  # noqa: E731
                 unit = blocks(g / (np.sqrt((g * g).mean((1, 2), keepdims=True)) + 1e-20))
                 self.grams[i] += blend * (np.ascontiguousarray(unit.mT) @ unit / 32 - self.grams[i])
-                if self.count % 20 == 0 or self.count == 8:
+                if self.count % o.refresh == 0 or self.count == 8:
                     values, vectors = np.linalg.eigh(self.grams[i])
                     self.roots[i] = (vectors * (np.abs(values) + 0.01)[..., None, :] ** (-o.power / 2)) @ vectors.mT
                 if (root := self.roots[i]) is not None:
@@ -114,7 +116,7 @@ class Inner:
                 m = orthogonal(m * scale) * scale
             else:
                 m = orthogonal(m)
-            p -= m * (rate * (1 if i % 2 else o.a_rate) / (np.sqrt((m * m).mean((1, 2), keepdims=True)) + 1e-20))
+            p -= m * (rate * (1 if i % 2 else o.a_rate) * (o.qk_rate if i < 4 else 1) / (np.sqrt((m * m).mean((1, 2), keepdims=True)) + 1e-20))
 
 
 def orthogonal(m):
@@ -128,14 +130,14 @@ def passes(stack, first, hidden, batch, backward=True):
     for layer in layers:
         hidden, graph = layer.forward(hidden, batch.layout)
         graphs.append(graph)
-    normed = rms_norm(hidden, norm)
+    normed = run.normalize(hidden, norm)
     mean_row, log_sum_exp = run.predict(base.head, normed)
     labels = base.head.rows(batch.labels_A)
     if not backward:
         return float((log_sum_exp - np.vecdot(normed, labels)).sum())
-    flowing = rms_norm_gradient(hidden, norm, (mean_row - labels) / np.float32(len(labels)))
+    flowing = run.normalize_gradient(hidden, norm, (mean_row - labels) / np.float32(len(labels)))
     gradient = np.zeros_like(stack.parameters)
-    into = stack._as_factors(gradient)
+    into = stack.as_factors(gradient)
     for layer in reversed(layers):
         flowing = layer.backward(graphs.pop(), flowing, into)
     return flowing, gradient
@@ -152,7 +154,7 @@ def whole_stack(version, first=0):
 
 
 def schedule(progress):
-    return o.final + (1 - o.final) * min(1, (1 - min(progress, 1)) / (1 - o.flat))
+    return o.final + (1 - o.final) * min(1, (1 - min(progress, 1)) / (1 - o.flat), (progress + 1e-9) / (o.warm + 1e-9))
 
 
 def gauged(version):
@@ -195,7 +197,7 @@ class Replica:
         self.inner.step(total, o.rate * share * min(1, self.count / 10))
 
     def store(self, shared, own):
-        now, start = self.stack._trained, self.stack._as_factors(self.start)
+        now, start = self.stack._trained, self.stack.as_factors(self.start)
         for key in now:
             shared[key] += product(now[key]) - product(start[key])
         for change in self.finished:
@@ -205,7 +207,7 @@ class Replica:
 
     def adopt(self, version, balanced):
         self.version, self.start = version, np.empty_like(self.start)
-        start, stored = self.stack._as_factors(self.start), self.stack._as_factors(self.stored)
+        start, stored = self.stack.as_factors(self.start), self.stack.as_factors(self.stored)
         for key, (a, b) in stored.items():
             new = balanced[key]
             left, _, right = np.linalg.svd(a @ new.a_RI.T + b @ new.b_RO.T)

@@ -36,6 +36,21 @@ def code(folder):
     return draw, draw(np.random.default_rng(0), 3000, held)
 
 
+def workload(folder):
+    """One task of a workload, as `np.savez` of its padded `ids`, `lengths` and `answers`. The first 4,000 are held out."""
+    saved = np.load(folder / "workload.npz")
+    ids, lengths, answers = saved["ids"], saved["lengths"], saved["answers"]
+
+    def example(row):
+        return ids[row, : lengths[row]].astype(np.int64), int(answers[row])
+
+    def draw(rng, count):
+        first = rng.integers(4000, len(ids) - count)  # neighbours are of one device
+        return [example(row) for row in range(first, first + count)]
+
+    return draw, [example(row) for row in range(4000)]
+
+
 if __name__ == "__main__":
     paths = sorted(Path(sysconfig.get_path("purelib")).glob("**/*.py"))
     random.Random(0).shuffle(paths)

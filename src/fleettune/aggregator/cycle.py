@@ -1,18 +1,11 @@
-"""Two decisions of an aggregator: who owns a cluster, and when its cycle is over."""
+"""An aggregator's decisions: who owns a cluster, when its cycle is over, and how many replicas share its work."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
-from typing import NamedTuple
 
-from fleettune.store.ledger.state import Saved, State
+from fleettune.store.ledger.state import Saved, SavedReplica, State
 
-STRAGGLER_WAIT_S = 1.0
-
-
-class Cut(NamedTuple):
-    through: float
-    """The deadline of the cycle that ends here."""
-    why: str
+LEAST_GRACE_S = 0.3
 
 
 def heirs(state: State, aggregators: Sequence[str]) -> dict[str, str]:
@@ -28,28 +21,30 @@ def heirs(state: State, aggregators: Sequence[str]) -> dict[str, str]:
     return owners
 
 
-def end_of_cycle(
-    state: State, name: str, summed: Collection[Saved], arriving: Collection[str], now: float
-) -> Cut | None:
-    """Whether to publish what has been summed. A cycle waits briefly for legs that are due, never for slow ones."""
+def end_of_cycle(state: State, name: str, summed: Collection[Saved], now: float) -> str | None:
+    """Why to publish what has been summed, or None. It waits briefly for busy replicas, and never for a device."""
     if not summed:
         return None
-    cluster = state.clusters[name]
     if not state.round.open:
-        return Cut(cluster.merged_through, "the round has closed")
-    grace_s = max(0.5, 2 * cluster.step_s, cluster.cycle_s / 10)
-    live = [
-        leg
-        for leg in state.legs.values()
-        if leg.seating.cluster == name
-        and now < leg.ends + grace_s + (cluster.cycle_s if leg.seating.device in arriving else 0)
-    ]
-    unmerged = [saved.leg.due for saved in summed if saved.leg.due > cluster.merged_through]
-    if not (deadline := min(unmerged, default=cluster.cycle_ends)):
-        gathering_s = max(STRAGGLER_WAIT_S, cluster.cycle_s / 4 if live else 0)
-        if now < min(saved.saved_at for saved in summed) + gathering_s:
-            return None
-        return Cut(cluster.merged_through, "late updates have no cycle to join")
-    if (live and now < deadline) or any(cluster.merged_through < leg.due == leg.ends <= deadline for leg in live):
+        return "the round has closed"
+    cluster, legs = state.clusters[name], [leg for leg in state.legs.values() if leg.seating.cluster == name]
+    if not legs:
+        return "no leg is running"
+    if now < cluster.cycle_ends:
         return None
-    return Cut(deadline, "no leg of the cycle is awaited")
+    if now > cluster.cycle_ends + max(LEAST_GRACE_S, cluster.cycle_s / 4):
+        return "the cycle's time is up"
+    began = cluster.cycle_ends - cluster.cycle_s / 2
+    busy = {leg.seating.server for leg in legs if leg.seated_at < began < leg.ends and not leg.seating.is_slow}
+    stored = {saved.update.server for saved in summed if isinstance(saved, SavedReplica)}
+    return "every replica has stored its update" if stored and busy <= stored else None
+
+
+def replicas_at_work(state: State, name: str) -> float:
+    """How many equally busy servers the cluster's legs amount to. One that has only a few counts for little."""
+    loads: defaultdict[str, float] = defaultdict(float)
+    for leg in state.legs.values():
+        if leg.seating.cluster == name:
+            loads[leg.seating.server] += leg.seating.duty
+    squares = sum(load**2 for load in loads.values())
+    return sum(loads.values()) ** 2 / squares if squares else 1.0

@@ -9,7 +9,8 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 
-from fleettune.aggregator.halves import Halves, Shelf, in_turn, unpack_halves
+from fleettune.aggregator.updates import UpdateCache, in_turn, unpack_device_update
+from fleettune.model.adapter import Adapter
 from fleettune.model.probe import probe
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
@@ -33,10 +34,10 @@ DEPOT_SHARE = 0.75
 
 
 class Intake:
-    def __init__(self, context: Context, ledger: Ledger, shelf: Shelf, slots: int) -> None:
+    def __init__(self, context: Context, ledger: Ledger, cache: UpdateCache, slots: int) -> None:
         self._context = context
         self._ledger = ledger
-        self._shelf = shelf
+        self._cache = cache
         self._slots = asyncio.Semaphore(slots)
         self._readers = asyncio.Semaphore(READERS_A_SLOT * slots)
         self._readers_a_depot = int(DEPOT_SHARE * READERS_A_SLOT * slots)
@@ -105,19 +106,17 @@ class Intake:
             raise Refused(Reason.STEP_MISMATCH, f"the device took {request.steps} steps and the server {receipt.steps}")
         if len(request.bookmark) > MAX_BOOKMARK_BYTES:
             raise Refused(Reason.MALFORMED, f"a bookmark has at most {MAX_BOOKMARK_BYTES} bytes")
-        blobs = self._context.store.blobs
-        server_half = await blobs.get(receipt.server_half)
-        halves, checksum = await in_turn(self._check, leg, request.factors, server_half)
-        key = await blobs.put(str(Label(HALF, leg.number)), request.factors)
-        self._shelf.put(key, halves)
+        change, checksum = await in_turn(self._check, leg, request.factors)
+        key = await self._context.store.blobs.put(str(Label(HALF, leg.number)), request.factors)
+        self._cache.put(key, change)
         work = records.Work(receipt.steps, receipt.examples, receipt.tokens, receipt.answer_tokens, receipt.seconds)
         loss = request.loss if math.isfinite(request.loss) else 0.0
-        return records.Update(leg.number, key, receipt.server_half, work, loss, checksum, request.bookmark)
+        return records.Update(leg.number, key, work, loss, checksum, request.bookmark)
 
-    def _check(self, leg: Leg, device_half: bytes, server_half: bytes) -> tuple[Halves, bytes]:
+    def _check(self, leg: Leg, factors: bytes) -> tuple[Adapter, bytes]:
         with refusing_bad_tensors():
-            halves = unpack_halves(self._context, leg.seating.plan, device_half, server_half)
-        return halves, probe(halves.device | halves.server).astype("<f4").tobytes()
+            change = unpack_device_update(self._context.base.config, leg.seating.plan, factors)
+        return change, probe(change).astype("<f4").tobytes()
 
 
 async def _to_the_end(deciding: Awaitable[Answer]) -> Answer:

@@ -5,40 +5,58 @@ Its sums are only a cache. Whenever the ledger disagrees with them, they are thr
 
 import asyncio
 import logging
-from collections.abc import Collection
-from dataclasses import asdict
+from dataclasses import asdict, dataclass, field
 
 import numpy as np
 
-from fleettune.aggregator.clipping import Work
-from fleettune.aggregator.cycle import Cut, end_of_cycle
-from fleettune.aggregator.halves import Shelf, in_turn
+from fleettune.aggregator.clipping import clipping
+from fleettune.aggregator.cycle import end_of_cycle, replicas_at_work
 from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.merge import Merge, Merged
+from fleettune.aggregator.updates import UpdateCache, in_turn
+from fleettune.model.adapter import Adapter
+from fleettune.model.recipe import leg_weight, outer_momentum
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
+from fleettune.store.heads import Head, announce_head
 from fleettune.store.labels import VERSION, Label
 from fleettune.store.ledger import records
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.rules import Rejected
-from fleettune.store.ledger.state import Saved, Version
+from fleettune.store.ledger.state import Saved, SavedReplica, Version
 from fleettune.store.versions import read_version
 
 log = logging.getLogger(__name__)
 
 MISSING_RETRY_S = 10
+ANNOUNCE_EVERY_S = 1.0
+REPLICAS_REMEMBERED = 0.7
+"""Of the last cycle's count. Legs can end before their replicas' last updates are summed."""
+
+
+@dataclass
+class Cycle:
+    parent: int
+    """The generation that it is merged into."""
+    replicas: float
+    rate: float
+    summed: dict[int, Saved] = field(default_factory=dict)
+    weights: dict[int, float] = field(default_factory=dict)
+    summed_until: float = 0.0
 
 
 class Owner:
-    def __init__(self, context: Context, ledger: Ledger, shelf: Shelf, intake: Intake, name: str, term: int) -> None:
+    def __init__(
+        self, context: Context, ledger: Ledger, cache: UpdateCache, intake: Intake, name: str, term: int
+    ) -> None:
         self._context = context
         self._ledger = ledger
-        self._shelf = shelf
+        self._cache = cache
         self._intake = intake
         self._name = name
         self._cluster = ledger.state.clusters[name]
         self._term = term
-        self._judge_again_at = 0.0
+        self._judge_again_at = self._announce_again_at = 0.0
         self._unreadable_until: dict[int, float] = {}
 
     async def run(self) -> None:
@@ -53,92 +71,102 @@ class Owner:
     async def _merge_from(self, head: Version) -> None:
         """Publishes version after version, until the head is one that this owner did not make."""
         ledger, merge = self._ledger, await self._load(head)
-        generation = head.generation
-        summed: dict[int, Saved] = {}
-        while self._cluster.head.generation == generation and self._cluster.term == self._term:
+        cycle, holds_until = Cycle(head.generation, 1.0, self._rate()), ledger.now()
+        while self._cluster.head.generation == cycle.parent and self._cluster.term == self._term:
             sequence = ledger.state.sequence
-            await self._sum_pending(merge, summed, generation)
-            if cut := self._judge(summed.values()):
-                if not await self._publish(merge, summed, generation, cut):
+            await self._announce(holds_until)
+            await self._sum_pending(merge, cycle)
+            if why := self._judge(cycle):
+                if not await self._publish(merge, cycle, why):
                     return
-                generation, summed = generation + 1, {}
+                holds_until, self._announce_again_at = cycle.summed_until, 0.0
+                cycle = Cycle(cycle.parent + 1, max(1.0, REPLICAS_REMEMBERED * cycle.replicas), self._rate())
             else:
                 await asyncio.sleep(0.005)
-                await ledger.changed(sequence, 0.05 if summed else 1.0)
+                await ledger.changed(sequence, 0.05 if cycle.summed else 1.0)
 
-    def _judge(self, summed: Collection[Saved]) -> Cut | None:
+    def _judge(self, cycle: Cycle) -> str | None:
         """It reads every leg, so it gets a twentieth of the time at most."""
         if (now := self._ledger.now()) < self._judge_again_at:
             return None
-        cut = end_of_cycle(self._ledger.state, self._name, summed, self._intake.arriving, now)
+        why = end_of_cycle(self._ledger.state, self._name, cycle.summed.values(), now)
         self._judge_again_at = now + 20 * (self._ledger.now() - now)
-        return cut
+        return why
+
+    def _rate(self) -> float:
+        progress = self._ledger.state.progress(self._name, self._ledger.now())
+        return self._context.recipe.rate(progress, self._cluster.earlier_nights + 1, self._context.base.config.width)
+
+    async def _announce(self, holds_until: float) -> None:
+        if (now := self._ledger.now()) >= self._announce_again_at and self._ledger.state.legs:
+            self._announce_again_at, cluster = now + ANNOUNCE_EVERY_S, self._cluster
+            head = Head(self._name, cluster.head, holds_until, cluster.cycle_ends, self._rate())
+            await announce_head(self._context.store, head)
 
     async def _load(self, head: Version) -> Merge:
-        config, recipe = self._context.base.config, self._context.recipe
-        return Merge(config, recipe, await read_version(self._context.store, config, recipe, head))
+        config = self._context.base.config
+        return Merge(config, await read_version(self._context.store, config, self._context.recipe, head))
 
-    async def _sum_pending(self, merge: Merge, summed: dict[int, Saved], generation: int) -> None:
+    async def _sum_pending(self, merge: Merge, cycle: Cycle) -> None:
         """Two passes, so that what was saved during the first is summed before the cycle is judged."""
         for _ in range(2):
-            now = self._ledger.now()
+            cycle.summed_until = now = self._ledger.now()
             waiting = [
                 saved
                 for saved in self._ledger.state.mergeable(self._cluster)
-                if saved.leg.number not in summed and self._unreadable_until.get(saved.leg.number, 0) < now
+                if saved.number not in cycle.summed and self._unreadable_until.get(saved.number, 0) < now
             ]
-            waiting.sort(key=self._shelf.has, reverse=True)
-            at_once = self._shelf.capacity
+            if any(isinstance(saved, SavedReplica) for saved in waiting) or (waiting and not cycle.summed):
+                cycle.replicas = max(cycle.replicas, replicas_at_work(self._ledger.state, self._name))
+            waiting.sort(key=self._cache.has, reverse=True)
+            at_once = self._cache.capacity
             with self._intake.giving_way(len(waiting)):
                 for first in range(0, len(waiting), at_once):
-                    await self._sum(merge, waiting[first : first + at_once], summed, generation)
+                    await self._sum(merge, waiting[first : first + at_once], cycle)
 
-    async def _sum(self, merge: Merge, updates: list[Saved], summed: dict[int, Saved], generation: int) -> None:
-        fetched = await asyncio.gather(*map(self._shelf.take, updates), return_exceptions=True)
+    async def _sum(self, merge: Merge, updates: list[Saved], cycle: Cycle) -> None:
+        fetched = await asyncio.gather(*map(self._cache.take, updates), return_exceptions=True)
         readable = []
-        for saved, halves in zip(updates, fetched, strict=True):
-            if isinstance(halves, BlobMissing):
-                log.warning("update %s cannot be read, and waits for a later version", saved.leg.update_id)
-                self._unreadable_until[saved.leg.number] = self._ledger.now() + MISSING_RETRY_S
-                continue
-            if isinstance(halves, BaseException):
-                raise halves
-            seating, missed = saved.leg.seating, max(generation - saved.leg.version.generation, 0)
-            rate = self._context.recipe.rate(seating.progress, night=1)
-            readable.append((saved, halves, Work(seating.device, saved.update.work.answer_tokens, missed, rate)))
+        for saved, change in zip(updates, fetched, strict=True):
+            if isinstance(change, BlobMissing):
+                log.warning("update u%d cannot be read, and waits for a later version", saved.number)
+                self._unreadable_until[saved.number] = self._ledger.now() + MISSING_RETRY_S
+            elif isinstance(change, BaseException):
+                raise change
+            else:
+                readable.append((saved, change))
 
         def add_all() -> None:
-            for _, halves, work in readable:
-                merge.add(*halves, work)
+            for saved, change in readable:
+                merge.add(change, weight := _weight(saved, change, merge.version, cycle))
+                cycle.summed[saved.number], cycle.weights[saved.number] = saved, weight
 
         await in_turn(add_all)
-        summed.update((saved.leg.number, saved) for saved, _, _ in readable)
 
-    async def _publish(self, merge: Merge, summed: dict[int, Saved], parent: int, cut: Cut) -> bool:
-        examples = sum(saved.update.work.examples for saved in summed.values())
-        merged = await asyncio.to_thread(merge.finish, examples / max(self._cluster.trained, examples))
-        blobs, label = self._context.store.blobs, str(Label(VERSION + self._name, parent + 1))
-        weights = await blobs.put(label, merged.version)
-        updates = dict(zip(summed, map(float, merged.weights), strict=True))
-        rank = self._context.recipe.version_rank
+    async def _publish(self, merge: Merge, cycle: Cycle, why: str) -> bool:
+        merged = await asyncio.to_thread(merge.finish, outer_momentum(cycle.replicas))
+        blobs, label = self._context.store.blobs, str(Label(VERSION + self._name, cycle.parent + 1))
+        weights, rank = await blobs.put(label, merged.version), self._context.recipe.version_rank
         verdict = await self._ledger.propose(
             records.Publish(
-                self._name,
-                self._term,
-                parent,
-                weights,
-                rank,
-                updates,
-                cut.through,
-                _arithmetic(merged),
-                float(merged.dropped),
+                self._name, self._term, cycle.parent, weights, rank, cycle.weights, _arithmetic(merged), merged.dropped
             )
         )
         if isinstance(verdict, Rejected):
             log.warning("cluster %s: a version was rejected: %s", self._name, verdict.why)
             return False
-        log.info("cluster %s: generation %d holds %d updates: %s", self._name, parent + 1, len(updates), cut.why)
+        log.info("cluster %s: generation %d holds %d updates: %s", self._name, cycle.parent + 1, len(cycle.summed), why)
         return True
+
+
+def _weight(saved: Saved, change: Adapter, version: Adapter, cycle: Cycle) -> float:
+    """Replicas are averaged. A leg that began at a higher rate than the present one counts for that much less."""
+    if isinstance(saved, SavedReplica):
+        return 1 / cycle.replicas
+    seating = saved.leg.seating
+    cooled = cycle.rate / max(seating.rate, cycle.rate)
+    clipped = clipping(change, version, seating.rate, saved.update.work.steps)
+    return leg_weight(seating.peers, cycle.replicas) * cooled * clipped
 
 
 def _arithmetic(merged: Merged) -> records.Arithmetic:

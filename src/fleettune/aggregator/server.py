@@ -6,14 +6,15 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.aggregator.cycle import heirs
-from fleettune.aggregator.halves import Shelf
 from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
 from fleettune.aggregator.sweep import sweep
+from fleettune.aggregator.updates import UpdateCache
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.heap import keep_freed_memory
+from fleettune.model.recipe import MOST_DEVICE_RANK
 from fleettune.store.context import Context, running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.compaction import compact
@@ -35,20 +36,20 @@ MAX_CONNECTIONS = 384
 async def run(context: Context, settings: Settings) -> None:
     keep_freed_memory()
     config = context.base.config
-    update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, Codec.EXACT)
-    # Updates for each slot: one as it travels, one as matrices, four on the shelf or being summed, eight halves read.
+    update_bytes = packed_size(config, range(config.layers), 2 * MOST_DEVICE_RANK, Codec.EXACT)
+    # Updates for each slot: one as it travels, one as matrices, four in the cache or being summed, eight halves read.
     slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (10 * update_bytes)))
     # A device's half is at most half of an update, and is a quarter of that size except under the exact codec.
     limits = Limits(update_bytes // 2 + 1024, 5 + update_bytes / 8 / SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     async with context.following_ledger() as ledger:
-        shelf = Shelf(context, 2 * slots)
-        intake = Intake(context, ledger, shelf, slots)
+        cache = UpdateCache(context, 2 * slots)
+        intake = Intake(context, ledger, cache, slots)
         async with (
             serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, intake.admit),
             running(
                 announce(context.store, context.member),
-                _own_clusters(context, ledger, peers, shelf, intake),
+                _own_clusters(context, ledger, peers, cache, intake),
                 _sweep_if_first(context, ledger, peers),
                 _compact_if_first(context, ledger, peers, settings),
             ),
@@ -57,7 +58,7 @@ async def run(context: Context, settings: Settings) -> None:
             await beat(context.store, context.member())
 
 
-async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, shelf: Shelf, intake: Intake) -> None:
+async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, cache: UpdateCache, intake: Intake) -> None:
     await asyncio.sleep(1.2 * BEAT_S)  # to hear who else is alive before judging anyone dead
     owning: dict[tuple[str, int], asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
@@ -76,7 +77,7 @@ async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, shelf: 
             for lost in owning.keys() - terms:
                 owning.pop(lost).cancel()
             for name, term in terms - owning.keys():
-                owning[name, term] = tasks.create_task(Owner(context, ledger, shelf, intake, name, term).run())
+                owning[name, term] = tasks.create_task(Owner(context, ledger, cache, intake, name, term).run())
             await asyncio.sleep(0.1)
 
 

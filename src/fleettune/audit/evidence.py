@@ -47,6 +47,13 @@ class Evidence:
         self.ledger = lines.Transcript.read(run / "ledger.jsonl")
         self.legs = {line.leg: line for line in self.ledger.of(lines.Leg)}
         self.updates = {line.update: line for line in self.ledger.of(lines.Update)}
+        self.replica_updates = {line.update: line for line in self.ledger.of(lines.ReplicaUpdate)}
+        self.all_updates: dict[str, lines.Update | lines.ReplicaUpdate] = {**self.updates, **self.replica_updates}
+        self.stored_steps: dict[int, list[tuple[lines.ReplicaUpdate, lines.LegSteps]]] = defaultdict(list)
+        """For each leg, where its steps of the server half are."""
+        for stored in self.ledger.of(lines.ReplicaUpdate):
+            for steps in stored.legs:
+                self.stored_steps[steps.leg].append((stored, steps))
         self.refusals = {line.update: line for line in self.ledger.of(lines.Refusal)}
         self.versions = {(line.cluster, line.version): line for line in self.ledger.of(lines.Version)}
         self.updates_of: dict[str, list[lines.Update]] = defaultdict(list)

@@ -13,7 +13,7 @@ from fleettune.audit import lines
 from fleettune.store.client import Store
 from fleettune.store.ledger import records, rules
 from fleettune.store.ledger.snapshots import oldest_first, starting_state
-from fleettune.store.ledger.state import Answer, Leg, State, Version
+from fleettune.store.ledger.state import Answer, Leg, SavedLeg, State, Version
 
 log = logging.getLogger(__name__)
 
@@ -118,7 +118,7 @@ def _saved(
     state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
 ) -> Iterator[lines.Update]:
     for name, cluster in state.clusters.items():
-        if (saved := cluster.pending.get(record.leg)) and saved.update is record:
+        if isinstance(saved := cluster.pending.get(record.leg), SavedLeg) and saved.update is record:
             seating, work = saved.leg.seating, saved.update.work
             yield lines.Update(
                 update=saved.leg.update_id,
@@ -153,6 +153,12 @@ def _happenings(
             yield lines.Sighting(device, kind, total, cluster, excuse, fingerprint, **place)
         case records.Regroup(ended=ended, why=why):
             yield lines.Regrouped([name for name in state.clusters if name not in heads], ended, why, **place)
+        case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
+            steps = [lines.LegSteps(*msgspec.structs.astuple(each)) for each in legs]
+            carried = not state.round.open
+            yield lines.ReplicaUpdate(
+                f"u{state.number}", None, cluster, 0, server, replica, carried, steps, probe, **place
+            )
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):

@@ -28,6 +28,8 @@ class Event(msgspec.Struct, omit_defaults=True, gc=False):
     seconds: float = 0.0
     applied: list[tuple[int, int, int, int]] = []
     """The stamps on the gradients that were applied, as runs of (leg, version, first step, count)."""
+    replica_steps: list[tuple[int, int]] = []
+    """For each of them, the replica and the step that had made the prediction."""
     carried: bool = False
     reason: str = ""
     why: str = ""

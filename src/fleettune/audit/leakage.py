@@ -14,10 +14,10 @@ from fleettune.model.arrays import Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode
-from fleettune.model.halves import DeviceHalf, ServerHalf
+from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import decode_prediction, encode_prediction
-from fleettune.model.projection import Start
 from fleettune.model.recipe import Recipe
+from fleettune.model.server_half import ServerHalf
 from fleettune.model.tokens import Encoded, Encoder
 
 DEVICE_RANK, BATCH = 8, 8
@@ -62,17 +62,18 @@ def overhear_leg(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: 
     version = initial_adapter(base.config, recipe.version_rank)
     rate = recipe.rate(progress=0, night=1, width=base.config.width)
     device = DeviceHalf(base, version, cut, DEVICE_RANK, rate)
-    server = ServerHalf(Start(base, version, recipe.server_rank), cut, rate)
+    server = ServerHalf(base, version)
     eavesdropper = Eavesdropper(base, version, cut, DEVICE_RANK, rate)
     rebuilt: list[Indices] = []
     for start in range(0, len(examples), BATCH):
         batch = Batch.of([(np.array(example.ids), example.answer) for example in examples[start : start + BATCH]])
         hidden_TD = sent(device.forward(batch))
-        exact = server.forward(hidden_TD, batch.layout, keep_graph=True)
+        exact, activations = server.forward(hidden_TD, batch.layout, cut, keep_graph=True)
         prediction = decode_prediction(encode_prediction(exact, codec), exact.hidden_AD.shape, codec)
         gradient_AD = sent(device.loss(prediction)[1])
         guesses = eavesdropper.rebuild(batch.layout, hidden_TD, prediction.mean_row_AD, gradient_AD)
-        gradient_TD = sent(server.backward(gradient_AD))
+        gradient_TD = sent(server.backward(activations, gradient_AD))
+        server.step(rate)
         eavesdropper.follow(batch.layout, guesses, gradient_TD.copy())
         device.backward(gradient_TD)
         rebuilt += guesses

@@ -79,6 +79,28 @@ class Update(Line):
     """Little-endian float32."""
 
 
+class LegSteps(msgspec.Struct, gc=False):
+    leg: int
+    device: str
+    examples: int
+    steps: list[int]
+    """The replica's steps that its gradients were added to."""
+
+
+class ReplicaUpdate(Line, tag="update"):
+    """What many legs did to one replica of the server half. Their examples are counted in their own updates."""
+
+    update: str
+    device: None
+    cluster: str
+    examples: int
+    server: str
+    replica: int
+    carried: bool
+    legs: list[LegSteps]
+    probe: bytes
+
+
 class Refusal(Line):
     update: str
     reason: str
@@ -95,7 +117,8 @@ class Arithmetic(msgspec.Struct):
     """A number that was not finite reads as None."""
 
     sum: list[float | None]
-    excess: list[float | None]
+    momentum: float | None
+    velocity: list[float | None]
     residual: list[float | None]
     version: list[float | None]
     sum_tolerance: float | None
@@ -150,11 +173,23 @@ class Rejected(Line):
     why: str
 
 
-AnyLine = (
+_Tagged = (
     Enrolled | Revoked | Opened | Closed | Sighting | Regrouped | Leg | Update | Refusal | Takeover | Version | Rejected
     | Named | Review
 )  # fmt: skip
+AnyLine = _Tagged | ReplicaUpdate
+_decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)
 Kind = TypeVar("Kind", bound=Line)
+
+
+def decode(text: bytes) -> AnyLine:
+    """Both kinds of update have the kind "update", so one decoder cannot tell them apart."""
+    try:
+        return _decoders[0].decode(text)
+    except msgspec.ValidationError as error:
+        if "$.device" not in str(error):
+            raise
+        return _decoders[1].decode(text)
 
 
 class Transcript:
@@ -165,7 +200,6 @@ class Transcript:
 
     @classmethod
     def read(cls, path: Path) -> "Transcript":
-        decode = msgspec.json.Decoder(AnyLine).decode
         try:
             with path.open("rb") as file:
                 return cls(map(decode, file))

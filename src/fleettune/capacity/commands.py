@@ -79,7 +79,7 @@ def plan(
     from fleettune.model.base import SMALL_MODEL
     from fleettune.model.codec import Codec
     from fleettune.model.config import ModelConfig
-    from fleettune.model.footprint import seat_bytes
+    from fleettune.model.footprint import graph_bytes
     from fleettune.model.recipe import Recipe
     from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
     from fleettune.wire.tensors import max_positions
@@ -100,7 +100,7 @@ def plan(
         site = replace(site, server_flops_per_s=a_token * _tokens_a_split_second(like))
     cases = {str(model or "the small model"): (config, site)}
     if not (model or workload):
-        seat = seat_bytes(LLAMA_1B, 1, Recipe().server_rank, max_positions(Recipe().batch, DEFAULT_LIMIT))
+        seat = graph_bytes(LLAMA_1B, 1, max_positions(Recipe().batch, DEFAULT_LIMIT)) // 50
         gpu_seats = max(1, int(gpu_gb * 1e9 / seat))
         cases["a 1B model, on GPUs"] = LLAMA_1B, Site(window_s, gpu_gflops * 1e9, gpu_seats, store_mb_s, scale)
     answers = {

@@ -6,8 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from fleettune.capacity.fleets import Group
-from fleettune.capacity.schedule import BUSY_SHARE, Hall, Job, schedule
-from fleettune.coordinator.cycles import OVERHEAD_STEPS
+from fleettune.capacity.schedule import BUSY_SHARE, OVERHEAD_STEPS, Hall, Job, schedule
 from fleettune.coordinator.planning import Forecast, Planner, step_bytes
 from fleettune.errors import UserError
 from fleettune.model.adapter import VERSION_CODEC, packed_size
@@ -95,7 +94,8 @@ def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
     trained = [(group, forecast) for group, forecast in planned if forecast]
 
     layers = range(config.layers)
-    update_bytes = packed_size(config, layers, 2 * recipe.server_rank, update_codec(planner.codec))
+    update_bytes = packed_size(config, layers[:1], 2 * 4, update_codec(planner.codec))
+    replica_bytes = packed_size(config, layers[1:], 2 * recipe.version_rank, update_codec(planner.codec))
     if not trained:
         raise UserError("No device of this fleet has the memory for one layer: choose a smaller model.")
 
@@ -111,12 +111,15 @@ def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
     # On slow links a server runs out of seats before it is busy.
     work_s = max(
         sum(job.devices * job.steps * job.core_s for job in jobs) / BUSY_SHARE,
+        OVERHEAD_STEPS,
         sum(group.count * steps(group, plan) / plan.steps * alone_s(plan) for group, plan in trained) / site.seats,
     )
     servers = site.servers or max(1, math.ceil(work_s / (WINDOW_SHARE * site.window_s)))
     leg_core_s, merge_s = shared_s * FLOPS_AN_UPDATE_BYTE * update_bytes, MERGE_S_A_MB * update_bytes / 1e6
     night = schedule(
-        jobs, Hall(servers, site.seats, update_bytes, site.store_mb_s, site.window_s, leg_core_s, merge_s), recipe
+        jobs,
+        Hall(servers, site.seats, update_bytes, replica_bytes, site.store_mb_s, site.window_s, leg_core_s, merge_s),
+        recipe,
     )
     waking = sum(group.count * (FLOPS_A_DEVICE + FLOPS_AN_EXAMPLE * group.examples) for group, _ in planned)
     start_s = START_S + shared_s * waking / servers

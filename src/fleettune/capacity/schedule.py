@@ -1,7 +1,6 @@
 """How long a fleet's legs take: until the cores have done all the work, and until the seats have served every leg."""
 
 from collections.abc import Sequence
-from statistics import fmean
 from typing import NamedTuple
 
 from fleettune.coordinator import cycles
@@ -9,6 +8,8 @@ from fleettune.coordinator.cycles import Traffic
 from fleettune.device.program import STEPS_TO_KNOW_PACE
 from fleettune.model.recipe import Recipe
 
+OVERHEAD_STEPS = 2
+"""Dialling, fetching the version and handing in take about as long as this many steps."""
 BUSY_SHARE = 0.85
 """Of a core that always has work. The rest goes to the network, and to the moments between two requests."""
 
@@ -31,7 +32,8 @@ class Job(NamedTuple):
 class Hall(NamedTuple):
     servers: int
     seats: int
-    update_bytes: int
+    leg_bytes: int
+    replica_bytes: int
     store_mb_s: float
     window_s: float
     leg_core_s: float
@@ -58,39 +60,30 @@ def schedule(jobs: Sequence[Job], hall: Hall, recipe: Recipe) -> Schedule:
     examples = steps * recipe.batch
     at_once = min(
         hall.servers * min(hall.seats, stepping_s / serving_s),
-        cycles.legs_for(examples, recipe),
+        cycles.most_legs(examples, recipe),
         sum(job.devices for job in jobs),
     )
-    traffic = Traffic(round(at_once), hall.update_bytes, hall.store_mb_s)
+    traffic = Traffic(
+        round(at_once), round(at_once) * hall.leg_bytes, hall.servers * hall.replica_bytes, hall.store_mb_s
+    )
     usual_step_s = _median_step_s(jobs)
-    cycle_s = cycles.cycle_s(examples, round(at_once), usual_step_s, recipe, traffic, hall.window_s)
-
-    def is_slow(job: Job) -> bool:
-        return (1 + cycles.OVERHEAD_STEPS) * job.step_s > cycle_s
+    cycle_s = cycles.cycle_s(usual_step_s, serving_s / steps, traffic, hall.window_s)
 
     def legs_of(job: Job) -> float:
-        """A device's last leg is half full, on average. One too slow for a cycle gets whole legs."""
-        in_a_leg = max(cycle_s / job.step_s, recipe.leg_steps if is_slow(job) else 1)
-        return max(1.0, job.steps / in_a_leg + 0.5)
+        """A device's last leg is half full, on average."""
+        return max(1.0, job.steps * job.step_s / cycles.usual_leg_s(job.step_s, cycle_s, recipe, traffic) + 0.5)
 
     legs = sum(job.devices * legs_of(job) for job in jobs)
     busy_s = (computing_s + legs * hall.leg_core_s) / hall.servers / BUSY_SHARE
-    # Where legs end together, every seat waits for half of the longest step, for the slowest update and for the merge.
-    awaited = [job for job in jobs if not is_slow(job)] or jobs
-    later_s = max(job.talking_s for job in awaited) - fmean(job.talking_s for job in awaited)
-    pause_s = 0.0 if traffic.is_staggered else (max(job.step_s for job in awaited) + later_s) / 2 + hall.merge_s
-    stretch = 1 + pause_s / cycle_s
 
     def seated_s(job: Job) -> float:
-        return stretch * (job.steps * job.step_s + legs_of(job) * job.talking_s)
+        return job.steps * job.step_s + legs_of(job) * job.talking_s
 
     seats_s = sum(job.devices * seated_s(job) for job in jobs) / at_once
     core_taken = min(1.0, busy_s / seats_s) * max(0.0, 1 - hall.servers / at_once)  # by one of its other legs
     queueing_s = core_taken * computing_s / at_once
     # Most seats are empty in the first legs, which measure the devices' pace, and in the last cycle.
-    first_s = STEPS_TO_KNOW_PACE * usual_step_s + pause_s
-    last_s = min(cycle_s, max(job.steps * job.step_s for job in jobs)) + pause_s
-    ends_s = first_s + (last_s / 2 if traffic.is_staggered else last_s)
+    ends_s = STEPS_TO_KNOW_PACE * usual_step_s + cycle_s + hall.merge_s
     all_seated_s = max(busy_s, seats_s + queueing_s)
     return Schedule(legs, at_once, busy_s, all_seated_s, max(all_seated_s + ends_s, *map(seated_s, jobs)))
 

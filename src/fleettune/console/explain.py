@@ -11,7 +11,7 @@ from fleettune.console.watch import Watch
 from fleettune.console.words import brief, count, duration, plural
 from fleettune.errors import UserError
 from fleettune.store.ledger.rules import ANSWER_ROUNDS
-from fleettune.store.ledger.state import Leg
+from fleettune.store.ledger.state import Leg, SavedLeg
 
 
 class Explanation(NamedTuple):
@@ -52,7 +52,12 @@ def explain_device(watch: Watch, name: str) -> Explanation:
         raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
     stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
     saved, kind = device.position, watch.kinds.get(name)
-    pending = (each.leg for cluster in state.clusters.values() for each in cluster.pending.values())
+    pending = (
+        each.leg
+        for cluster in state.clusters.values()
+        for each in cluster.pending.values()
+        if isinstance(each, SavedLeg)
+    )
     unmerged = [each.update_id for each in pending if each.seating.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
         stage, STAGES[stage]

@@ -65,7 +65,9 @@ def _night(run: Run, measured: Night) -> Figures:
     opened_at, closed = ledger.of(lines.Opened)[0].t, ledger.of(lines.Closed)
     merges = [version for version in ledger.of(lines.Version) if version.merged]
     seconds = (merges or closed or ledger.lines)[-1].t - opened_at
-    in_versions = [run.updates[name] for name in {name for version in merges for name in version.updates}]
+    in_versions = [
+        run.updates[name] for name in {name for version in merges for name in version.updates} & run.updates.keys()
+    ]
     merged = [update for update in in_versions if update.trained_for == number]
     tokens = sum(update.tokens for update in merged)
     cpu = measured.cpu_seconds

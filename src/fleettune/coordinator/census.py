@@ -44,9 +44,3 @@ class Census:
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
-
-    def progress(self, state: State, cluster: str, now: float) -> float:
-        """Through the cluster's examples, or through the window if that will run out first."""
-        known = self.examples.get(cluster, 0) if self.round == state.round.number else 0
-        by_examples = state.clusters[cluster].trained / known if known else 0.0
-        return min(1.0, max(by_examples, (now - state.round.opened_at) / state.round.window_s))

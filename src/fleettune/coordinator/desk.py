@@ -103,14 +103,14 @@ class Desk:
         first = forecast()
         work_s = first.steps * first.step_s
         if request.pace.flops_per_s:
-            self._slowdowns.note(name, first.step_s / self.usual_step_s(request, request.kind))
+            self._slowdowns.note(name, first.step_s / self.usual_forecast(request, request.kind).step_s)
         else:  # it may be among the slowest, and the sooner that shows, the more it gets done
             work_s *= self._slowdowns.worst
         return Candidate(name, self._cluster_of(name, request), request.avoid, work_s, forecast)
 
-    def usual_step_s(self, request: pb.CheckInRequest, kind: str) -> float:
-        """What this device's step would take at that kind's pace."""
-        return self._forecast(request, request.layers, self._view.usual_pace(kind)).step_s
+    def usual_forecast(self, request: pb.CheckInRequest, kind: str) -> Forecast:
+        """For this device, if it had that kind's pace."""
+        return self._forecast(request, request.layers, self._view.usual_pace(kind))
 
     @property
     def places(self) -> int:
@@ -145,14 +145,14 @@ class Desk:
 
     def _away_s(self, request: pb.CheckInRequest) -> float:
         view, state, backlog = self._view, self._ledger.state, request.backlog
-        cycle_s = max([1.0, *(cluster.cycle_s for cluster in state.clusters.values() if not cluster.ended)])
         # Not just the legs seated so far: in a night's first seconds that would send thousands away for minutes.
         usual = self._forecast(request, request.layers, view.usual_pace(ANY_KIND))
         legs = max(self.peak_legs, len(view.servers) * max(2.0, usual.step_s / usual.server_s))
+        leg_s = min(self._planner.recipe.leg_steps, usual.steps) * usual.shared_step_s
         unseated, left_s = view.census.unfinished - self.peak_legs, state.round.last_call - self._ledger.now()
         mean = sum(view.census.remaining(state, name) for name in state.centres) / max(view.census.unfinished, 1)
         size = (backlog.total - backlog.position) / mean if mean else 1.0
-        return 1 + random.uniform(0, pacing.longest_away_s(unseated, legs / cycle_s, left_s, size))
+        return 1 + random.uniform(0, pacing.longest_away_s(unseated, legs / leg_s, left_s, size))
 
     def _send_away(self, seconds: float) -> pb.CheckInReply:
         self.expecting_until = max(self.expecting_until, self._ledger.now() + seconds)

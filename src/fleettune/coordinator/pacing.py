@@ -1,28 +1,29 @@
-"""Who gets a seat now: the fewest legs that keep the servers busy, those with the least slack first.
+"""Who gets a slot now, and where: the fewest legs that keep the servers busy, each cluster on the fewest servers.
 
-The seats in use are read from the ledger, so all coordinators see the same ones without talking to each other.
+The slots in use are read from the ledger, so all coordinators see the same ones without talking to each other.
 """
 
-import heapq
 import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import cycle
+from itertools import accumulate, cycle
 from typing import NamedTuple
 
 from fleettune.coordinator.planning import Forecast
+from fleettune.store.ledger.records import Plan
 from fleettune.store.ledger.state import State
 from fleettune.store.presence import Member
 
-HAND_IN_S = 1.0
-"""How long after its end a leg is still taken to hold its seat."""
 HAND_IN_CYCLES = 3
-"""The same for a leg that no cycle waits for. So if the aggregators fall behind, seating slows to their pace."""
+"""How long after its end a leg is still taken to hold its slot. So if the aggregators fall behind, the fleet slows."""
+IDLE_SHARE = 0.5
+"""A server with less than this share of its load takes any cluster's legs."""
 LIGHT_SEATS = 0.75
 """The share of a server's seats that may go to legs too slow to keep it busy, while quicker ones wait."""
 COURTESY = 0.2
 """The share of a server's load that only one coordinator fills."""
+SLOW_TIMES = 3
 LONGEST_AWAY_S = 240
 MOST_HASTE = 8
 
@@ -40,52 +41,60 @@ class Choice(NamedTuple):
     candidate: Candidate
     forecast: Forecast
     server: Member
+    step_s: float
+    """Beside the others on its replica."""
+    is_slow: bool
 
 
-@dataclass(order=True)
+@dataclass(eq=False)
 class Table:
-    """One split server's seats."""
+    """One split server's slots."""
 
-    load: float
-    lot: float
-    server: Member = field(compare=False)
-    taken: int = field(compare=False)
+    server: Member
+    taken: int
+    load: float = 0.0
+    clusters: set[str] = field(default_factory=set)
+    lot: float = field(default_factory=random.random)
 
 
 @dataclass
 class Floor:
-    """The seats in use, by server and by cluster."""
+    """The slots in use, by server and by cluster."""
 
     tables: dict[str, Table]
-    loads: defaultdict[str, float]
-    counted: Counter[str]
-    """Legs, less those of slow devices that land late, which train little in a cycle."""
+    loads: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    peers: Counter[str] = field(default_factory=Counter)
+    """Each cluster's legs that are stepping, less those of slow devices, which train little in a cycle."""
+    plans: Counter[tuple[int, int]] = field(default_factory=Counter)
+    """Legs by cut and rank."""
 
     @classmethod
     def of(cls, state: State, servers: Sequence[Member], waiting: Collection[str], now: float) -> "Floor":
         """A device that is waiting again has given up whatever leg the ledger still has for it."""
-        floor = cls(
-            {server.name: Table(0.0, random.random(), server, server.overdue) for server in servers},
-            defaultdict(float),
-            Counter(),
-        )
+        floor = cls({server.name: Table(server, server.overdue) for server in servers})
+        stopped = {leg for server in servers for leg in server.stopped}
         for leg in state.legs.values():
             seating = leg.seating
             table = floor.tables.get(seating.server)
             if (
                 table
-                and now < leg.ends + (HAND_IN_S if leg.ends == leg.due else HAND_IN_CYCLES * seating.cycle_s)
+                and now < leg.ends + HAND_IN_CYCLES * seating.cycle_s
                 and table.server.boot == seating.server_boot
                 and seating.device not in waiting
             ):
-                floor.add(table, seating.cluster, seating.duty, leg.ends == leg.due or not seating.is_slow)
+                is_stepping = leg.number not in stopped
+                floor.add(
+                    table, seating.cluster, seating.plan, seating.duty * is_stepping, is_stepping > seating.is_slow
+                )
         return floor
 
-    def add(self, table: Table, cluster: str, duty: float, counts: bool = True) -> None:
+    def add(self, table: Table, cluster: str, plan: Plan, duty: float, is_peer: bool) -> None:
         table.load += duty
         table.taken += 1
+        table.clusters.add(cluster)
         self.loads[cluster] += duty
-        self.counted[cluster] += counts
+        self.peers[cluster] += is_peer
+        self.plans[plan.cut, plan.rank] += 1
 
     def leave_to_peers(self, name: str, peers: Collection[str], load: float) -> None:
         """Deals the servers out among the coordinators. Otherwise all propose for each vacancy, and one succeeds."""
@@ -103,51 +112,65 @@ class Demand(NamedTuple):
 
     queue: Sequence[Candidate]
     """The one with the least slack first."""
-    examples: float
-    """Left to train."""
     most_legs: int
-    """0 while it waits for its next version."""
+    usual_step_s: float
+    """A quicker device is held to this, by those that it shares a replica with."""
 
 
-def choose(floor: Floor, demands: Mapping[str, Demand], load: float) -> Iterator[Choice]:
-    """Each cluster gets a share of the servers in proportion to its examples, so that all end the night together."""
+def homes(servers: Sequence[str], examples: Mapping[str, float]) -> dict[str, set[str]]:
+    """Each cluster gets a run of the servers in proportion to the examples that it has left, so all end together.
+
+    Only where two runs meet does a server hold replicas of both.
+    """
+    scale = len(servers) / sum(examples.values())
+    ends = [scale * total for total in accumulate(examples.values())]
+    return {
+        name: set(servers[min(int(first), len(servers) - 1) : max(int(first) + 1, int(last + 0.999))])
+        for name, first, last in zip(examples, [0.0, *ends], ends, strict=False)
+    }
+
+
+def choose(floor: Floor, demands: Mapping[str, Demand], examples: Mapping[str, float], load: float) -> Iterator[Choice]:
+    """`examples` has what each cluster has left, whether or not any of its devices is waiting here."""
     free = [table for table in floor.tables.values() if table.load < load and table.taken < table.server.seats]
-    heapq.heapify(free)
-    shared = load * len(floor.tables) - sum(used for name, used in floor.loads.items() if name not in demands)
-    total = sum(demand.examples for demand in demands.values())
-    lines = {name: iter(demand.queue) for name, demand in demands.items()}
+    lines = {name: iter(demand.queue) for name, demand in demands.items() if name in examples}
+    home = homes(list(floor.tables), examples) if lines else {}
     passed_over: list[tuple[Candidate, Forecast]] = []
 
-    def fullness(name: str) -> float:
-        if floor.counted[name] >= demands[name].most_legs:
-            return 1.0
-        return floor.loads[name] / max(shared * demands[name].examples / total, 1e-9)
+    def table_for(name: str, avoid: str) -> Table | None:
+        def order(table: Table) -> tuple[object, ...]:
+            server = table.server.name
+            return server == avoid, name not in table.clusters, server not in home[name], table.load, table.lot
 
-    def seat(candidate: Candidate, forecast: Forecast) -> Choice:
-        table = heapq.heappop(free)
-        if table.server.name == candidate.avoid and free:
-            table = heapq.heapreplace(free, table)
-        floor.add(table, candidate.cluster, forecast.server_s / forecast.step_s)
-        if table.load < load and table.taken < table.server.seats:
-            heapq.heappush(free, table)
-        return Choice(candidate, forecast, table.server)
+        allowed = (table for table in free if table.server.name in home[name] or table.load < IDLE_SHARE * load)
+        return min(allowed, key=order, default=None)
+
+    def seat(candidate: Candidate, forecast: Forecast, table: Table) -> Choice:
+        usual_s = demands[candidate.cluster].usual_step_s
+        step_s, is_slow = max(forecast.shared_step_s, usual_s), forecast.shared_step_s > SLOW_TIMES * usual_s
+        floor.add(table, candidate.cluster, forecast.plan, forecast.server_s / step_s, not is_slow)
+        if table.load >= load or table.taken >= table.server.seats:
+            free.remove(table)
+        return Choice(candidate, forecast, table.server, step_s, is_slow)
 
     quick_ones_wait = False
     while free and lines:
-        name = min(lines, key=fullness)
-        if fullness(name) >= 1 or (candidate := next(lines[name], None)) is None:
-            quick_ones_wait |= fullness(name) >= 1
+        name = min(lines, key=lambda name: floor.loads[name] / examples[name])
+        is_full = floor.peers[name] >= demands[name].most_legs
+        candidate = None if is_full else next(lines[name], None)
+        if candidate is None or (table := table_for(name, candidate.avoid)) is None:
+            quick_ones_wait |= is_full
             del lines[name]
             continue
-        forecast, table = candidate.forecast(), free[0]
-        is_light = forecast.server_s / forecast.step_s < load / table.server.seats / 2
+        forecast = candidate.forecast()
+        is_light = forecast.server_s / forecast.shared_step_s < load / table.server.seats / 2
         if is_light and table.taken >= LIGHT_SEATS * table.server.seats:
             passed_over.append((candidate, forecast))
         else:
-            yield seat(candidate, forecast)
+            yield seat(candidate, forecast, table)
     for candidate, forecast in passed_over:
-        if free and not quick_ones_wait:
-            yield seat(candidate, forecast)
+        if not quick_ones_wait and (table := table_for(candidate.cluster, candidate.avoid)):
+            yield seat(candidate, forecast, table)
 
 
 def longest_away_s(unseated: int, seats_per_s: float, left_s: float, size: float) -> float:

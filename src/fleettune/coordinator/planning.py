@@ -8,7 +8,7 @@ from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_bytes, device_flops, server_flops
 from fleettune.model.prediction import prediction_size
-from fleettune.model.recipe import Recipe
+from fleettune.model.recipe import MOST_DEVICE_RANK, Recipe
 from fleettune.store.ledger.records import Plan
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -42,6 +42,13 @@ class Forecast(NamedTuple):
     """The server's part of that."""
     steps: float
     """To finish all that the device has."""
+    turnaround_s: float
+    """From a prediction's leaving the server to its gradient's arrival."""
+
+    @property
+    def shared_step_s(self) -> float:
+        """With the wait for a replica's next step to open."""
+        return self.step_s + self.turnaround_s
 
 
 @dataclass(frozen=True)
@@ -92,7 +99,9 @@ class Planner:
     def ladder(self) -> list[Rung]:
         """From half the model at rank 16 down to one layer at rank 4, and then ever smaller batches."""
         layers, batch = self.config.layers, self.recipe.batch
-        deeper = [Rung(cut, 8 if cut <= max(2, layers // 3) else 16, batch) for cut in range(layers // 2, 1, -1)]
+        deeper = [
+            Rung(cut, 8 if cut <= max(2, layers // 3) else MOST_DEVICE_RANK, batch) for cut in range(layers // 2, 1, -1)
+        ]
         return deeper + [Rung(1, 4, batch >> halvings) for halvings in range(batch.bit_length())]
 
     def bytes_for(self, rung: Rung) -> int:
@@ -108,10 +117,13 @@ class Planner:
         link_s = 2 * pace.round_trip_s + step_bytes(config, codec, positions, answer_share) / pace.bytes_per_s
         device_s = positions * device_flops(config, rung.cut, rung.rank) / pace.flops_per_s
         server_s = (
-            positions * server_flops(config, rung.cut, self.recipe.server_rank, answer_share) / server_flops_per_s
+            positions * server_flops(config, rung.cut, self.recipe.version_rank, answer_share) / server_flops_per_s
         )
-        plan = Plan(rung.cut, min(rung.rank, self.recipe.server_rank), rung.batch, most_positions, int(codec), why)
-        return Forecast(plan, device_s + link_s + server_s, server_s, (backlog.total - backlog.position) / examples)
+        plan = Plan(rung.cut, min(rung.rank, self.recipe.version_rank), rung.batch, most_positions, int(codec), why)
+        answer_bytes = step_bytes(config, codec, positions, answer_share) - step_bytes(config, codec, positions, 0.0)
+        steps = (backlog.total - backlog.position) / examples
+        turnaround_s = pace.round_trip_s + answer_bytes / pace.bytes_per_s
+        return Forecast(plan, device_s + link_s + server_s, server_s, steps, turnaround_s)
 
 
 def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share: float) -> float:

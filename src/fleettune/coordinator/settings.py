@@ -11,8 +11,8 @@ class Settings:
     """How a step's tensors travel."""
     load: float = 1.0
     """Seat legs until together they would ask this share of a server's time. More only lengthens the queue."""
-    store_mb_s: float = 50.0
-    """What updates may write to the store. Cycles lengthen with the fleet to stay under it."""
+    store_mb_s: float = 40.0
+    """What updates may write to the store. Cycles and legs lengthen with the fleet to stay under it."""
     grace_s: float = 30.0
     """A round closes early once its unfinished devices have been unheard for this long, with all servers up."""
     opens_at: datetime.time | None = None

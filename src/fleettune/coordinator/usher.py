@@ -4,7 +4,6 @@ import asyncio
 import time
 from contextlib import suppress
 from itertools import islice
-from statistics import median_low
 from typing import NoReturn
 
 from fleettune.coordinator import cycles, pacing
@@ -12,6 +11,7 @@ from fleettune.coordinator.cycles import Traffic
 from fleettune.coordinator.desk import Desk
 from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
 from fleettune.coordinator.pacing import Choice, Demand, Floor
+from fleettune.coordinator.planning import Forecast
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.view import ANY_KIND, View
 from fleettune.model.adapter import packed_size
@@ -25,9 +25,10 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.tensors import update_codec
 
 AT_ONCE = 128
-SLOW_TIMES = 3
+MANY_LEGS = 256
+"""With more, coordinators would mostly propose for the same vacancies, so each is given its own servers."""
 FIRST_LEG_S = 1.0
-"""Until some device has measured its pace, a cycle's length is a guess, and probably far too short."""
+"""Until some device has measured its pace, a leg's length is a guess, and probably far too short."""
 LEAST_PATIENCE_S = 15.0
 ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 
@@ -41,8 +42,7 @@ class Usher:
         self._settings = settings
         self._lobby = lobby
         self._desk = desk
-        config, codec = context.base.config, update_codec(Codec[settings.codec.upper()])
-        self._update_bytes = packed_size(config, range(config.layers), 2 * context.recipe.server_rank, codec)
+        self._update_codec = update_codec(Codec[settings.codec.upper()])
 
     async def run(self) -> NoReturn:
         state, grouping, night = self._ledger.state, 0, 0
@@ -65,8 +65,8 @@ class Usher:
                 await self._wait_for_news(sequence)
 
     async def _wait_for_news(self, sequence: int) -> None:
-        """A seat comes free with a record, or with the passing of time. A new caller matters only in an empty hall."""
-        await self._ledger.changed(sequence, 0.1 if len(self._lobby.callers) > 8 else 0.02)
+        """A slot comes free with a record, with a heartbeat, or with the passing of time."""
+        await self._ledger.changed(sequence, 0.025)
 
     def _sort_again(self) -> None:
         for caller in self._lobby.empty():
@@ -81,70 +81,79 @@ class Usher:
 
     def _choose(self) -> list[tuple[Caller, Choice, Seating]]:
         view, state, now = self._view, self._ledger.state, self._ledger.now()
-        floor = Floor.of(state, view.servers, self._lobby.callers, now)
+        floor = Floor.of(state, view.split_servers.serving(), self._lobby.callers, now)
         self._desk.peak_legs = max(self._desk.peak_legs, floor.legs)
-        traffic = Traffic(floor.legs, self._update_bytes, self._settings.store_mb_s, self._desk.peak_legs)
-        if traffic.is_staggered:
+        if self._desk.peak_legs > MANY_LEGS:
             peers = [peer.name for peer in view.coordinators.serving() if peer.waiting]
             floor.leave_to_peers(self._context.name, peers, self._settings.load)
+        queues = {name: queue for name, queue in self._lobby.queues.items() if name != UNCLUSTERED}
+        usual = {name: self._usual(queue[len(queue) // 2].device) for name, queue in queues.items()}
         demands = {
             name: Demand(
-                queue,
-                view.census.remaining(state, name),
-                cycles.most_legs(state.clusters[name], view.census.examples.get(name, 0), self._recipe, traffic, now),
+                queue, cycles.most_legs(view.census.examples.get(name, 0), self._recipe), usual[name].shared_step_s
             )
-            for name, queue in self._lobby.queues.items()
-            if name != UNCLUSTERED
+            for name, queue in queues.items()
         }
-        choices = list(islice(pacing.choose(floor, demands, self._settings.load), AT_ONCE))
-        traffic = traffic._replace(legs=floor.legs)
-        names = {choice.candidate.cluster for choice in choices}
-        lengths = {name: self._cycle_s(name, choices, floor.counted[name], traffic) for name in names}
+        remaining = {name: view.census.remaining(state, name) for name in state.centres}
+        choices = list(islice(pacing.choose(floor, demands, remaining, self._settings.load), AT_ONCE))
+        traffic = self._traffic(floor)
+        rates = {name: self._rate(name) for name in {choice.candidate.cluster for choice in choices}}
         proposals = []
         for choice in choices:
-            caller = self._lobby.callers[choice.candidate.device]
+            caller, name = self._lobby.callers[choice.candidate.device], choice.candidate.cluster
             self._lobby.leave(caller)
+            cycle_s = cycles.cycle_s(usual[name].shared_step_s, usual[name].server_s, traffic, state.round.window_s)
             proposals.append(
-                (caller, choice, self._seating(caller.request, choice, lengths[choice.candidate.cluster], traffic))
+                (caller, choice, self._seating(caller.request, choice, floor, traffic, cycle_s, rates[name]))
             )
         return proposals
 
-    def _cycle_s(self, name: str, choices: list[Choice], legs: int, traffic: Traffic) -> float:
+    def _usual(self, device: str) -> Forecast:
+        """For this device's examples at the fleet's usual pace, so that no one device can stretch a cycle."""
+        return self._desk.usual_forecast(self._lobby.callers[device].request, ANY_KIND)
+
+    def _rate(self, name: str) -> float:
         state = self._ledger.state
-        forecast_s = median_low(self._believed_s(choice) for choice in choices if choice.candidate.cluster == name)
-        # The last cycle is the best guide, unless it held only slow devices.
-        step_s = min(state.clusters[name].step_s or self._settings.load * forecast_s, 4 * forecast_s)
-        # Nor may a few quick devices, which take most of the steps, make a cycle too short for the usual one.
-        first = next(choice.candidate.device for choice in choices if choice.candidate.cluster == name)
-        step_s = max(step_s, self._desk.usual_step_s(self._lobby.callers[first].request, ANY_KIND))
-        examples = self._view.census.examples.get(name, 0)
-        return cycles.cycle_s(examples, legs, step_s, self._recipe, traffic, state.round.window_s)
+        progress = state.progress(name, self._ledger.now())
+        return self._recipe.rate(progress, state.clusters[name].earlier_nights + 1, self._context.base.config.width)
 
-    def _believed_s(self, choice: Choice) -> float:
-        """A device may open a cycle alone, and must not stretch it for all by being slow or by claiming to be."""
-        request = self._lobby.callers[choice.candidate.device].request
-        return min(choice.forecast.step_s, 2 * self._desk.usual_step_s(request, request.kind))
+    def _traffic(self, floor: Floor) -> Traffic:
+        config, rank = self._context.base.config, self._recipe.version_rank
 
-    def _seating(self, request: pb.CheckInRequest, choice: Choice, cycle_s: float, traffic: Traffic) -> Seating:
-        state, forecast = self._ledger.state, choice.forecast
+        def size(layers: int, rank: int) -> int:
+            return packed_size(config, range(layers), 2 * rank, self._update_codec)
+
+        leg_bytes = sum(legs * size(*plan) for plan, legs in floor.plans.items())
+        replicas = sum(len(table.clusters) for table in floor.tables.values())
+        return Traffic(floor.legs, leg_bytes, replicas * size(config.layers - 1, rank), self._settings.store_mb_s)
+
+    def _seating(
+        self, request: pb.CheckInRequest, choice: Choice, floor: Floor, traffic: Traffic, cycle_s: float, rate: float
+    ) -> Seating:
+        state, forecast, name = self._ledger.state, choice.forecast, choice.candidate.cluster
         guessing_s = 0.0 if request.pace.flops_per_s or self._view.knows_paces else FIRST_LEG_S
+        last = state.legs.get(state.devices[choice.candidate.device].leg or 0)
+        last_table = floor.tables.get(last.seating.server) if last else None
         return Seating(
             device=choice.candidate.device,
             round=request.round,
-            cluster=choice.candidate.cluster,
+            cluster=name,
             position=request.backlog.position,
             floor=request.highest_version,
             plan=forecast.plan,
             server=choice.server.name,
             server_boot=choice.server.boot,
-            duty=forecast.server_s / forecast.step_s,
+            duty=forecast.server_s / choice.step_s,
             cycle_s=cycle_s,
-            at_least_s=max(guessing_s, cycles.shortest_leg_s(forecast, cycle_s, self._recipe, traffic)),
-            patience_s=_patience_s(request, forecast.step_s),
+            leg_s=max(guessing_s, cycles.leg_s(choice.step_s, forecast.steps, cycle_s, self._recipe, traffic)),
+            patience_s=_patience_s(request, choice.step_s),
             coordinator=self._context.name,
             seen=state.sequence,
-            progress=self._view.census.progress(state, choice.candidate.cluster, self._ledger.now()),
-            is_slow=forecast.step_s > SLOW_TIMES * self._desk.usual_step_s(request, ANY_KIND),
+            examples=self._view.census.examples.get(name, 0.0) if self._view.census.round == request.round else 0.0,
+            rate=rate,
+            peers=max(1, floor.peers[name]),
+            gave_up=bool(last and last_table and last_table.server.boot == last.seating.server_boot),
+            is_slow=choice.is_slow,
         )
 
     async def _seat(self, caller: Caller, choice: Choice, seating: Seating) -> None:
@@ -174,11 +183,16 @@ class Usher:
             batch=plan.batch,
             max_positions=plan.max_positions,
             codec=plan.codec,
-            rate=recipe.rate(seating.progress, cluster.earlier_nights + 1, self._context.base.config.width),
+            rate=seating.rate,
             max_examples=request.backlog.total - seating.position,
             seconds=max(0.0, leg.ends - self._ledger.now()),
             patience_s=seating.patience_s,
             expires_at=leg.ends + seating.patience_s,
+            round=seating.round,
+            lineage=leg.version.lineage,
+            cycle_ends=cluster.cycle_ends,
+            cycle_s=cluster.cycle_s,
+            turnaround_s=choice.forecast.turnaround_s if request.pace.flops_per_s else 0.0,
         )
         aggregators = self._view.aggregator_addresses(cluster.owner)
         return pb.CheckInReply(ticket=self._context.seal.sign(ticket), aggregators=aggregators, why=plan.why)

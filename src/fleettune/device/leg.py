@@ -1,4 +1,4 @@
-"""One leg as the device runs it: open a seat, step until the time or the examples run out, and get a receipt."""
+"""One leg as the device runs it: open a slot, step until the time or the examples run out, and get a receipt."""
 
 import time
 from collections.abc import Iterable
@@ -17,10 +17,12 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import TryAgain
+from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, update_codec
 
 ATTEMPTS = 3
+MOST_LATE = 8
+"""In one step. The server moves a late device to a slower replica, so more would mean that something else is wrong."""
 STORE_PATIENCE_S = 36
 """Opening and closing wait on the store, which may be electing a leader."""
 
@@ -38,6 +40,8 @@ class Leg:
         self.step_s: list[float] = []
         self.applied: list[pb.Stamp] = []
         """The stamp on each gradient that was applied."""
+        self.late = 0
+        """Gradients that came after their replica's step had closed."""
         self._waiting_s: list[float] = []
         self._computing_s = self._round_trip_s = 0.0
         self._positions = self._bytes = 0
@@ -70,16 +74,16 @@ class Leg:
         started, cpu_s, stamp, layout = time.monotonic(), time.thread_time(), self._stamp, batch.layout
         hidden = encode(half.forward(batch), self._codec)
         request = pb.ForwardRequest(stamp=stamp, lengths=layout.lengths, answers=layout.answers, hidden=hidden)
-        forward = self._call(calls.FORWARD, request)
-        check_stamp(forward.stamp, stamp)
-        answers, width = layout.answer_positions, self._base.config.width
-        prediction = EncodedPrediction(forward.mean_row, forward.hidden, forward.log_sum_exp)
-        with refusing_bad_tensors():
-            loss, gradient_AD = half.loss(decode_prediction(prediction, (answers, width), self._codec))
-        gradient = encode(gradient_AD, self._codec)
-        backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=gradient))
-        check_stamp(backward.stamp, stamp)
-        half.backward(self._decode(backward.gradient, layout.positions, width))
+        for attempts_left in reversed(range(MOST_LATE)):
+            try:
+                loss, forward, backward, size = self._exchange(half, request, layout.answer_positions)
+                break
+            except Refused as refusal:
+                if refusal.reason != Reason.LATE_GRADIENT or not attempts_left:
+                    raise
+                self.late += 1
+                started = time.monotonic() - (time.thread_time() - cpu_s)  # its pace is that of the last attempt
+        half.backward(self._decode(backward.gradient, layout.positions, self._base.config.width))
 
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))  # a copy frees the tensor
         self.losses.append(loss)
@@ -87,11 +91,12 @@ class Leg:
         self._computing_s += (computing_s := time.thread_time() - cpu_s)
         self._waiting_s.append(self.step_s[-1] - computing_s - forward.server_s - backward.server_s)
         self._positions += layout.positions
-        self._bytes += sum(map(len, (hidden, *prediction, gradient, backward.gradient)))
+        self._bytes += size
 
     def close(self, half: DeviceHalf) -> pb.HandInRequest:
+        """The server answers at the end of the cycle, when it has stored what this leg did to its half."""
         started = time.monotonic()
-        reply = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp), STORE_PATIENCE_S)
+        reply = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp), STORE_PATIENCE_S + 3 * self.ticket.cycle_s)
         self._round_trip_s = time.monotonic() - started - reply.server_s
         factors = pack(half.change(), update_codec(self._codec))
         return pb.HandInRequest(receipt=reply.receipt, steps=len(self.losses), factors=factors, loss=fmean(self.losses))
@@ -110,6 +115,24 @@ class Leg:
             "round_trip_s": round_trip_s,
             "bytes_per_s": self._bytes / len(self.step_s) / (link_s - 2 * round_trip_s),
         }
+
+    def _exchange(
+        self, half: DeviceHalf, request: pb.ForwardRequest, answers: int
+    ) -> tuple[float, pb.ForwardReply, pb.BackwardReply, int]:
+        """A step's two trips. Returns the loss, both replies, and the bytes of the tensors."""
+        forward = self._call(calls.FORWARD, request)
+        stamp = self._stamp
+        stamp.replica, stamp.replica_step = forward.stamp.replica, forward.stamp.replica_step
+        check_stamp(forward.stamp, stamp)
+        prediction = EncodedPrediction(forward.mean_row, forward.hidden, forward.log_sum_exp)
+        with refusing_bad_tensors():
+            loss, gradient_AD = half.loss(
+                decode_prediction(prediction, (answers, self._base.config.width), self._codec)
+            )
+        gradient = encode(gradient_AD, self._codec)
+        backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=gradient))
+        check_stamp(backward.stamp, stamp)
+        return loss, forward, backward, sum(map(len, (request.hidden, *prediction, gradient, backward.gradient)))
 
     @property
     def _stamp(self) -> pb.Stamp:

@@ -224,6 +224,8 @@ class Device:
             steps=len(leg.step_s),
             seconds=round(sum(leg.step_s), 3),
             applied=runs,
+            replica_steps=[[stamp.replica, stamp.replica_step] for stamp in leg.applied],
+            late=leg.late,
             step_ms=[round(1000 * seconds) for seconds in leg.step_s],
         )
 

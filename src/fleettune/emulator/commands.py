@@ -36,7 +36,7 @@ def emulate(seats: int | None, codec: str | None, assignments: tuple[str, ...], 
     counts = {role: given.pop(role) for role in ("split", "aggregator", "coordinator")}
     if given["cluster_file"] and any(counts.values()):
         raise UserError("With --cluster, the file says how many servers there are: set the numbers there.")
-    named = [f"{key}={value}" for key, value in (("split.seats", seats), ("coordinator.codec", codec)) if value]
+    named = [f"{key}={value}" for key, value in (("split.slots", seats), ("coordinator.codec", codec)) if value]
     options = emulation.Options(counts=counts, assignments=[*named, *assignments], **given)
     if report := emulation.emulate(options):
         _summarise(report)

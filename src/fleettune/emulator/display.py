@@ -14,7 +14,7 @@ from rich.table import Table
 from fleettune.emulator.crew import Crew
 from fleettune.emulator.spec import Fault, Workload
 from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import State
+from fleettune.store.ledger.state import SavedLeg, State
 
 _LOOK_S = 0.1
 _LOOKS_A_REDRAW, _LOOKS_A_LINE = 5, 50
@@ -54,7 +54,8 @@ class Display:
 
     def _note_losses(self, state: State) -> None:
         for name, cluster in state.clusters.items():
-            recent = [saved.update for saved in itertools.islice(reversed(cluster.pending.values()), _RECENT_UPDATES)]
+            latest = itertools.islice(reversed(cluster.pending.values()), _RECENT_UPDATES)
+            recent = [saved.update for saved in latest if isinstance(saved, SavedLeg)]
             if tokens := sum(update.work.answer_tokens for update in recent):
                 self._losses[name] = sum(update.loss * update.work.answer_tokens for update in recent) / tokens
 

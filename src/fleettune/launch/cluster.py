@@ -188,8 +188,6 @@ class Cluster(_Section):
         for name, value in vars(self.recipe).items():
             if type(value) in (int, float) and value < (least := int(type(value) is int)):
                 raise ValueError(f"recipe.{name} is {value}: make it at least {least}")
-        if self.recipe.server_rank > self.recipe.version_rank:
-            raise ValueError(f"a version has rank {self.recipe.version_rank}: lower recipe.server_rank to that or less")
         return self
 
     @model_validator(mode="after")

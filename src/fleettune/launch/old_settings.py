@@ -5,9 +5,9 @@ from typing import Any, NamedTuple
 from fleettune.launch.cluster import Cluster
 from fleettune.launch.reading import table_schema
 
-RENAMED: dict[str, str] = {}
+RENAMED = {"split.seats": "split.slots"}
 """Each old `section.key` that has a new name. Any other that this release lacks is dropped, with notice."""
-FIXED = {"token_limit", "recipe.version_rank", "recipe.server_rank"}
+FIXED = {"token_limit", "recipe.version_rank"}
 """The ledger's terms, which must keep their values even if their defaults change."""
 
 

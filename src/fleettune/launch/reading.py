@@ -32,7 +32,7 @@ def override(settings: dict[str, Any], assignments: Iterable[str]) -> None:
         for section in sections:
             table = table.setdefault(section, {}) if isinstance(table, dict) else table
         if not equals or not isinstance(table, dict):
-            raise UserError(f"Cannot set {assignment!r}: write SECTION.KEY=VALUE, as in split.seats=16.")
+            raise UserError(f"Cannot set {assignment!r}: write SECTION.KEY=VALUE, as in split.slots=16.")
         try:
             table[key] = tomllib.loads(f"value = {text}")["value"]
         except tomllib.TOMLDecodeError:

@@ -5,6 +5,8 @@ The bytes are for float32. In int8 a graph takes half, but no planner knows who 
 
 import math
 
+from fleettune.model.adapter import VERSION_CODEC, packed_size
+from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.weights import TILE, is_kept
 
@@ -25,19 +27,28 @@ def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, po
     return _FLOAT * (weights + leg + max(backward, 3 * cut * rank * _direction(config)))
 
 
-def seat_bytes(config: ModelConfig, cut: int, rank: int, positions: int) -> int:
-    """What a split server holds for a leg between calls, without the graph."""
-    return _FLOAT * ((config.layers - cut) * (rank + 1) * _direction(config) + 2 * positions * config.width)
+def slot_bytes(config: ModelConfig, positions: int, codec: Codec) -> int:
+    """What a split server holds for a leg between steps: its last request and reply, and the next request."""
+    return 3 * encoded_size((positions, config.width), codec)
+
+
+def pass_bytes(config: ModelConfig, positions: int) -> int:
+    """What it holds besides between a step's two trips, without the graph."""
+    return _FLOAT * 2 * positions * config.width
 
 
 def graph_bytes(config: ModelConfig, cut: int, positions: int) -> int:
-    """What it holds besides, between a step's two trips, if it keeps the graph and every position is an answer."""
+    """And if it keeps the graph, where every position is an answer."""
     return _FLOAT * positions * ((config.layers - cut) * _graph(config) - config.width)
 
 
-def start_bytes(config: ModelConfig, version_rank: int) -> int:
-    """What it holds for each version that legs start from."""
-    return _FLOAT * config.layers * version_rank * _direction(config)
+def replica_bytes(config: ModelConfig, rank: int) -> int:
+    """Its weights, their anchor, its momentum, a step's sum, a pass's gradient, and the version that it began as."""
+    return _FLOAT * (config.layers - 1) * 6 * rank * _direction(config)
+
+
+def version_bytes(config: ModelConfig, rank: int) -> int:
+    return packed_size(config, range(config.layers), rank, VERSION_CODEC)
 
 
 def device_flops(config: ModelConfig, cut: int, rank: int) -> float:

@@ -7,9 +7,9 @@ import numpy as np
 from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.engine import Engine
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import Prediction
+from fleettune.model.server_half import ServerHalf
 
 _BATCH = 8
 
@@ -18,9 +18,9 @@ class Inference:
     """Both halves of a leg that never takes a step."""
 
     def __init__(self, base: BaseModel, adapter: Adapter) -> None:
-        self._base, self._engine = base, Engine(base)
+        self._base = base
         self._device = DeviceHalf(base, adapter, cut=1, rank=1, rate=0.0)
-        self._server = self._engine.open(self._engine.load(adapter, rank=1), cut=1, rate=0.0)
+        self._server = ServerHalf(base, adapter)
 
     def loss(self, examples: Sequence[tuple[np.ndarray, int]]) -> float:
         """The mean over all their answers' tokens. An example is as `Batch.of` takes it."""
@@ -41,4 +41,4 @@ class Inference:
         return ids[len(prompt) :]
 
     def _predict(self, batch: Batch) -> Prediction:
-        return self._engine.forward([(self._server, self._device.forward(batch), batch.layout, False)])[0]
+        return self._server.forward(self._device.forward(batch), batch.layout, cut=1, keep_graph=False)[0]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fleettune.model.adapter import Adapter, Factors
+from fleettune.model.adapter import Adapter, Factors, change_between
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
@@ -17,14 +17,16 @@ class Stack:
         self.parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
         """The trained factors, end to end. An optimizer moves them in place."""
         self.widths = [x.shape[1] for pair in self._start.values() for x in pair]
-        self._trained = self._as_factors(self.parameters)
+        self._trained = self.as_factors(self.parameters)
         self._layers = [Layer(start, i, self._trained, run) for i in layers]
 
-    def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
-        """The model's last layer gives only the answer positions."""
+    def forward(
+        self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True, skip: int = 0
+    ) -> tuple[Floats, list[Graph]]:
+        """Through all but the first `skip` layers. The model's last layer gives only the answer positions."""
         graphs = []
         hidden_TD = np.ascontiguousarray(hidden_TD, np.float32)
-        for layer in self._layers:
+        for layer in self._layers[skip:]:
             hidden_TD, graph = layer.forward(hidden_TD, layout)
             if keep_graph:
                 graphs.append(graph)
@@ -33,21 +35,17 @@ class Stack:
 
     def backward(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, Floats]:
         """Uses up the graphs, and returns the gradients of the input and of the parameters."""
-        gradient = np.empty_like(self.parameters)
-        gradients, gradient_TD = self._as_factors(gradient), np.ascontiguousarray(gradient_TD, np.float32)
-        for layer in reversed(self._layers):
+        gradient, skip = np.empty_like(self.parameters), len(self._layers) - len(graphs)
+        gradient[: skip * len(gradient) // len(self._layers)] = 0
+        gradients, gradient_TD = self.as_factors(gradient), np.ascontiguousarray(gradient_TD, np.float32)
+        for layer in reversed(self._layers[skip:]):
             gradient_TD = layer.backward(graphs.pop(), gradient_TD, gradients)
         return gradient_TD, gradient
 
     def change(self) -> Adapter:
-        """Trained minus start, as Δb·a + b₀·Δa: no two large terms cancel, so a codec's rounding stays small."""
-        change = {}
-        for key, (a_RI, b_RO) in self._trained.items():
-            start = self._start[key]
-            change[key] = Factors(np.vstack([a_RI, a_RI - start.a_RI]), np.vstack([b_RO - start.b_RO, start.b_RO]))
-        return change
+        return change_between(self._start, self._trained)
 
-    def _as_factors(self, flat: Floats) -> Adapter:
+    def as_factors(self, flat: Floats) -> Adapter:
         adapter, offset = {}, 0
         for key, (a_RI, b_RO) in self._start.items():
             middle, end = offset + a_RI.size, offset + a_RI.size + b_RO.size

@@ -14,8 +14,8 @@ from fleettune.store import backup
 from fleettune.store.client import Store
 from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.ledger import records, rules, snapshots
-from fleettune.store.ledger.recovery import needed_blobs
-from fleettune.store.ledger.state import State
+from fleettune.store.ledger.recovery import lost_updates, needed_blobs
+from fleettune.store.ledger.state import SavedLeg, State
 from fleettune.store.ledger.versioning import RULES, version_of
 from fleettune.store.presence import LOST_AFTER_S, Roster
 from fleettune.wire.files import replace_file
@@ -96,17 +96,13 @@ def _replay(folder: Path, taken: backup.Backup) -> State:
 
 def _contents(state: State, taken: backup.Backup) -> Contents:
     missing, clusters = needed_blobs(state) - set(taken.blobs), state.clusters.values()
-    pending = [saved for cluster in clusters for saved in cluster.pending.values()]
+    lost = [saved for cluster in clusters for saved in lost_updates(cluster, missing)]
     versions = [version for cluster in clusters for version in cluster.versions]
     return Contents(
         until=datetime.datetime.fromtimestamp(taken.last_time).astimezone().isoformat(" ", "seconds"),
         round=state.round.number,
         devices=len(state.devices),
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
-        lost_updates={
-            saved.leg.update_id: saved.leg.seating.device
-            for saved in pending
-            if {saved.update.device_half, saved.update.server_half} & missing
-        },
+        lost_updates={saved.leg.update_id: saved.leg.seating.device for saved in lost if isinstance(saved, SavedLeg)},
         lost_versions=sorted({version.number for version in versions if version.weights in missing}),
     )

@@ -80,7 +80,7 @@ def base_of(cluster: Cluster, state: State) -> BaseModel:
     """The model in the cluster file, if it is the one that was trained."""
     base, recipe = BaseModel(cluster.model), cluster.recipe
     if state.terms:
-        check_terms(Terms(identity_of(base), cluster.token_limit, recipe.version_rank, recipe.server_rank), state.terms)
+        check_terms(Terms(identity_of(base), cluster.token_limit, recipe.version_rank), state.terms)
     return base
 
 

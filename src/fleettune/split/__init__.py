@@ -1,1 +1,1 @@
-"""The split server: seats, batching and the server half of every step."""
+"""The split server: it runs the layers above each device's cut, on replicas that many devices share."""

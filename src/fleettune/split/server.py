@@ -1,47 +1,54 @@
-"""The split server: opens a seat for a ticket, answers its steps, and stores its half at the end.
+"""The split server: opens a slot for a ticket, answers its steps, and gives a receipt once they are all stored.
 
-It keeps nothing durable and never logs a tensor. If it dies, its legs are lost and their examples are trained again.
+It keeps nothing durable and never logs a tensor. If it dies, its legs are void and their examples are trained again.
 """
 
 import asyncio
+import math
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Coroutine
 from contextlib import asynccontextmanager
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 from fleettune.errors import UserError
-from fleettune.model.adapter import pack
-from fleettune.model.arrays import Floats
+from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.batch import Layout
-from fleettune.model.codec import Codec, decode, encode, encoded_size
-from fleettune.model.engine import Engine
+from fleettune.model.codec import Codec, decode, encoded_size
 from fleettune.model.footprint import server_flops
-from fleettune.model.prediction import encode_prediction
-from fleettune.split.batcher import Batcher
-from fleettune.split.hardware import choose_engine
-from fleettune.split.room import Room
-from fleettune.split.seat import Seat
+from fleettune.model.heap import keep_freed_memory
+from fleettune.model.server_half import is_possible_gradient, longest_row
+from fleettune.split.group import ReplicaGroup
+from fleettune.split.pool import GroupKey, SlotPool, group_of
+from fleettune.split.replica import Replica
 from fleettune.split.settings import Settings
-from fleettune.split.versions import Versions
+from fleettune.split.slot import Slot
+from fleettune.split.updates import UpdateWriter
+from fleettune.split.versions import VersionCache
+from fleettune.split.worker import Worker
 from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.labels import HALF, Label
+from fleettune.store.heads import Head, follow_heads
 from fleettune.store.presence import Member, Roster, announce, beat
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.serving import Handlers, Limits, serving
-from fleettune.wire.tensors import max_positions, refusing_bad_tensors, update_codec
+from fleettune.wire.tensors import max_positions, refusing_bad_tensors
+
+T = TypeVar("T")
 
 DRAIN_S = 300
+HAND_IN_S = 2.0
+"""How long a device is given to hand in. Then its leg counts as load again, so slow aggregators slow the fleet."""
 SPARE_CONNECTIONS = 256
 """For devices whose leg has ended, and which have not hung up yet."""
 
 
 async def run(context: Context, settings: Settings) -> None:
     coordinators = await Roster.of(context.store, "coordinator")
-    engine, settings = await asyncio.to_thread(choose_engine, context, settings)
-    server = SplitServer(context, settings, engine, coordinators)
+    keep_freed_memory()
+    server = SplitServer(context, settings, coordinators, await asyncio.to_thread(longest_row, context.base.head))
+    await follow_heads(context.store, server.hear)
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
     while not (agreed := [member.terms for member in coordinators.alive() if member.terms]):
@@ -51,7 +58,7 @@ async def run(context: Context, settings: Settings) -> None:
         await asyncio.sleep(0.05)
     check_terms(terms, agreed[0])
     largest = encoded_size((server.max_positions, context.base.config.width), Codec.EXACT) + 1024
-    limits = Limits(largest, read_s=600, connections=4 * server.room.capacity + SPARE_CONNECTIONS, idle_s=10)
+    limits = Limits(largest, read_s=600, connections=4 * server.pool.capacity + SPARE_CONNECTIONS, idle_s=10)
     handlers: Handlers = {
         calls.OPEN: server.open,
         calls.FORWARD: server.forward,
@@ -60,7 +67,7 @@ async def run(context: Context, settings: Settings) -> None:
     }
     async with (
         serving(context.listen, context.credentials, handlers, limits, server.admit),
-        running(server.batcher.run(), server.tidy(), announce(context.store, server.describe)),
+        running(server.run_groups(), server.tidy(), announce(context.store, server.describe)),
         running(coordinators.keep_checking_rules()),
     ):
         await context.stopping.wait()
@@ -68,23 +75,30 @@ async def run(context: Context, settings: Settings) -> None:
 
 
 class SplitServer:
-    def __init__(self, context: Context, settings: Settings, engine: Engine, coordinators: Roster) -> None:
+    def __init__(self, context: Context, settings: Settings, coordinators: Roster, longest_head_row: float) -> None:
         self._context = context
         self._config = context.base.config
         self._coordinators = coordinators
+        self._longest_head_row = longest_head_row
         self.max_positions = max_positions(context.recipe.batch, context.token_limit)
-        self.batcher = Batcher(engine, lambda: len(self.room.seats))
-        self.room = Room(self._config, context.recipe, settings, self.max_positions)
-        self._versions = Versions(context, self.batcher)
+        self.pool = SlotPool(self._config, context.recipe, settings, self.max_positions, self._forget)
+        self._worker = Worker(lambda: len(self.pool.slots))
+        self._versions = VersionCache(context)
+        self._writer = UpdateWriter(context, self._worker, coordinators)
+        self._groups: dict[GroupKey, ReplicaGroup] = {}
+        self._new_groups: asyncio.Queue[GroupKey] = asyncio.Queue()
+        self._replicas: dict[Slot, Replica] = {}
+        """Where each slot's latest batch went forward."""
+        self._stopped_at: dict[int, float] = {}
         self._flops = 0.0
-        if self.room.capacity < 1:
-            raise UserError(f"A budget of {settings.budget_mb} MB holds no seat for this model: raise split.budget_mb.")
+        if self.pool.capacity < 1:
+            raise UserError(f"A budget of {settings.budget_mb} MB holds no slot for this model: raise split.budget_mb.")
 
     @asynccontextmanager
     async def admit(self, device: str, call: calls.Call) -> AsyncIterator[None]:
-        """A tensor is read only from a device whose seat has already paid for it."""
+        """A tensor is read only from a device whose slot has already paid for it."""
         if call in (calls.FORWARD, calls.BACKWARD):
-            self._seat_of(device)
+            self._slot_of(device)
         yield
 
     async def open(self, device: str, request: pb.OpenRequest) -> pb.OpenReply:
@@ -95,125 +109,160 @@ class SplitServer:
             raise TryAgain("no coordinator has been heard yet")
         if now > ticket.expires_at:
             raise Refused(Reason.EXPIRED, "this ticket has expired")
-        seat = self.room.admit(ticket)
+        slot = self.pool.admit(ticket)
 
         def accept() -> Coroutine[Any, Any, pb.OpenReply]:
-            if seat.begun:
+            if slot.begun:
                 raise Refused(Reason.STALE_STAMP, "this leg has already begun")
-            return self._open(seat)
+            return self._open(slot)
 
-        return await seat.once(pb.OpenRequest(), accept)
+        return await slot.once(pb.OpenRequest(), accept)
 
     async def forward(self, device: str, request: pb.ForwardRequest) -> pb.ForwardReply:
-        seat = self._begun_seat_of(device)
+        slot = self._begun_slot_of(device)
 
         def accept() -> Coroutine[Any, Any, pb.ForwardReply]:
-            layout = seat.check_forward(request, self._context.token_limit)
-            return self._forward(seat, layout, request.hidden)
+            layout = slot.check_forward(request, self._context.token_limit)
+            return self._ending_on_a_lie(slot, self._forward(slot, layout, request.hidden))
 
-        return await seat.once(request, accept)
+        return await slot.once(request, accept)
 
     async def backward(self, device: str, request: pb.BackwardRequest) -> pb.BackwardReply:
-        seat = self._begun_seat_of(device)
+        slot = self._begun_slot_of(device)
 
         def accept() -> Coroutine[Any, Any, pb.BackwardReply]:
-            layout = seat.check_backward(request)
-            return self._backward(seat, layout, request.gradient)
+            layout = slot.check_backward(request)
+            return self._ending_on_a_lie(slot, self._backward(slot, layout, request))
 
-        return await seat.once(request, accept)
+        return await slot.once(request, accept)
 
     async def close(self, device: str, request: pb.CloseRequest) -> pb.CloseReply:
-        ended = self.room.ended.get(device)
+        ended = self.pool.ended.get(device)
         if ended and ended.receipt and ended.leg == request.stamp.leg:
             if pb.Receipt.FromString(ended.receipt.body).steps != request.stamp.step:
                 raise Refused(Reason.STALE_STAMP, "this leg closed at another step")
             return pb.CloseReply(receipt=ended.receipt)
-        seat = self._begun_seat_of(device)
+        slot = self._begun_slot_of(device)
 
         def accept() -> Coroutine[Any, Any, pb.CloseReply]:
-            seat.check_close(request)
-            return self._close(seat)
+            slot.check_close(request)
+            return self._close(slot)
 
-        return await seat.once(request, accept)
+        return await slot.once(request, accept)
+
+    def hear(self, head: Head) -> None:
+        for group in self._groups.values():
+            group.hear(head)
 
     def describe(self) -> Member:
-        now, room = time.monotonic(), self.room
+        now, pool, busy_s = time.monotonic(), self.pool, self._worker.busy_s
         return self._context.member(
-            seats=room.capacity,
-            seated=len(room.seats),
-            overdue=sum(seat.is_overdue(now) for seat in room.seats.values()),
-            budget_bytes=room.budget_bytes,
-            used_bytes=room.used_bytes,
-            flops_per_s=self._flops / self.batcher.busy_s if self._flops else 0.0,
-            busy_s=self.batcher.busy_s,
+            seats=pool.capacity,
+            seated=len(pool.slots),
+            overdue=sum(slot.is_overdue(now) for slot in pool.slots.values()),
+            stopped=list(self._stopped_at),
+            budget_bytes=pool.budget_bytes,
+            used_bytes=pool.used_bytes,
+            flops_per_s=self._flops / busy_s if self._flops else 0.0,
+            busy_s=busy_s,
         )
+
+    async def run_groups(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task(self._run_group(await self._new_groups.get()))
 
     async def tidy(self) -> NoReturn:
         while True:
             await asyncio.sleep(0.5)
-            self.room.tidy(time.monotonic(), self._coordinators.ledger_time() or 0.0)
-            self._versions.keep_only(self.room.versions)
+            self.pool.tidy(now := time.monotonic(), self._writer.now())
+            self._stopped_at = {leg: at for leg, at in self._stopped_at.items() if now < at + HAND_IN_S}
 
     async def drain(self) -> None:
         """Tells the coordinators to send nobody more, and serves those who were already on their way."""
         await beat(self._context.store, self.describe())
         give_up_at = time.monotonic() + DRAIN_S
         await asyncio.sleep(1)
-        while self.room.seats and time.monotonic() < give_up_at:
+        while self.pool.slots and time.monotonic() < give_up_at:
             await asyncio.sleep(0.1)
 
-    async def _open(self, seat: Seat) -> pb.OpenReply:
-        ticket = seat.ticket
+    async def _run_group(self, key: GroupKey) -> None:
+        def end() -> None:
+            del self._groups[key]
+            self.pool.replicas.pop(key, None)
+
+        await self._groups[key].run(end)
+
+    async def _open(self, slot: Slot) -> pb.OpenReply:
+        ticket, key = slot.ticket, group_of(slot.ticket)
         try:
-            start, device_layers = await self._versions.for_leg(ticket)
+            packed = await self._versions.get(ticket.weights)
         except StoreUnavailable as error:
             raise TryAgain(f"the version cannot be read: {error}") from None
-        exact = ticket.codec == Codec.EXACT
-        seat.begin(await self.batcher.compute(self.batcher.engine.open, start, ticket.cut, ticket.rate, exact))
-        return pb.OpenReply(stamp=seat.stamp, adapter=device_layers)
+        if key not in self._groups:
+            parts = self._context, self._worker, self.pool, self._versions, self._writer
+            self._groups[key] = ReplicaGroup(*parts, ticket, packed)
+            self._new_groups.put_nowait(key)
+        self._groups[key].join(ticket)
+        slot.begin()
+        below_cut = packed_size(self._config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
+        return pb.OpenReply(stamp=slot.stamp, adapter=packed[:below_cut])
 
-    async def _forward(self, seat: Seat, layout: Layout, hidden: bytes) -> pb.ForwardReply:
-        started, codec = time.monotonic(), Codec(seat.ticket.codec)
-        hidden_TD = await self._decode(seat, hidden, layout.positions)
-        keep_graph = self.room.keep_graph(seat, layout.positions, self.batcher.engine.graph_share)
-        prediction = await self.batcher.forward(seat.half, hidden_TD, layout, keep_graph)
-        seat.in_flight = layout
-        tensors = (await self.batcher.code(encode_prediction, prediction, codec))._asdict()
-        return pb.ForwardReply(stamp=seat.stamp, **tensors, server_s=time.monotonic() - started)
+    async def _forward(self, slot: Slot, layout: Layout, hidden: bytes) -> pb.ForwardReply:
+        started = time.monotonic()
+        replica, patience_s = await self._groups[group_of(slot.ticket)].replica_for(slot)
+        self._replicas[slot] = replica
+        step, prediction = await replica.forward(slot, layout, hidden, patience_s)
+        if self.pool.slots.get(slot.ticket.device) is not slot:  # replaced meanwhile
+            self._replicas.pop(slot, None)
+            replica.stop_waiting_for(slot)
+        stamp = slot.await_gradient(layout, replica.id, step)
+        return pb.ForwardReply(stamp=stamp, **prediction._asdict(), server_s=time.monotonic() - started)
 
-    async def _backward(self, seat: Seat, layout: Layout, gradient: bytes) -> pb.BackwardReply:
-        started, stamp, ticket = time.monotonic(), seat.stamp, seat.ticket
-        gradient_AD = await self._decode(seat, gradient, layout.answer_positions)
-        gradient_TD = await self.batcher.backward(seat.half, gradient_AD)
-        seat.count_step(layout)
-        answer_share = layout.answer_positions / layout.positions
-        self._flops += layout.positions * server_flops(
-            self._config, ticket.cut, self._context.recipe.server_rank, answer_share
-        )
-        gradient = await self.batcher.code(encode, gradient_TD, Codec(ticket.codec))
-        return pb.BackwardReply(stamp=stamp, gradient=gradient, server_s=time.monotonic() - started)
+    async def _backward(self, slot: Slot, layout: Layout, request: pb.BackwardRequest) -> pb.BackwardReply:
+        started, ticket, answers = time.monotonic(), slot.ticket, layout.answer_positions
+        gradient_AD = decode(request.gradient, (answers, self._config.width), Codec(ticket.codec))
+        if not is_possible_gradient(gradient_AD, self._longest_head_row):
+            raise Refused(Reason.IMPOSSIBLE_GRADIENT, "no label gives a gradient so large")
+        if (replica := self._replicas.get(slot)) is None:
+            raise Refused(Reason.NO_SEAT, "this leg has ended")
+        gradient = await replica.backward(slot, request.stamp.replica_step, gradient_AD)
+        slot.count_step(layout)
+        rank = self._context.recipe.version_rank
+        self._flops += layout.positions * server_flops(self._config, ticket.cut, rank, answers / layout.positions)
+        return pb.BackwardReply(stamp=request.stamp, gradient=gradient, server_s=time.monotonic() - started)
 
-    async def _close(self, seat: Seat) -> pb.CloseReply:
-        started, ticket = time.monotonic(), seat.ticket
-        half = await self.batcher.code(pack, await self.batcher.compute(seat.half.change), update_codec(ticket.codec))
-        try:
-            seat.receipt.server_half = await self._context.store.blobs.put(str(Label(HALF, ticket.leg)), half)
-        except StoreUnavailable as error:
-            raise TryAgain(f"the server half cannot be stored: {error}") from None
-        receipt = self._context.seal.sign(seat.receipt)
-        self.room.release(seat, "closed", receipt)
+    async def _close(self, slot: Slot) -> pb.CloseReply:
+        started = time.monotonic()
+        self._forget(slot)
+        self._stopped_at[slot.ticket.leg] = math.inf
+        await beat(self._context.store, self.describe())  # so that another leg can begin at once
+        await slot.all_stored()
+        self._stopped_at[slot.ticket.leg] = time.monotonic()
+        receipt = self._context.seal.sign(slot.receipt)
+        self.pool.release(slot, "closed", receipt)
         return pb.CloseReply(receipt=receipt, server_s=time.monotonic() - started)
 
-    async def _decode(self, seat: Seat, data: bytes, rows: int) -> Floats:
-        with refusing_bad_tensors():
-            return await self.batcher.code(decode, data, (rows, self._config.width), Codec(seat.ticket.codec))
+    async def _ending_on_a_lie(self, slot: Slot, work: Awaitable[T]) -> T:
+        try:
+            with refusing_bad_tensors():
+                return await work
+        except Refused as refusal:
+            if refusal.reason in (Reason.NOT_FINITE, Reason.IMPOSSIBLE_GRADIENT):
+                self.pool.release(slot, refusal.reason)
+                await self._writer.report(slot.ticket.leg, refusal)
+            raise
 
-    def _seat_of(self, device: str) -> Seat:
-        if (seat := self.room.seats.get(device)) is None:
-            raise Refused(Reason.NO_SEAT, "this device has no seat here: its leg has ended, or never began")
-        return seat
+    def _forget(self, slot: Slot) -> None:
+        if replica := self._replicas.pop(slot, None):
+            replica.stop_waiting_for(slot)
 
-    def _begun_seat_of(self, device: str) -> Seat:
-        if not (seat := self._seat_of(device)).begun:
+    def _slot_of(self, device: str) -> Slot:
+        if (slot := self.pool.slots.get(device)) is None:
+            raise Refused(Reason.NO_SEAT, "this device has no slot here: its leg has ended, or never began")
+        return slot
+
+    def _begun_slot_of(self, device: str) -> Slot:
+        if not (slot := self._slot_of(device)).begun:
             raise Refused(Reason.STALE_STAMP, "this leg has not begun")
-        return seat
+        return slot

@@ -4,6 +4,8 @@ from typing import NamedTuple
 
 HALF = "half"
 """Numbered by its leg."""
+REPLICA = "replica-"
+"""Followed by the round, a dash and the split server's boot, and numbered by its index: a replica's update."""
 SNAPSHOT = "state"
 """Numbered by the last record in it. Not "snapshot": a server on rules version 1 would load it and go on."""
 VERSION = "version-"

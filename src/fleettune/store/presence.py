@@ -36,6 +36,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     seated: int = 0
     overdue: int = 0
     """Seats still held after their leg should have ended."""
+    stopped: list[int] = []
+    """Legs that have lately taken their last step, which the ledger does not know until they are handed in."""
     budget_bytes: int = 0
     used_bytes: int = 0
     flops_per_s: float = 0.0

@@ -573,6 +573,11 @@ class Ticket(_message.Message):
     SECONDS_FIELD_NUMBER: _builtins.int
     PATIENCE_S_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
+    ROUND_FIELD_NUMBER: _builtins.int
+    LINEAGE_FIELD_NUMBER: _builtins.int
+    CYCLE_ENDS_FIELD_NUMBER: _builtins.int
+    CYCLE_S_FIELD_NUMBER: _builtins.int
+    TURNAROUND_S_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
     cluster: _builtins.str
@@ -598,6 +603,13 @@ class Ticket(_message.Message):
     """how long either end waits for the other"""
     expires_at: _builtins.float
     """on the ledger's clock"""
+    round: _builtins.int
+    """For the replica of the server half that the leg joins."""
+    lineage: _builtins.int
+    cycle_ends: _builtins.float
+    cycle_s: _builtins.float
+    turnaround_s: _builtins.float
+    """expected between a step's two trips; 0 if not known yet"""
     def __init__(
         self,
         *,
@@ -620,10 +632,15 @@ class Ticket(_message.Message):
         seconds: _builtins.float = ...,
         patience_s: _builtins.float = ...,
         expires_at: _builtins.float = ...,
+        round: _builtins.int = ...,
+        lineage: _builtins.int = ...,
+        cycle_ends: _builtins.float = ...,
+        cycle_s: _builtins.float = ...,
+        turnaround_s: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "cycle_ends", b"cycle_ends", "cycle_s", b"cycle_s", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "lineage", b"lineage", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "round", b"round", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "turnaround_s", b"turnaround_s", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -636,20 +653,27 @@ class Stamp(_message.Message):
     LEG_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
     STEP_FIELD_NUMBER: _builtins.int
+    REPLICA_FIELD_NUMBER: _builtins.int
+    REPLICA_STEP_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     version: _builtins.int
     step: _builtins.int
     """steps completed before this one"""
+    replica: _builtins.int
+    """The server-side weights that made the prediction. Set from a forward pass's reply until the step is complete."""
+    replica_step: _builtins.int
     def __init__(
         self,
         *,
         leg: _builtins.int = ...,
         version: _builtins.int = ...,
         step: _builtins.int = ...,
+        replica: _builtins.int = ...,
+        replica_step: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["leg", b"leg", "step", b"step", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["leg", b"leg", "replica", b"replica", "replica_step", b"replica_step", "step", b"step", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -861,13 +885,12 @@ Global___CloseReply: _TypeAlias = CloseReply  # noqa: Y015
 
 @_typing.final
 class Receipt(_message.Message):
-    """A split server's word that it has stored its half of a leg, and the work that it counted."""
+    """A split server's word that it has stored every step of a leg, and the work that it counted."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
     LEG_FIELD_NUMBER: _builtins.int
     DEVICE_FIELD_NUMBER: _builtins.int
-    SERVER_HALF_FIELD_NUMBER: _builtins.int
     STEPS_FIELD_NUMBER: _builtins.int
     EXAMPLES_FIELD_NUMBER: _builtins.int
     TOKENS_FIELD_NUMBER: _builtins.int
@@ -875,8 +898,6 @@ class Receipt(_message.Message):
     SECONDS_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
-    server_half: _builtins.str
-    """a blob"""
     steps: _builtins.int
     examples: _builtins.int
     tokens: _builtins.int
@@ -887,7 +908,6 @@ class Receipt(_message.Message):
         *,
         leg: _builtins.int = ...,
         device: _builtins.str = ...,
-        server_half: _builtins.str = ...,
         steps: _builtins.int = ...,
         examples: _builtins.int = ...,
         tokens: _builtins.int = ...,
@@ -896,7 +916,7 @@ class Receipt(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer_tokens", b"answer_tokens", "device", b"device", "examples", b"examples", "leg", b"leg", "seconds", b"seconds", "server_half", b"server_half", "steps", b"steps", "tokens", b"tokens"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer_tokens", b"answer_tokens", "device", b"device", "examples", b"examples", "leg", b"leg", "seconds", b"seconds", "steps", b"steps", "tokens", b"tokens"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

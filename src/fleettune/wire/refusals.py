@@ -15,6 +15,8 @@ class Reason(StrEnum):
     TOO_SMALL = "too_small"
     NO_SEAT = "no_seat"
     STALE_STAMP = "stale_stamp"
+    LATE_GRADIENT = "late_gradient"
+    IMPOSSIBLE_GRADIENT = "impossible_gradient"
     OVER_TICKET = "over_ticket"
     STEP_MISMATCH = "step_mismatch"
     LEG_VOID = "leg_void"

@@ -9,7 +9,7 @@ from fleettune.wire.refusals import Reason, Refused
 
 
 def check_stamp(got: pb.Stamp, due: pb.Stamp) -> None:
-    if (got.leg, got.version, got.step) != (due.leg, due.version, due.step):
+    if _fields(got) != _fields(due):
         raise Refused(Reason.STALE_STAMP, f"got {_describe(got)}, but {_describe(due)} is due")
 
 
@@ -31,5 +31,10 @@ def update_codec(step_codec: int) -> Codec:
     return Codec.EXACT if step_codec == Codec.EXACT else Codec.INT8
 
 
+def _fields(stamp: pb.Stamp) -> tuple[int, ...]:
+    return stamp.leg, stamp.version, stamp.step, stamp.replica, stamp.replica_step
+
+
 def _describe(stamp: pb.Stamp) -> str:
-    return f"step {stamp.step} of leg {stamp.leg} on version {stamp.version}"
+    weights = f", from step {stamp.replica_step} of replica {stamp.replica:x}" if stamp.replica else ""
+    return f"step {stamp.step} of leg {stamp.leg} on version {stamp.version}{weights}"

@@ -20,23 +20,26 @@ PROBE_SPREAD = 4.0
 """How far the norm of a probe may stray from the norm of its matrices."""
 STORAGE_ERROR = 2e-3
 """The share of a version's norm that rounding may change, beyond what recompression reports."""
-LEAST_KEPT = 0.05
-"""The share of a sum's norm that levelling leaves at the very least."""
+MOST_MOMENTUM = 0.99
 
 _NOTHING = np.zeros(SIZE)
 
 
 def check_run(evidence: Evidence) -> Findings:
     probes: dict[tuple[str, int] | None, np.ndarray] = {None: _NOTHING}
+    velocities: dict[str, np.ndarray] = {}
     for line in evidence.ledger.of(lines.Version):
         if (before := probes.get(line.origin)) is None:
             yield Breach(f"{_name(line)} starts from a version that does not exist", [line])
             before = _NOTHING
         if sums := line.arithmetic:
             after = np.array(sums.version, float)
-            yield from _check_merge(evidence, line, sums, before, after)
+            yield from _check_merge(evidence, line, sums, before, after, velocities.get(line.cluster, _NOTHING))
+            velocities[line.cluster] = np.array(sums.velocity, float)
         else:
             after = before
+            if line.why:
+                velocities.pop(line.cluster, None)
             if line.updates and not (line.why and line.weights == [0] * len(line.updates)):
                 yield Breach(f"{_name(line)} names updates that it neither merges nor mutes with a reason", [line])
             if line.blob != (origin.blob if line.origin and (origin := evidence.versions.get(line.origin)) else ""):
@@ -46,32 +49,41 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _check_merge(
-    evidence: Evidence, line: lines.Version, sums: lines.Arithmetic, before: np.ndarray, after: np.ndarray
+    evidence: Evidence,
+    line: lines.Version,
+    sums: lines.Arithmetic,
+    before: np.ndarray,
+    after: np.ndarray,
+    last_velocity: np.ndarray,
 ) -> Findings:
     weights_U, total = np.array(line.weights, float), np.array(sums.sum, float)
-    if any(name not in evidence.updates for name in line.updates):
+    if any(name not in evidence.all_updates for name in line.updates):
         return  # already a breach by its ids
     if not (weights_U > 0).all():
         yield Breach(f"{_name(line)} names an update but gives it no weight", [line])
         return
-    probes_US = np.array([np.frombuffer(evidence.updates[name].probe, "<f4") for name in line.updates])
+    probes_US = np.array([np.frombuffer(evidence.all_updates[name].probe, "<f4") for name in line.updates])
     terms_US = weights_U[:, None] * probes_US
-    step, residual = total - np.array(sums.excess, float), np.array(sums.residual, float)
+    momentum, velocity, residual = sums.momentum or 0.0, np.array(sums.velocity, float), np.array(sums.residual, float)
+    step = total + momentum * velocity
+    # An aggregator that begins a merge afresh has no velocity.
+    unexplained = min(
+        velocity - total, velocity - total - momentum * last_velocity, key=lambda error: float(norm(error))
+    )
     target = after + residual
     cut_off = PROBE_SPREAD * ((line.dropped or 0.0) + STORAGE_ERROR) * norm(target)
     sum_tolerance, tolerance = sums.sum_tolerance or 0.0, sums.state_tolerance or 0.0
     identities = [
         ("its sum is not that of the updates that it names", total - terms_US.sum(axis=0), sum_tolerance),
-        ("levelling took away nearly all of its sum", LEAST_KEPT * total, PROBE_SPREAD * norm(step) + tolerance),
-        ("levelling added to its sum", step, PROBE_SPREAD * norm(total) + tolerance),
+        ("its velocity is not that of the sums so far", unexplained, tolerance),
         ("it is not its parent plus its step", target - before - step, tolerance),
         ("recompression cut off more than it reports", residual, cut_off + tolerance),
     ]
     for what, error, allowed in identities:
         if not norm(error) <= allowed:
             yield Breach(f"{_name(line)}: {what} (off by {norm(error):.3g}, where {allowed:.3g} is allowed)", [line])
-    if step @ total < -tolerance * norm(total):  # levelling only shortens directions, so it cannot turn the sum round
-        yield Breach(f"{_name(line)}: its step goes against its sum", [line])
+    if not 0 <= momentum <= MOST_MOMENTUM:
+        yield Breach(f"{_name(line)}: its momentum is {momentum}", [line])
     # The aggregator states its own tolerance, so say where that is too wide to prove anything.
     for _ in range(np.count_nonzero(norm(terms_US, axis=1) <= 2 * sum_tolerance)):
         yield Unchecked("updates too small, beside the rest of their version, for a probe to show their absence")

@@ -12,10 +12,14 @@ PROMISE = "Every acknowledged update is in exactly one version, never lost and n
 
 
 def check_run(evidence: Evidence) -> Findings:
-    for update in evidence.ledger.of(lines.Update):
-        if (last := evidence.updates[update.update]) is not update:
+    saved: list[lines.Update | lines.ReplicaUpdate] = [
+        *evidence.ledger.of(lines.Update),
+        *evidence.ledger.of(lines.ReplicaUpdate),
+    ]
+    for update in saved:
+        if (last := evidence.all_updates[update.update]) is not update:
             yield Breach(f"{update.update} was saved more than once", [update, last])
-    for name, update in evidence.updates.items():
+    for name, update in evidence.all_updates.items():
         versions = evidence.merged_in.get(name, [])
         if len(versions) != 1:
             yield Breach(f"{name} was saved, and is in {len(versions)} versions", [update, *versions])
@@ -24,11 +28,12 @@ def check_run(evidence: Evidence) -> Findings:
         elif versions[0].sequence < update.sequence:
             yield Breach(f"{name} was merged before it was saved", [update, *versions])
     for name, versions in evidence.merged_in.items():
-        if name not in evidence.updates:
+        if name not in evidence.all_updates:
             yield Breach(f"{name} is in a version but was never saved", [*versions])
     for updates in evidence.updates_of.values():
         yield from _overlaps(updates)
     yield Checked("saved updates", len(evidence.updates))
+    yield from _check_server_halves(evidence)
     yield from arithmetic.check_run(evidence)
 
 
@@ -56,6 +61,27 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
         elif update.position < queue.start or update.position + update.examples > queue.stop:
             yield Breach(f"{update.update} counts examples that its device does not have", [update])
     yield Checked("acknowledgements", len(acknowledged))
+
+
+def _check_server_halves(evidence: Evidence) -> Findings:
+    """A device's update stands only on steps of the server half that were stored before it, each once."""
+    for leg, stored in evidence.stored_steps.items():
+        steps = [(update.replica, step) for update, each in stored for step in each.steps]
+        if len(set(steps)) < len(steps):
+            yield Breach(
+                f"a step of leg {leg} is in more than one update of a replica", [update for update, _ in stored]
+            )
+    for update in evidence.updates.values():
+        before = [
+            each for stored, each in evidence.stored_steps.get(update.leg, []) if stored.sequence < update.sequence
+        ]
+        steps_stored, examples = sum(len(each.steps) for each in before), sum(each.examples for each in before)
+        if (steps_stored, examples) != (update.steps, update.examples):
+            what = (
+                f"{update.update} was saved when {steps_stored} of its {update.steps} steps were in replicas' updates"
+            )
+            yield Breach(what, [update], update.device)
+    yield Checked("updates of replicas", len(evidence.replica_updates))
 
 
 def _examples(record: Event | lines.Update) -> tuple[object, ...]:

@@ -1,4 +1,4 @@
-"""Promise 3: a leg's ticket, the gradients that its device applied and its server's log must tell one story."""
+"""Promise 3: a leg's ticket, its device's gradients, its server's log and the ledger must tell one story."""
 
 from collections.abc import Sequence
 
@@ -37,6 +37,13 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             yield evidence.missing_line(device, update.trained_for, untrained)
         elif training.steps != update.steps:
             yield Breach(f"the two halves of {update.update} took different steps", [training, update])
+    for number, event in trained.items():
+        stored = evidence.stored_steps.get(number or 0, [])
+        added_to = [(update.replica, step) for update, each in stored for step in each.steps]
+        # A leg that was given up may have one more: the step whose reply it never got.
+        if len(set(added_to) - set(event.replica_steps)) > (f"u{number}" not in evidence.updates):
+            what = f"a gradient of leg {number} was added to other weights than had produced it"
+            yield Breach(what, [event, *(update for update, _ in stored)])
     replays = [event for event in history if event.event == "injected" and event.what == "replay"]
     for event in replays:
         if event.answer == "accepted":

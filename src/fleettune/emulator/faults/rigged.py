@@ -20,7 +20,7 @@ from fleettune.aggregator.merge import Merge
 from fleettune.emulator.faults.slow_disk import delay_syncs
 from fleettune.launch.serve import Wiring, serve
 from fleettune.store.blobs import Blobs
-from fleettune.store.labels import HALF
+from fleettune.store.labels import HALF, REPLICA
 from fleettune.store.ledger import records
 from fleettune.store.ledger.replica import Ledger
 
@@ -65,7 +65,7 @@ def _rig(switch: np.void) -> None:
 
     add, true_time = Merge.add, time.time
     surround(Ledger, "propose", lambda record: _AROUND_PROPOSAL.get(type(record), (None, None)))
-    surround(Blobs, "put", lambda label: ("saving", "saved") if label.startswith(HALF) else (None, None))
+    surround(Blobs, "put", lambda label: ("saving", "saved") if label.startswith((HALF, REPLICA)) else (None, None))
     surround(Blobs, "delete", lambda key: (None, "deleting"))
     Merge.add = add_then_stop  # type: ignore[method-assign]
     time.time = lambda: true_time() + float(switch["skew_s"])

@@ -33,7 +33,7 @@ def shut_out(state: State, device: str) -> None:
     """Mutes only what holds this device's work. The rest is as sound as the versions that it was trained on."""
 
     def is_its(saved: Saved) -> bool:
-        return saved.leg.seating.device == device
+        return device in saved.devices
 
     leg = state.legs.get(state.devices[device].leg or 0)
     for name, cluster in state.clusters.items():
@@ -43,7 +43,7 @@ def shut_out(state: State, device: str) -> None:
 
 def resume_from_backup(state: State) -> None:
     def is_revoked(saved: Saved) -> bool:
-        return state.devices[saved.leg.seating.device].revoked
+        return any(state.devices[device].revoked for device in saved.devices)
 
     for name, cluster in state.clusters.items():
         begin(state, name, cluster.head, "a backup was restored", is_revoked)

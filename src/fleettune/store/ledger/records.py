@@ -26,7 +26,6 @@ class Terms(Record, frozen=True):
     model: str
     token_limit: int
     version_rank: int
-    server_rank: int
 
 
 class Invite(Record, frozen=True):
@@ -135,15 +134,19 @@ class Seating(Record, frozen=True):
     duty: float
     """The share of that server's time which the leg is expected to take."""
     cycle_s: float
-    """The length of the cycle, if this leg opens one."""
-    at_least_s: float
-    """The shortest leg that is worth its update, at this device's pace."""
+    """How long the cluster's cycles should be from now on."""
+    leg_s: float
     patience_s: float
     coordinator: str
     seen: int
     """The last sequence that the coordinator had read when it chose the server."""
-    progress: float = 0.0
-    """How far the cluster is through this round's examples."""
+    examples: float = 0.0
+    """The cluster's, in this round, trained or not."""
+    rate: float = 0.0
+    peers: int = 1
+    """The cluster's legs at this moment, this one included."""
+    gave_up: bool = False
+    """The device has left its last leg unfinished, although that leg's server is still running."""
     is_slow: bool = False
     """Beside the fleet's usual device."""
 
@@ -157,16 +160,39 @@ class Work(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Update(Record, frozen=True):
-    """Both halves of a leg are in the store."""
+    """The change to a device's own layers is in the store."""
 
     leg: int
-    device_half: str
-    server_half: str
+    factors: str
     work: Work
     loss: float
     probe: bytes
     """Little-endian float32."""
     bookmark: bytes = b""
+
+
+class LegSteps(msgspec.Struct, frozen=True, array_like=True):
+    leg: int
+    device: str
+    examples: int
+    steps: list[int]
+    """The replica's steps that its gradients were added to."""
+
+
+class ReplicaUpdate(Record, frozen=True):
+    """The change that many legs have made to one replica of the server half is in the store."""
+
+    server: str
+    server_boot: int
+    index: int
+    """Rises with each update of that boot, so that one which is sent again counts once."""
+    replica: int
+    cluster: str
+    lineage: int
+    factors: str
+    codec: int
+    legs: list[LegSteps]
+    probe: bytes
 
 
 class Refusal(Record, frozen=True):
@@ -185,7 +211,8 @@ class Arithmetic(msgspec.Struct, frozen=True, array_like=True):
     """What an audit needs to check a merge's sums. The identities are in `aggregator/merge.py`."""
 
     sum: list[float]
-    excess: list[float]
+    momentum: float
+    velocity: list[float]
     residual: list[float]
     version: list[float]
     sum_tolerance: float
@@ -202,9 +229,7 @@ class Publish(Record, frozen=True):
     weights: str
     rank: int
     updates: dict[int, float]
-    """Each leg, with the weight that it had in the sum."""
-    through: float
-    """The deadline of the cycle that this version ends."""
+    """Each one's number, with the weight that it had in the sum."""
     arithmetic: Arithmetic
     dropped: float
 
@@ -291,7 +316,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | Sighting | Regroup | Seating
-    | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored
+    | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip
 

@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 from fleettune.store.ledger import enrolment, lineage, recovery, releases
 from fleettune.store.ledger import records as r
-from fleettune.store.ledger.state import Answer, Cluster, Device, Leg, Round, Saved, State, Version
+from fleettune.store.ledger.state import Answer, Cluster, Device, Leg, Round, SavedLeg, SavedReplica, State, Version
 from fleettune.wire.refusals import Reason
 
 ANSWER_ROUNDS = 7
 KEPT_ROUNDS = 14
 MAX_STRIKES = 3
+MAX_ABANDONED = 8
+"""An abandoned leg's examples are trained again, so the server half sees them twice. This bounds that."""
 
 
 class Rejected(Struct, frozen=True):
@@ -61,6 +63,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _seat(state, record)
         case r.Update() | r.Refusal():
             return _answer(state, record)
+        case r.ReplicaUpdate():
+            return _save_replica(state, record)
         case r.Takeover():
             return _take_over(state, record)
         case r.Publish():
@@ -111,10 +115,10 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
     state.round = Round(record.number, True, state.time, record.window_s, record.at_least_s, heard_at=state.time)
     for device in state.devices.values():
-        device.sighting, device.excuse, device.strikes = None, None, 0
+        device.sighting, device.excuse, device.strikes, device.abandoned = None, None, 0, 0
     for cluster in state.clusters.values():
         cluster.earlier_nights += cluster.trained > 0
-        cluster.trained, cluster.cycle_ends, cluster.step_s = 0, 0.0, 0.0
+        cluster.trained, cluster.examples, cluster.cycle_ends = 0, 0.0, 0.0
     releases.set_held_aside(state)
     return None
 
@@ -128,6 +132,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
         state.void_leg(state.devices[leg.seating.device])
     enrolment.drop_expired(state)
     state.answers = {leg: answer for leg, answer in state.answers.items() if answer.round > now.number - ANSWER_ROUNDS}
+    state.last_stored = {boot: last for boot, last in state.last_stored.items() if last[0] == now.number}
     for cluster in state.clusters.values():
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
         if not cluster.ended:
@@ -189,10 +194,13 @@ def _seat(state: State, record: r.Seating) -> Verdict:
     if cluster.head.number < max(device.highest_version, record.floor):
         return BEHIND
 
-    if state.time >= cluster.cycle_ends:
-        cluster.cycle_ends, cluster.cycle_s = min(state.time + record.cycle_s, state.round.last_call), record.cycle_s
-    ends = max(cluster.cycle_ends, min(state.time + record.at_least_s, state.round.last_call))
-    leg = Leg(state.number, record, cluster.head, state.time, cluster.cycle_ends, ends)
+    if record.gave_up and device.leg is not None and state.legs[device.leg].stored_steps:
+        device.abandoned += 1
+        device.excuse = Reason.LEG_VOID if device.abandoned >= MAX_ABANDONED else None
+    cluster.cycle_s, cluster.examples = record.cycle_s, record.examples
+    if not cluster.cycle_ends or state.time > cluster.cycle_ends + 2 * cluster.cycle_s:
+        cluster.cycle_ends = state.time + cluster.cycle_s
+    leg = Leg(state.number, record, cluster.head, state.time, min(state.time + record.leg_s, state.round.last_call))
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     state.void_leg(device)
     state.legs[leg.number] = leg
@@ -224,13 +232,34 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
         return Answer(now.number, reason=record.reason, why=record.why)
     if cluster.ended:
         return Answer(now.number, reason=Reason.CLUSTER_ENDED, why=f"cluster {leg.seating.cluster} has ended")
+    if (leg.stored_steps, leg.stored_examples) != (record.work.steps, record.work.examples):
+        why = f"{leg.stored_steps} of its {record.work.steps} steps are in updates of the server half"
+        return Answer(now.number, reason=Reason.LEG_VOID, why=why)
 
-    merge_in = now.number if now.open else now.number + 1
-    cluster.pending[leg.number] = Saved(leg, record, merge_in, state.time)
+    cluster.pending[leg.number] = SavedLeg(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
     device.position, device.bookmark = leg.seating.position + record.work.examples, record.bookmark
-    device.strikes = 0
-    return Answer(now.number, carried=merge_in != leg.seating.round)
+    device.strikes = device.abandoned = 0
+    return Answer(now.number, carried=now.merging_in != leg.seating.round)
+
+
+def _save_replica(state: State, record: r.ReplicaUpdate) -> Verdict:
+    """It is merged once, whichever of its legs hand in. A leg is acknowledged only when all its steps are in these."""
+    cluster = state.clusters.get(record.cluster)
+    if cluster is None or cluster.ended or cluster.head.lineage != record.lineage:
+        return Rejected("it was trained from weights that have been given up")
+    if record.index <= state.last_stored.get(record.server_boot, (0, 0))[1]:
+        return Rejected("it has been saved already")
+    if not (live := [(state.legs[each.leg], each) for each in record.legs if each.leg in state.legs]):
+        return Rejected("all its legs are void")
+    if any(each.device not in state.devices or state.devices[each.device].revoked for each in record.legs):
+        return Rejected("it holds the work of a revoked device")
+    for leg, each in live:
+        leg.stored_steps += len(each.steps)
+        leg.stored_examples += each.examples
+    cluster.pending[state.number] = SavedReplica(state.number, record, state.round.merging_in, state.time)
+    state.last_stored[record.server_boot] = state.round.number, record.index
+    return None
 
 
 def _take_over(state: State, record: r.Takeover) -> Verdict:
@@ -247,27 +276,14 @@ def _publish(state: State, record: r.Publish) -> Verdict:
         return Rejected("the aggregator has been deposed")
     if record.parent != cluster.head.generation:
         return Rejected("the cluster has a newer version")
-    if not record.updates or not record.updates.keys() <= {saved.leg.number for saved in state.mergeable(cluster)}:
+    if not record.updates or not record.updates.keys() <= {saved.number for saved in state.mergeable(cluster)}:
         return Rejected("an update is not waiting to be merged")
-    merged = [cluster.pending.pop(leg).update.work for leg in record.updates]
-    cluster.step_s = _typical_step_s(merged)
-    cluster.merged_through = max(cluster.merged_through, record.through)
-    if cluster.cycle_ends <= record.through:
-        cluster.cycle_ends = 0.0
+    for number in record.updates:
+        del cluster.pending[number]
+    cluster.cycle_ends = state.time + cluster.cycle_s
     cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage)
     cluster.kept[state.round.number] = cluster.head
     return None
-
-
-def _typical_step_s(works: list[r.Work]) -> float:
-    """The median over steps, not over legs, so that many slow devices doing little do not set the pace."""
-    works = sorted(works, key=lambda work: work.seconds / max(work.steps, 1))
-    steps_to_median = sum(work.steps for work in works) / 2
-    for work in works:
-        steps_to_median -= work.steps
-        if steps_to_median <= 0:
-            break
-    return work.seconds / max(work.steps, 1)
 
 
 def _republish(state: State, record: r.Republish) -> Verdict:

@@ -2,7 +2,16 @@
 
 from msgspec import Struct, field
 
-from fleettune.store.ledger.records import LineCounts, Measurement, Review, Seating, Sighting, Terms, Update
+from fleettune.store.ledger.records import (
+    LineCounts,
+    Measurement,
+    ReplicaUpdate,
+    Review,
+    Seating,
+    Sighting,
+    Terms,
+    Update,
+)
 from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
@@ -32,6 +41,11 @@ class Round(Struct):
         return self.opened_at + self.window_s
 
     @property
+    def merging_in(self) -> int:
+        """The round whose versions will hold an update that is saved now."""
+        return self.number if self.open else self.number + 1
+
+    @property
     def last_call(self) -> float:
         """No leg runs past this, so that its update is in before the round closes."""
         return self.ends_at - min(self.window_s / 20, 60)
@@ -48,28 +62,49 @@ class Version(Struct, frozen=True):
     """Inherited from version to version. It rises when work in flight can no longer be trusted: see `lineage.py`."""
 
 
-class Leg(Struct, frozen=True):
+class Leg(Struct):
     number: int
     seating: Seating
     version: Version
     seated_at: float
-    due: float
-    """The deadline of its cycle."""
     ends: float
-    """Later than `due` for a slow device, for which the cycle does not wait."""
+    stored_steps: int = 0
+    """Those that are in replicas' updates."""
+    stored_examples: int = 0
 
     @property
     def update_id(self) -> str:
         return f"u{self.number}"
 
 
-class Saved(Struct, frozen=True):
-    """An acknowledged update that is in no version yet."""
-
+class SavedLeg(Struct, frozen=True, tag=True):
     leg: Leg
     update: Update
     round: int
     saved_at: float
+
+    @property
+    def number(self) -> int:
+        return self.leg.number
+
+    @property
+    def devices(self) -> list[str]:
+        return [self.leg.seating.device]
+
+
+class SavedReplica(Struct, frozen=True, tag=True):
+    number: int
+    update: ReplicaUpdate
+    round: int
+    saved_at: float
+
+    @property
+    def devices(self) -> list[str]:
+        return [each.device for each in self.update.legs]
+
+
+Saved = SavedLeg | SavedReplica
+"""An update that is in no version yet."""
 
 
 class Answer(Struct, frozen=True, array_like=True):
@@ -96,11 +131,10 @@ class Cluster(Struct):
     term: int = 0
     pending: dict[int, Saved] = {}
     cycle_ends: float = 0.0
-    """0 once the cycle has its version."""
+    """When its replicas should next store their updates."""
     cycle_s: float = 0.0
-    merged_through: float = 0.0
-    step_s: float = 0.0
-    """How long a typical step took in the last version."""
+    examples: float = 0.0
+    """In this round, trained or not, by the latest estimate."""
     trained: int = 0
     """Examples acknowledged in this round."""
     earlier_nights: int = 0
@@ -148,6 +182,8 @@ class Device(Struct):
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
+    abandoned: int = 0
+    """Legs in a row that moved the server half and were not handed in."""
     excuse: Reason | None = None
     """Why it sits out the rest of this round."""
     is_slow: bool = False
@@ -196,6 +232,8 @@ class State(Struct):
     answers: dict[int, Answer] = {}
     last_seating: dict[str, tuple[int, str]] = {}
     """For each split server: the sequence of its latest seating, and the coordinator that made it."""
+    last_stored: dict[int, tuple[int, int]] = {}
+    """For each boot of a split server: the round and the index of its latest update."""
 
     @property
     def number(self) -> int:
@@ -213,6 +251,13 @@ class State(Struct):
     def title(self, cluster: str) -> str:
         """What to call a cluster before a person."""
         return self.clusters[cluster].label or cluster
+
+    def progress(self, name: str, now: float) -> float:
+        """How far a cluster is through its examples, or through the window if that will run out first."""
+        cluster = self.clusters[name]
+        in_flight = sum(leg.stored_examples for leg in self.legs.values() if leg.seating.cluster == name)
+        by_examples = (cluster.trained + in_flight) / cluster.examples if cluster.examples else 0.0
+        return min(1.0, max(by_examples, (now - self.round.opened_at) / max(self.round.window_s, 1e-9)))
 
     def void_leg(self, device: Device) -> None:
         if device.leg is not None:

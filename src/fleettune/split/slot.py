@@ -2,14 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine
+from collections import deque
+from collections.abc import Callable, Coroutine, Hashable
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from google.protobuf.message import Message
 
 from fleettune.model.batch import Layout
-from fleettune.model.halves import ServerHalf
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.tensors import check_stamp
@@ -17,18 +17,26 @@ from fleettune.wire.tensors import check_stamp
 T = TypeVar("T")
 
 
-class Seat:
-    half: ServerHalf
+class InFlight(NamedTuple):
+    """A batch that has gone forward and awaits its gradient."""
 
-    def __init__(self, ticket: pb.Ticket, held_bytes: int) -> None:
-        self.ticket = ticket
-        self.held_bytes = held_bytes
-        self.graph_bytes = 0
-        self.begun = False
+    stamp: pb.Stamp
+    layout: Layout
+    sent_at: float
+
+
+class Slot:
+    def __init__(self, ticket: pb.Ticket, group: Hashable, held_bytes: int) -> None:
+        self.ticket, self.group = ticket, group
+        self.held_bytes, self.pass_bytes = held_bytes, 0
+        self.begun = self.is_closing = False
         self.receipt = pb.Receipt(leg=ticket.leg, device=ticket.device)
-        self.in_flight: Layout | None = None
-        """The batch that has gone forward and awaits its gradient."""
+        self.turnarounds_s: deque[float] = deque([ticket.turnaround_s] * 2 if ticket.turnaround_s else (), maxlen=8)
+        """From a prediction to its gradient, lately."""
         self.opened_at = self._heard_at = self._stepping_since = time.monotonic()
+        self._in_flight: InFlight | None = None
+        self._was_late = False
+        self._stored_steps, self._stored = 0, asyncio.Event()
         self._request: Message | None = None
         self._reply: asyncio.Task[Any] | None = None
 
@@ -55,7 +63,7 @@ class Seat:
         return self._reply is not None and not self._reply.done()
 
     def is_overdue(self, now: float) -> bool:
-        return now > self.opened_at + self.ticket.seconds + 1
+        return now > self.opened_at + self.ticket.seconds + 1 + self.ticket.cycle_s
 
     def is_abandoned(self, now: float) -> bool:
         ticket = self.ticket
@@ -65,7 +73,7 @@ class Seat:
     def check_forward(self, request: pb.ForwardRequest, token_limit: int) -> Layout:
         ticket = self.ticket
         check_stamp(request.stamp, self.stamp)
-        if self.in_flight is not None:
+        if self._in_flight and not self._was_late:
             raise Refused(Reason.STALE_STAMP, f"step {self.receipt.steps} has gone forward with other activations")
         if len(request.lengths) > min(ticket.batch, ticket.max_examples - self.receipt.examples):
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
@@ -81,29 +89,49 @@ class Seat:
         return layout
 
     def check_backward(self, request: pb.BackwardRequest) -> Layout:
-        check_stamp(request.stamp, self.stamp)
-        if self.in_flight is None:
+        if self._in_flight is None:
             raise Refused(Reason.STALE_STAMP, f"step {self.receipt.steps} has not gone forward")
-        return self.in_flight
+        check_stamp(request.stamp, self._in_flight.stamp)
+        if not self._was_late:
+            self.turnarounds_s.append(time.monotonic() - self._in_flight.sent_at)
+        return self._in_flight.layout
 
     def check_close(self, request: pb.CloseRequest) -> None:
         check_stamp(request.stamp, self.stamp)
         if not self.receipt.steps:
             raise Refused(Reason.STEP_MISMATCH, "a leg with no step has no update")
 
-    def begin(self, half: ServerHalf) -> None:
-        self.half, self.begun, self._stepping_since = half, True, time.monotonic()
+    def begin(self) -> None:
+        self.begun, self._stepping_since = True, time.monotonic()
+
+    def await_gradient(self, layout: Layout, replica: int, replica_step: int) -> pb.Stamp:
+        stamp = self.stamp
+        stamp.replica, stamp.replica_step = replica, replica_step
+        self._in_flight, self._was_late = InFlight(stamp, layout, time.monotonic()), False
+        return stamp
 
     def count_step(self, layout: Layout) -> None:
-        self.in_flight, self.graph_bytes = None, 0
+        self._in_flight = None
         self.receipt.steps += 1
         self.receipt.examples += len(layout.lengths)
         self.receipt.tokens += layout.tokens
         self.receipt.answer_tokens += layout.answer_positions
         self.receipt.seconds = time.monotonic() - self._stepping_since
 
+    def count_stored(self, steps: int) -> None:
+        self._stored_steps += steps
+        self._stored.set()
+
+    async def all_stored(self) -> None:
+        self.is_closing = True
+        while self._stored_steps < self.receipt.steps:
+            self._stored.clear()
+            await self._stored.wait()
+
     def _answered(self, asked: Message | None, before: asyncio.Task[Any] | None, reply: asyncio.Task[Any]) -> None:
-        """A request that fails leaves the seat as it was, with the reply before it."""
+        """A request that fails leaves the slot as it was. After a late gradient the same activations are new again."""
         self._heard_at = time.monotonic()
-        if reply is self._reply and (reply.cancelled() or reply.exception()):
+        if reply is self._reply and (reply.cancelled() or (error := reply.exception())):
             self._request, self._reply = asked, before
+            if not reply.cancelled() and isinstance(error, Refused) and error.reason == Reason.LATE_GRADIENT:
+                self._request, self._reply, self._was_late = None, None, True

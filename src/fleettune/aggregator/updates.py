@@ -1,0 +1,60 @@
+"""An update as matrices: fresh from intake if it is still at hand, otherwise from the store."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import numpy as np
+
+from fleettune.model.adapter import Adapter, unpack
+from fleettune.model.codec import BadTensor, Codec
+from fleettune.model.config import ModelConfig
+from fleettune.store.context import Context
+from fleettune.store.ledger.records import Plan
+from fleettune.store.ledger.state import Saved, SavedLeg
+from fleettune.wire.tensors import update_codec
+
+T = TypeVar("T")
+
+LARGEST_FACTOR = 1e6
+"""Far above any that training makes, and low enough that no product or square of products overflows."""
+
+_thread = ThreadPoolExecutor(1, "updates")
+
+
+async def in_turn(work: Callable[..., T], *arguments: Any) -> T:
+    """All work on updates shares one thread. On a thread each, intake would crowd the merge out of the interpreter."""
+    return await asyncio.get_running_loop().run_in_executor(_thread, work, *arguments)
+
+
+def unpack_device_update(config: ModelConfig, plan: Plan, packed: bytes) -> Adapter:
+    """Raises `BadTensor` unless it has the plan's shape and is finite."""
+    change = unpack(packed, config, range(plan.cut), 2 * plan.rank, update_codec(plan.codec))
+    if any(np.abs(factor).max() > LARGEST_FACTOR for factors in change.values() for factor in factors):
+        raise BadTensor("a factor is too large for a sum to stay finite")
+    return change
+
+
+class UpdateCache:
+    def __init__(self, context: Context, capacity: int) -> None:
+        self._context = context
+        self.capacity = capacity
+        self._fresh: dict[str, Adapter] = {}
+
+    def put(self, key: str, change: Adapter) -> None:
+        self._fresh[key] = change
+        if len(self._fresh) > self.capacity:
+            del self._fresh[next(iter(self._fresh))]
+
+    def has(self, saved: Saved) -> bool:
+        return saved.update.factors in self._fresh
+
+    async def take(self, saved: Saved) -> Adapter:
+        if change := self._fresh.pop(saved.update.factors, None):
+            return change
+        config, packed = self._context.base.config, await self._context.store.blobs.get(saved.update.factors)
+        if isinstance(saved, SavedLeg):
+            return await in_turn(unpack_device_update, config, saved.leg.seating.plan, packed)
+        rank = 2 * self._context.recipe.version_rank
+        return await in_turn(unpack, packed, config, range(1, config.layers), rank, Codec(saved.update.codec))

@@ -1,0 +1,68 @@
+"""The server half's optimizer: Muon on each LoRA factor, with its columns brought to a like size.
+
+A factor has only `rank` rows, so orthogonalizing it needs only their small Gram matrix, and costs little at any width.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fleettune.model.arrays import Floats
+
+MOMENTUM = 0.7
+DECAY = 0.98
+FLOOR = 0.01
+"""Added to a column's mean square, which is 1 on average, so that one with next to no gradient is not blown up."""
+A_OVER_B = 2.0
+"""How much further a step moves the first factor than the second."""
+NEWTON_SCHULZ = 3.4445, -4.7750, 2.0315
+ITERATIONS = 5
+
+
+class Muon:
+    def __init__(self, parameters: Floats, layers: int, widths: Sequence[int]) -> None:
+        """The parameters are layers of the same shape, end to end. Each is factors of one rank and these widths."""
+        self._layers, self._widths = layers, widths
+        self._factors = self._split(parameters)
+        self.momentum = np.zeros_like(parameters)
+        self._squares = [np.zeros((layers, 1, width), np.float32) for width in widths]
+        self._steps = 0
+
+    def step(self, gradient: Floats, rate: float) -> None:
+        """Moves the parameters in place, each value by about the rate. Uses up the gradient."""
+        self._steps += 1
+        blend = (1 - DECAY) / (1 - DECAY**self._steps)
+        self.momentum *= MOMENTUM
+        self.momentum += gradient
+        parts = zip(self._factors, self._split(gradient), self._split(self.momentum), self._squares, strict=True)
+        for index, (factor_LRW, step_LRW, momentum_LRW, squares_L1W) in enumerate(parts):
+            squares_L1W += blend * (np.einsum("lrw,lrw->lw", step_LRW, step_LRW)[:, None] - squares_L1W)
+            scale_L1W = (squares_L1W / (squares_L1W.mean(axis=2, keepdims=True) + 1e-30) + FLOOR) ** -0.25
+            step_LRW += MOMENTUM * momentum_LRW
+            step_LRW *= scale_L1W
+            step_LRW = _orthogonalized(step_LRW)
+            step_LRW *= scale_L1W
+            step_LRW *= rate * (1.0 if index % 2 else A_OVER_B) / (_root_mean_square(step_LRW) + 1e-20)
+            factor_LRW -= step_LRW
+
+    def _split(self, flat: Floats) -> list[Floats]:
+        by_layer = flat.reshape(self._layers, -1)
+        rank = by_layer.shape[1] // sum(self._widths)
+        parts = np.split(by_layer, rank * np.cumsum(self._widths)[:-1], axis=1)
+        return [part.reshape(self._layers, rank, -1) for part in parts]
+
+
+def _orthogonalized(x_LRW: Floats) -> Floats:
+    gram_LRR = x_LRW @ x_LRW.mT
+    squared_norm_L11 = np.linalg.trace(gram_LRR)[:, None, None] + 1e-30
+    gram_LRR /= squared_norm_L11
+    identity_RR = np.eye(x_LRW.shape[1], dtype=np.float32)
+    turn_LRR, (a, b, c) = identity_RR / np.sqrt(squared_norm_L11), NEWTON_SCHULZ
+    for _ in range(ITERATIONS):
+        factor_LRR = a * identity_RR + (b * identity_RR + c * gram_LRR) @ gram_LRR
+        turn_LRR, gram_LRR = factor_LRR @ turn_LRR, factor_LRR @ gram_LRR @ factor_LRR
+    return turn_LRR @ x_LRW
+
+
+def _root_mean_square(x_LRW: Floats) -> Floats:
+    return np.sqrt(np.einsum("lrw,lrw->l", x_LRW, x_LRW) / x_LRW[0].size)[:, None, None]

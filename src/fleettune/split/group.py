@@ -1,0 +1,129 @@
+"""A cluster's replicas on one split server. They store their changes at each cycle's end, and adopt new versions."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn
+
+from fleettune.model.adapter import VERSION_CODEC, Adapter, unpack
+from fleettune.model.codec import Codec
+from fleettune.model.server_half import ServerHalf
+from fleettune.split.lanes import choose_lane, lanes_to_store
+from fleettune.split.pool import SlotPool, group_of
+from fleettune.split.replica import Replica
+from fleettune.split.slot import Slot
+from fleettune.split.updates import UpdateWriter
+from fleettune.split.versions import VersionCache
+from fleettune.split.worker import Worker
+from fleettune.store.context import Context
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.heads import Head
+from fleettune.wire import fleet_pb2 as pb
+
+POLL_S = 0.02
+LINGER_S = 5.0
+"""After the last leg. The next may come before a version holds what the replicas have just stored."""
+
+
+class ReplicaGroup:
+    def __init__(
+        self,
+        context: Context,
+        worker: Worker,
+        pool: SlotPool,
+        versions: VersionCache,
+        writer: UpdateWriter,
+        ticket: pb.Ticket,
+        packed_version: bytes,
+    ) -> None:
+        self._context, self._worker, self._pool, self._versions, self._writer = context, worker, pool, versions, writer
+        self._ticket, self._key = ticket, group_of(ticket)
+        self._version, self._packed = ticket.version, packed_version
+        self._lanes: dict[int, Replica] = {}
+        self._new_lanes: asyncio.Queue[Replica] = asyncio.Queue()
+        self._heads: asyncio.Queue[Head] = asyncio.Queue()
+        self._founding = asyncio.Lock()
+        self._rate, self._cycle_s, self._cycle_ends = ticket.rate, ticket.cycle_s, ticket.cycle_ends
+        self._stored_for, self._stored_at = 0.0, writer.now()
+        self._needed_at = time.monotonic()
+
+    def join(self, ticket: pb.Ticket) -> None:
+        self._cycle_s, self._needed_at = ticket.cycle_s, time.monotonic()
+        if ticket.cycle_ends >= self._cycle_ends:
+            self._rate, self._cycle_ends = ticket.rate, ticket.cycle_ends
+
+    def hear(self, head: Head) -> None:
+        if (head.cluster, head.version.lineage) == (self._ticket.cluster, self._ticket.lineage):
+            self._rate, self._cycle_ends = head.rate, max(self._cycle_ends, head.cycle_ends)
+            self._heads.put_nowait(head)
+
+    async def replica_for(self, slot: Slot) -> tuple[Replica, float]:
+        """And how long its steps wait for a gradient."""
+        lane, patience_s = choose_lane(slot.turnarounds_s, self._worker.job_s)
+        if lane not in self._lanes:
+            async with self._founding:
+                if lane not in self._lanes:
+                    half = await self._worker.compute(self._new_half)
+                    self._lanes[lane] = Replica(half, self._worker, self._pool, lambda: self._rate)
+                    self._new_lanes.put_nowait(self._lanes[lane])
+                    self._pool.replicas[self._key] = len(self._lanes)
+        return self._lanes[lane], patience_s
+
+    async def run(self, end: Callable[[], None]) -> None:
+        """Calls `end` once it has had no leg for a while, and has stored all that it learnt."""
+        async with asyncio.TaskGroup() as tasks:
+            duties = [tasks.create_task(self._run_lanes()), tasks.create_task(self._follow_heads())]
+            while time.monotonic() < self._needed_at + LINGER_S:
+                await asyncio.sleep(POLL_S)
+                slots = self._pool.of_group(self._key)
+                await self._store_if_due(slots)
+                if slots or not all(replica.is_idle for replica in self._lanes.values()):
+                    self._needed_at = time.monotonic()
+            end()
+            for duty in duties:
+                duty.cancel()
+
+    async def _run_lanes(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task((await self._new_lanes.get()).run())
+
+    async def _store_if_due(self, slots: list[Slot]) -> None:
+        """Once a cycle; or if versions have stopped coming; or at once if every leg is waiting for it."""
+        now, is_last_call = self._writer.now(), all(slot.is_closing for slot in slots)
+        has_ended = self._stored_for < self._cycle_ends <= now
+        if not (has_ended or is_last_call or now > self._stored_at + 2 * self._cycle_s):
+            return
+        examples = {lane: sum(leg.examples for leg in each.unstored.values()) for lane, each in self._lanes.items()}
+        awaited = [lane for lane, each in self._lanes.items() if any(slot.is_closing for slot in each.unstored)]
+        for lane in lanes_to_store(examples, awaited):
+            self._stored_for, self._stored_at = self._cycle_ends if has_ended else self._stored_for, now
+            replica = self._lanes[lane]
+            replica.stored_at = math.inf
+            replica.stored_at = await self._writer.write(self._ticket, replica.id, await replica.take_change())
+
+    async def _follow_heads(self) -> NoReturn:
+        while True:
+            head = await self._heads.get()
+            if self._heads.empty() and head.version.number > self._version:
+                with suppress(StoreUnavailable):  # a later version will do as well
+                    self._packed = await self._versions.get(head.version.weights)
+                    self._version = head.version.number
+                    self._adopt(head)
+
+    def _adopt(self, head: Head) -> None:
+        """A version that lacks a replica's last update would set it back. But one that is always late must follow."""
+        for replica in self._lanes.values():
+            replica.has_skipped_a_version = replica.stored_at > head.holds_until and not replica.has_skipped_a_version
+            if not replica.has_skipped_a_version:
+                replica.adopt(partial(self._unpack, self._packed))
+
+    def _new_half(self) -> ServerHalf:
+        return ServerHalf(self._context.base, self._unpack(self._packed), exact=self._ticket.codec == Codec.EXACT)
+
+    def _unpack(self, packed: bytes) -> Adapter:
+        config = self._context.base.config
+        return unpack(packed, config, range(config.layers), self._context.recipe.version_rank, VERSION_CODEC)
