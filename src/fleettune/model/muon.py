@@ -9,11 +9,11 @@ import numpy as np
 
 from fleettune.model.arrays import Floats
 
-MOMENTUM = 0.7
+MOMENTUM = 0.6
 DECAY = 0.98
 FLOOR = 0.01
 """Added to a column's mean square, which is 1 on average, so that one with next to no gradient is not blown up."""
-A_OVER_B = 2.0
+A_OVER_B = 1.5
 """How much further a step moves the first factor than the second."""
 NEWTON_SCHULZ = 3.4445, -4.7750, 2.0315
 ITERATIONS = 5

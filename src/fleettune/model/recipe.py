@@ -7,8 +7,9 @@ TUNED_WIDTH = 128
 TUNED_EXAMPLES = 256
 """In a step of the server half."""
 LONGEST_STEP = 1.5
-DECAYS_FROM = 0.5
-"""The share of the night that runs at the peak rate."""
+WARM_FROM, DECAYS_FROM = 0.06, 0.5
+"""Between these shares of the night, the rate is at its peak."""
+FIRST_SHARE = 0.25
 SETTLED_AFTER_NIGHTS = 9
 """The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
 MOST_DEVICE_RANK = 16
@@ -23,17 +24,18 @@ class Recipe:
     """Examples in one device's step, if it has the memory for them."""
     leg_steps: int = 16
     """About how many steps a device takes before it hands in its own layers."""
-    peak_rate: float = 0.005
+    peak_rate: float = 0.004
     """At a width of 128. A model n times as wide gets an nth of it."""
     final_share: float = 0.02
     """The share of the peak rate that is left when the round's examples run out."""
 
     def rate(self, progress: float, night: int, width: int = TUNED_WIDTH) -> float:
         """The learning rate, `progress` of the way through a cluster's examples on its `night`th night."""
-        left = min(max((1 - progress) / (1 - DECAYS_FROM), 0.0), 1.0)
+        warming = FIRST_SHARE + (1 - FIRST_SHARE) * progress / WARM_FROM
+        cooling = self.final_share + (1 - self.final_share) * max(1 - progress, 0.0) / (1 - DECAYS_FROM)
         settled = min(max(night, 1), SETTLED_AFTER_NIGHTS)
         peak = self.peak_rate * min(1.0, TUNED_WIDTH / width)
-        return peak * (self.final_share + (1 - self.final_share) * left) / settled**0.5
+        return peak * min(warming, 1.0, cooling) / settled**0.5
 
 
 def step_length(rate: float, examples: int) -> float:
@@ -43,7 +45,7 @@ def step_length(rate: float, examples: int) -> float:
 
 def outer_momentum(replicas: float) -> float:
     """The mean of more replicas holds less noise, so it can be followed further. One replica is followed as it is."""
-    return 1 - max(replicas, 1.0) ** -0.45
+    return 1 - max(replicas, 1.0) ** -0.35
 
 
 def leg_weight(peers: int, replicas: float) -> float:
