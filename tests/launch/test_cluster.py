@@ -28,8 +28,8 @@ def test_a_written_file_explains_its_settings_and_reads_back_the_same(tmp_path):
     [
         (["split.seets=3"], {}, "split.seets is unknown: write seats"),
         (["zzz=3"], {}, "zzz is unknown: choose from model, "),
-        (["split.seats=many"], {}, "split.seats is 'many': make it a valid integer"),
-        (["split.seats=0"], {}, "split.seats is 0: make it greater than"),
+        (["split.slots=many"], {}, "split.slots is 'many': make it a valid integer"),
+        (["split.slots=0"], {}, "split.slots is 0: make it greater than"),
         (["recipe.server_rank=999"], {}, "lower recipe.server_rank"),
         (["coordinator.codec=int3"], {}, "'int8'"),
         (["seats"], {}, "SECTION.KEY=VALUE"),
