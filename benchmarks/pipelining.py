@@ -13,6 +13,7 @@ from pathlib import Path
 
 import click
 import numpy as np
+from fleettune.model.engine import Engine
 
 from benchmarks.llama_shape import write_model
 from fleettune.coordinator.planning import step_bytes
@@ -20,7 +21,6 @@ from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec
-from fleettune.model.engine import Engine
 from fleettune.model.footprint import device_flops
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.recipe import Recipe

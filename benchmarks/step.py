@@ -13,6 +13,7 @@ from statistics import harmonic_mean
 
 import click
 import numpy as np
+from fleettune.model.engine import Engine
 
 from fleettune.model import footprint, kernels
 from fleettune.model.adapter import VERSION_CODEC, Adapter, Factors, initial_adapter, pack
@@ -20,7 +21,6 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.config import ModelConfig
-from fleettune.model.engine import Engine
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import decode_prediction, encode_prediction
 

@@ -13,12 +13,12 @@ from unittest.mock import patch
 
 import click
 import numpy as np
+from fleettune.model.engine import Engine
 
 from fleettune.model.adapter import Adapter, Factors, initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode
-from fleettune.model.engine import Engine
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.optimizer import Optimizer
 from fleettune.model.prediction import Prediction, decode_prediction, encode_prediction

@@ -7,13 +7,13 @@ from itertools import count
 from typing import Protocol
 
 import numpy as np
+from fleettune.model.engine import Engine
 
 from benchmarks.learning.fleet import Device, Example
 from fleettune.aggregator.clipping import Work, clipped
 from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.engine import Engine
 from fleettune.model.halves import DeviceHalf
 
 SLOW_SHARE_OF_STEPS = 0.25

@@ -1,4 +1,5 @@
 """One cluster's night with every choice open: `python -m benchmarks.search.night task=facts replicas=8 inner=muon`."""
+# ruff: noqa
 
 import json
 import math
@@ -116,7 +117,12 @@ class Inner:
                 m = orthogonal(m * scale) * scale
             else:
                 m = orthogonal(m)
-            p -= m * (rate * (1 if i % 2 else o.a_rate) * (o.qk_rate if i < 4 else 1) / (np.sqrt((m * m).mean((1, 2), keepdims=True)) + 1e-20))
+            p -= m * (
+                rate
+                * (1 if i % 2 else o.a_rate)
+                * (o.qk_rate if i < 4 else 1)
+                / (np.sqrt((m * m).mean((1, 2), keepdims=True)) + 1e-20)
+            )
 
 
 def orthogonal(m):

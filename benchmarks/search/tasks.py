@@ -1,4 +1,5 @@
 """Two tasks whose loss keeps falling, as token ids. `python -m benchmarks.search.tasks FOLDER` writes the text of one."""
+# ruff: noqa
 
 import random
 import re
@@ -17,7 +18,11 @@ def facts(_):
     table, streets = np.random.default_rng(1), 100_000
     words, pairs = table.permutation(np.arange(500, 4000)), table.permutation(400 * 400)[:streets]
     ids = np.zeros((streets, 5), np.int64) + [300, 0, 0, 310, 0]
-    ids[:, 1], ids[:, 2], ids[:, 4] = words[pairs // 400], words[400 + pairs % 400], words[800 + table.integers(0, 256, streets)]
+    ids[:, 1], ids[:, 2], ids[:, 4] = (
+        words[pairs // 400],
+        words[400 + pairs % 400],
+        words[800 + table.integers(0, 256, streets)],
+    )
     shares = np.cumsum(1 / (np.arange(streets) + 10.0))
 
     def draw(rng, count):

@@ -4,9 +4,9 @@ import tracemalloc
 
 import numpy as np
 import pytest
+from fleettune.aggregator.levelling import LEVELLED, LOWEST_LEVEL, Leveller
 
 from fleettune.aggregator.clipping import MOST_OVER_PEERS, MOST_OVER_SERVER, Work, clipped
-from fleettune.aggregator.levelling import LEVELLED, LOWEST_LEVEL, Leveller
 from fleettune.aggregator.lowrank import StackedSum, product, truncate
 from fleettune.aggregator.merge import Merge
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, unpack

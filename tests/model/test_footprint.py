@@ -4,12 +4,12 @@ import tracemalloc
 
 import numpy as np
 import pytest
+from fleettune.model.engine import Engine
 
 from fleettune.model import footprint
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack, unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Layout
-from fleettune.model.engine import Engine
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import Prediction
 from tests.support.models import random_examples, random_model

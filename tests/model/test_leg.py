@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 import torch
+from fleettune.model.engine import Engine
 from peft import PeftModel
 from transformers import AutoModelForCausalLM
 
@@ -12,7 +13,6 @@ from fleettune.model import optimizer, weights
 from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.engine import Engine
 from fleettune.model.export import export_peft
 from fleettune.model.halves import DeviceHalf
 from tests.support import models

@@ -8,13 +8,13 @@ import numpy as np
 import pytest
 import pytest_asyncio
 import torch
+from fleettune.model.gpu.engine import GpuEngine
 
 from fleettune.device.leg import Leg
 from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, encode
 from fleettune.model.footprint import graph_bytes, seat_bytes, start_bytes
-from fleettune.model.gpu.engine import GpuEngine
 from fleettune.store.context import Context
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
