@@ -93,8 +93,8 @@ def test_a_reference_is_what_peft_and_torchs_adamw_give(tmp_path):
 def test_quality_agrees_with_transformers_own_loss_and_greedy_decoding():
     model, encoder = load_model(SMALL_MODEL), Encoder(SMALL_MODEL)
     texts = [("It is a truth", "universally known"), ("Call me " * 20, "Ishmael, if you will be so kind"), ("a", "b")]
-    tests, total = [encoder.encode(*text) for text in texts], 0.0
-    for ids, answer, _ in tests:
+    tests, total = [encoder.encode(*text[:2]) for text in texts], 0.0
+    for ids, answer, *_ in tests:
         labels = [-100] * (len(ids) - answer) + ids[-answer:]
         total += answer * model(torch.tensor([ids]), labels=torch.tensor([labels])).loss.item()
     assert quality(model, tests).loss == pytest.approx(total / sum(test.answer for test in tests), abs=1e-4)

@@ -10,7 +10,7 @@ from fleettune.coordinator import cycles, pacing, rounds
 from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.pacing import Candidate, Demand, Floor
-from fleettune.coordinator.planning import LONGEST_STEP_S, Forecast, Pace, Planner, smallest_plan_bytes
+from fleettune.coordinator.planning import LONGEST_STEP_S, Forecast, Pace, Planner, Rung, smallest_plan_bytes
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.slowdowns import Slowdowns
 from fleettune.model.base import SMALL_MODEL
@@ -227,3 +227,10 @@ def test_a_late_leg_counts_against_its_clusters_cap_unless_its_device_is_slow():
     script.seat("slow", at_least_s=40, is_slow=True)
     floor = Floor.of(script.state, [Member("split", "s0", "", 1, seats=48)], (), 0)
     assert (floor.legs, floor.counted["c1"]) == (2, 1)
+
+
+def test_a_high_token_limit_costs_only_devices_with_long_examples_and_is_lowered_to_what_fits():
+    usual, high = (Planner(LLAMA_1B, Recipe(), limit, Codec.INT8) for limit in (192, 8192))
+    assert high.fitted_to(pb.Backlog(longest=150)) == usual
+    memory = high.fitted_to(pb.Backlog(longest=2000)).bytes_for(Rung(1, 4, 1))
+    assert memory < 800 << 20 and high.limit_within(memory) == 2048 > high.limit_within(memory - 1)

@@ -14,7 +14,7 @@ from fleettune.device.bookmark import Bookmark
 from fleettune.device.inventory import Inventory
 from fleettune.device.lines import is_saved
 from fleettune.device.sources import Source
-from fleettune.model.tokens import Encoded
+from fleettune.model.tokens import Encoded, Unusable
 
 KEY = bytes(range(32))
 
@@ -22,8 +22,10 @@ KEY = bytes(range(32))
 class Numbers:
     """An encoder for examples that are numbers. The negative ones are too long."""
 
-    def encode_example(self, example):
-        return Encoded([int(example["prompt"]), 0], 1, False) if int(example["prompt"]) >= 0 else None
+    def encode_or_explain(self, example):
+        if int(example["prompt"]) < 0:
+            raise Unusable
+        return Encoded([int(example["prompt"]), 0], 1, False)
 
 
 class Ledger:
@@ -143,6 +145,15 @@ def test_honest_repeats_are_all_trained(kinds, keeps_files):
             machine.wipe()
         assert machine.night() == day
     assert machine.counts["repeated"] or keeps_files
+
+
+def test_lines_that_were_in_doubt_are_not_taken_for_evidence_of_repeats():
+    machine = Machine(a=run(0, 25), b=run(26, 32))
+    machine.night()
+    machine.files = {"a": [35], "b": [26, 27, 28, 44, 29, 30, 31], "copy": run(0, 25)}
+    machine.night()
+    machine.files["a"] = [47, 35]
+    assert machine.night() == [47]
 
 
 def test_old_lines_are_erased_from_a_log_full_of_repeats():
@@ -285,4 +296,4 @@ class DiskHistories(FileHistories):
 
 
 TestFileHistories, TestDiskHistories = FileHistories.TestCase, DiskHistories.TestCase
-TestFileHistories.settings = TestDiskHistories.settings = settings(max_examples=300, deadline=None)
+TestFileHistories.settings = TestDiskHistories.settings = settings(max_examples=300, deadline=None, derandomize=True)

@@ -82,7 +82,7 @@ def test_a_restart_stops_nothing_if_a_server_could_not_start_on_the_changed_file
 
         before = pids()
         for role, old, new, complaint in (
-            ((), "token_limit = 192", "token_limit = 64", "token_limit is 64 and the cluster's is 192"),
+            ((), "version_rank = 32", "version_rank = 64", "version_rank is 64 and the cluster's is 32"),
             ((), "token_limit = 192", 'model = "missing"', "missing"),
             ((), 'keys = "keys"', 'keys = "elsewhere"', "has no keys"),
             (("store-1",), "store = 3", "store = 6", "old order and number"),
@@ -109,17 +109,41 @@ def test_status_names_the_slow_disks_that_stop_the_store(tmp_path):
 
 def test_a_server_on_other_terms_is_refused_and_the_others_go_on(tmp_path):
     with running_site(tmp_path) as site:
-        site.edit("token_limit = 192", "token_limit = 64")
+        site.edit("version_rank = 32", "version_rank = 64")
         site.edit("\nsplit = 1\n", "\nsplit = 2\n")
         site.edit("aggregator = 1", "aggregator = 2")
         site.start("reload", "reload")
         for name in ("split-2", "aggregator-2"):
-            site.wait_for("up", f"{name}: This machine's token_limit is 64 and the cluster's is 192")
+            site.wait_for("up", f"{name}: This machine's version_rank is 64 and the cluster's is 32")
             with pytest.raises((urllib.error.URLError, ConnectionError)):
                 site.page(name, "/health")
         assert site.metric("split-1", "fleettune_healthy") == 1
 
         site.stop("reload"), site.stop("up")
-        site.edit("token_limit = 64", "token_limit = 192")
-        site.edit("server_rank = 16", "server_rank = 8")
-        assert "server_rank is 8 and the cluster's is 16" in site.run("up", code=1).splitlines()[-1]
+        site.edit("version_rank = 64", "version_rank = 32")
+        site.edit("version_rank = 32", "version_rank = 8")
+        assert "version_rank is 8 and the cluster's is 32" in site.run("up", code=1).splitlines()[-1]
+
+
+def test_the_token_limit_changes_between_rounds_and_what_was_skipped_is_then_trained(tmp_path):
+    def chat(words: int, tag: str) -> str:
+        turns = [
+            ("user", f"Note {tag}"),
+            ("assistant", "Go on."),
+            ("user", "That is all."),
+            ("assistant", "box " * words),
+        ]
+        return json.dumps({"messages": [{"role": role, "content": text} for role, text in turns]}) + "\n"
+
+    with running_site(tmp_path) as site:
+        (tmp_path / "a").mkdir()
+        (tmp_path / "a/day.jsonl").write_text(chat(5, "first") + chat(950, "second") + chat(950, "third"))
+        site.device("a")
+        assert site.json("open", "--wait")["examples"] == 1
+        assert "2 examples skipped, on a (2)." in site.run("status") and "too long" in site.log("a")
+
+        site.edit("token_limit = 192", "token_limit = 2048")
+        site.run("restart")
+        assert site.json("open", "--wait")["examples"] == 2
+        assert sum(line["tokens"] for line in site.history("a", "sent")) > 3800
+        assert site.json("status")["data_problems"] == {}

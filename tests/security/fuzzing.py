@@ -154,7 +154,7 @@ def _is_check_in(request: pb.CheckInRequest) -> bool:
     return (
         len(request.fingerprint) == fingerprint.SIZE
         and 0 < backlog.total - backlog.position <= 10**7
-        and 1 <= backlog.mean_answer <= backlog.mean_positions < 192
+        and 1 <= backlog.mean_answer <= backlog.mean_positions < max(192, backlog.longest)
     )
 
 

@@ -32,8 +32,8 @@ def quality(model: torch.nn.Module, examples: Sequence[Encoded]) -> Quality:
         logits_AV, labels_A = answer_logits(model, group)
         total_loss += torch.nn.functional.cross_entropy(logits_AV, labels_A, reduction="sum").item()
         right_A = logits_AV.argmax(dim=1) == labels_A
-        matches += sum(bool(right.all()) for right in right_A.split([example.answer for example in group]))
-    return Quality(total_loss / sum(example.answer for example in examples), matches / len(examples))
+        matches += sum(bool(right.all()) for right in right_A.split([example.scored for example in group]))
+    return Quality(total_loss / sum(example.scored for example in examples), matches / len(examples))
 
 
 def similar_lengths(examples: Sequence[Encoded]) -> Iterator[list[Encoded]]:
@@ -52,5 +52,6 @@ def answer_logits(model: torch.nn.Module, group: Sequence[Encoded]) -> tuple[Ten
     answers_BT = torch.zeros_like(ids_BT, dtype=torch.bool)
     for row, example in zip(answers_BT, group, strict=True):
         row[len(example.ids) - example.answer : len(example.ids)] = True
+        row[[len(example.ids) - example.answer + place for place in example.ignored]] = False
     hidden_BTD = model.get_decoder()(input_ids=ids_BT[:, :-1], use_cache=False).last_hidden_state
     return model.get_output_embeddings()(hidden_BTD[answers_BT[:, 1:]]), ids_BT[answers_BT]

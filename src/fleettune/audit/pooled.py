@@ -116,7 +116,7 @@ class Training:
         for step, batch in enumerate(batches):
             self._gradients[step % 2, worker] = model.gradient(corpus, batch[worker :: self.workers])
             self._barrier.wait()
-            gradient = self._gradients[step % 2].sum(axis=0) / float(corpus.answers[batch].sum())
+            gradient = self._gradients[step % 2].sum(axis=0) / float(corpus.scored[batch].sum())
             if not math.isfinite(norm := float(np.linalg.norm(gradient))):
                 self._losses[worker] = math.inf
                 return
@@ -124,9 +124,7 @@ class Training:
             optimizer.step(gradient, self._rate * method.schedule(step, len(batches)))
         judge = WholeModel(self._base, self._start)
         judge.stack.parameters[:] = model.stack.parameters
-        self._losses[worker] = (
-            judge.loss(heldout, np.arange(worker, len(heldout), self.workers)) / heldout.answers.sum()
-        )
+        self._losses[worker] = judge.loss(heldout, np.arange(worker, len(heldout), self.workers)) / heldout.scored.sum()
 
 
 def train(
@@ -151,7 +149,7 @@ def heldout_loss(base: BaseModel, adapter: Adapter, heldout: Corpus) -> float:
         losses[worker] = WholeModel(base, adapter).loss(heldout, np.arange(worker, len(heldout), len(losses)))
 
     _run_all([(work, (worker,)) for worker in range(len(losses))])
-    return float(losses.sum() / heldout.answers.sum())
+    return float(losses.sum() / heldout.scored.sum())
 
 
 def cores() -> int:

@@ -11,12 +11,18 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from fleettune.errors import UserError
+from fleettune.model import shapes
 from fleettune.model.tokens import Encoded, Encoder
 
 
 class Example(NamedTuple):
     prompt: str
     completion: str
+    whole: shapes.Example | None = None
+    """Where those two are only its gist."""
+
+    def encode(self, encoder: Encoder) -> Encoded | None:
+        return encoder.encode_example(self.whole) if self.whole else encoder.encode(self.prompt, self.completion)
 
 
 class Day(NamedTuple):
@@ -54,13 +60,12 @@ def _parsed(lines: Sequence[bytes]) -> Iterator[Example]:
             fields = json.loads(line.decode())
         except (ValueError, RecursionError):
             continue
-        match fields:
-            case {"prompt": str(prompt), "completion": str(completion)}:
-                yield Example(prompt, completion)
+        if isinstance(fields, dict) and (example := shapes.example_of(fields)):
+            yield Example(*shapes.texts_of(example), None if "prompt" in example else example)
 
 
 def encoded(encoder: Encoder, examples: Sequence[Example]) -> list[Encoded]:
-    return [tokens for example in examples if (tokens := encoder.encode(*example))]
+    return [tokens for example in examples if (tokens := example.encode(encoder))]
 
 
 class Truth:
@@ -91,7 +96,7 @@ class Truth:
 
     def gathered(self, day: Day) -> dict[str, list[Encoded]]:
         """A device's usable examples of one night, by task."""
-        usable = [(each, ids) for each in read_examples(self.file(day)) if (ids := self._encoder.encode(*each))]
+        usable = [(each, ids) for each in read_examples(self.file(day)) if (ids := each.encode(self._encoder))]
         change = self._change_of_task([example for example, _ in usable], day)
         tokens = [ids for _, ids in usable]
         return {day.first_task: tokens[:change], day.last_task: tokens[change:]}
@@ -100,7 +105,7 @@ class Truth:
         return self._workload / "data" / day.device / f"night-{day.night}.jsonl"
 
     def _usable(self, path: Path) -> list[Example]:
-        return [example for example in read_examples(path) if self._encoder.encode(*example)]
+        return [example for example in read_examples(path) if example.encode(self._encoder)]
 
     def _change_of_task(self, examples: Sequence[Example], day: Day) -> int:
         """A workload does not say at which line a device drifts, so take the likeliest, by naive Bayes on its words."""

@@ -9,7 +9,7 @@ import numpy as np
 from fleettune.model import kernels
 from fleettune.model.arrays import Adapter, Floats, Indices
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Batch
+from fleettune.model.batch import Batch, Tokens
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
@@ -20,21 +20,29 @@ TOKENS_AT_ONCE = 512
 
 @dataclass(frozen=True)
 class Corpus:
-    """Examples as three flat arrays, since there may be millions."""
+    """Examples as four flat arrays, since there may be millions."""
 
     ids: np.ndarray
     lengths: np.ndarray
     answers: np.ndarray
+    is_ignored: np.ndarray
+    """For each token: it is in an answer, but not scored."""
 
     @classmethod
     def of(cls, examples: Sequence[Encoded]) -> "Corpus":
         ids = [token for example in examples for token in example.ids]
         columns = ids, [len(example.ids) for example in examples], [example.answer for example in examples]
-        return cls(*(np.array(column, np.int32) for column in columns))
+        is_ignored, end = np.zeros(len(ids), bool), 0
+        for example in examples:
+            end += len(example.ids)
+            if example.ignored:
+                is_ignored[end - example.answer + np.array(example.ignored)] = True
+        ids_T, lengths, answers = (np.array(column, np.int32) for column in columns)
+        return cls(ids_T, lengths, answers, is_ignored)
 
     @classmethod
     def joined(cls, parts: Sequence["Corpus"]) -> "Corpus":
-        columns = zip(*((part.ids, part.lengths, part.answers) for part in parts), strict=True)
+        columns = zip(*((part.ids, part.lengths, part.answers, part.is_ignored) for part in parts), strict=True)
         return cls(*map(np.concatenate, columns))
 
     def __len__(self) -> int:
@@ -44,11 +52,20 @@ class Corpus:
     def _starts(self) -> Indices:
         return np.cumsum(self.lengths, dtype=np.int64) - self.lengths
 
+    @cached_property
+    def scored(self) -> np.ndarray:
+        """How many tokens of each example."""
+        return self.answers - np.add.reduceat(self.is_ignored, self._starts, dtype=np.int32)
+
     def batches(self, rows: Indices) -> Iterator[Batch]:
         """These examples, in pieces that stay in a core's cache."""
         count = min(len(rows), -(-int(self.lengths[rows].sum()) // TOKENS_AT_ONCE))
         for piece in np.array_split(rows, count) if count else ():
-            yield Batch.of([(self.ids[self._starts[row] :][: self.lengths[row]], self.answers[row]) for row in piece])
+            yield Batch.of([self._example(row) for row in piece])
+
+    def _example(self, row: int) -> Tokens:
+        end, answer = self._starts[row] + self.lengths[row], self.answers[row]
+        return self.ids[self._starts[row] : end], answer, np.flatnonzero(self.is_ignored[end - answer : end]).tolist()
 
 
 class WholeModel:
@@ -64,7 +81,7 @@ class WholeModel:
         total = 0.0
         for batch in corpus.batches(rows):
             output_AD, _ = self.stack.forward(self._base.embed(batch.inputs_T), batch.layout, False)
-            total += self._head(output_AD, batch.labels_A)[0]
+            total += self._head(output_AD, batch)[0]
         return total
 
     def gradient(self, corpus: Corpus, rows: Indices) -> Floats:
@@ -72,11 +89,12 @@ class WholeModel:
         total = np.zeros_like(self.stack.parameters)
         for batch in corpus.batches(rows):
             output_AD, graphs = self.stack.forward(self._base.embed(batch.inputs_T), batch.layout)
-            gradient_AD = self._run.normalize_gradient(output_AD, self._norm, self._head(output_AD, batch.labels_A)[1])
+            gradient_AD = self._run.normalize_gradient(output_AD, self._norm, self._head(output_AD, batch)[1])
             total += self.stack.backward(graphs, gradient_AD)[1]
         return total
 
-    def _head(self, output_AD: Floats, labels_A: Indices) -> tuple[float, Floats]:
-        normed_AD, label_rows_AD = self._run.normalize(output_AD, self._norm), self._base.head.rows(labels_A)
+    def _head(self, output_AD: Floats, batch: Batch) -> tuple[float, Floats]:
+        normed_AD, label_rows_AD = self._run.normalize(output_AD, self._norm), self._base.head.rows(batch.labels_A)
         mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
-        return float((log_sum_exp_A - np.vecdot(normed_AD, label_rows_AD)).sum()), mean_row_AD - label_rows_AD
+        losses_A = log_sum_exp_A - np.vecdot(normed_AD, label_rows_AD)
+        return float(losses_A[batch.scored_A].sum()), (mean_row_AD - label_rows_AD) * batch.scored_A[:, None]

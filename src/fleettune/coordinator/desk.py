@@ -79,6 +79,8 @@ class Desk:
             if is_news and not await self._record(name, request, cluster):
                 return self._send_away(2 * WASTE_EVERY_S)
             return pb.CheckInReply(finished="nothing is left to train")
+        if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
+            return pb.CheckInReply(token_limit=limit)
         self._view.note_pace(name, request)
         try:
             candidate = self.candidate(name, request)
@@ -120,7 +122,9 @@ class Desk:
     def _forecast(self, request: pb.CheckInRequest, layers: int, pace: Pace | None = None) -> Forecast:
         view, left_s = self._view, self._ledger.state.round.last_call - self._ledger.now()
         pace = pace or view.pace_of(request)
-        return self._planner.plan(request.memory_bytes, pace, request.backlog, left_s, view.server_flops_per_s, layers)
+        return self._planner.fitted_to(request.backlog).plan(
+            request.memory_bytes, pace, request.backlog, left_s, view.server_flops_per_s, layers
+        )
 
     def _cut_to_fetch_for(self, request: pb.CheckInRequest) -> int:
         """A device downloads more layers before it takes a seat, and only once a leg has shown that it is fit to."""
@@ -250,5 +254,5 @@ def _check(request: pb.CheckInRequest, token_limit: int) -> None:
     has_examples = backlog.total > backlog.position
     if (has_examples or request.fingerprint) and not fingerprint.is_valid(request.fingerprint):
         raise Refused(Reason.MALFORMED, "this is not a fingerprint")
-    if has_examples and not 1 <= backlog.mean_answer <= backlog.mean_positions < token_limit:
+    if has_examples and not 1 <= backlog.mean_answer <= backlog.mean_positions < max(token_limit, backlog.longest):
         raise Refused(Reason.MALFORMED, "the examples' mean lengths are impossible")

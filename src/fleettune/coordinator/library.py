@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from fleettune.model.base import BaseModel
+from fleettune.model.chat import chat_settings
 from fleettune.model.parts import parts_of
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -16,13 +17,16 @@ MAX_WAITING = 1024
 class Library:
     def __init__(self, base: BaseModel, check_enrolled: Callable[[str], Awaitable[object]]) -> None:
         self._parts = parts_of(base.folder)
+        self._chat = chat_settings(base.folder)
         self._check_enrolled = check_enrolled
         self._readers = asyncio.Semaphore(READERS)
         self._waiting = 0
 
     async def catalogue(self, device: str, request: pb.CatalogueRequest) -> pb.CatalogueReply:
         await self._check_enrolled(device)
-        return pb.CatalogueReply(sizes=[part.size for part in self._parts], hashes=[p.sha256 for p in self._parts])
+        return pb.CatalogueReply(
+            sizes=[part.size for part in self._parts], hashes=[p.sha256 for p in self._parts], chat=self._chat
+        )
 
     async def fetch(self, device: str, request: pb.FetchRequest) -> pb.FetchReply:
         await self._check_enrolled(device)

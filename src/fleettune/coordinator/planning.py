@@ -1,6 +1,6 @@
 """Chooses a device's cut, rank, batch and codec: first by its memory, then by its speed and its link."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_bytes, device_flops, server_flops
 from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import MOST_DEVICE_RANK, Recipe
+from fleettune.model.tokens import DEFAULT_LIMIT
 from fleettune.store.ledger.records import Plan
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -18,6 +19,7 @@ SPARE_SHARE = 0.18
 """One layer may take all of a device's allowance. More layers only relieve the servers, so they get this share."""
 TIME_SHARE = 0.5
 """A plan must finish in this share of the time left, since the device also waits for seats."""
+LIMIT_STEP = 64
 LONGEST_STEP_S = 240.0
 """A slower step would come near the ten minutes after which a server gives up a silent device's seat."""
 
@@ -96,6 +98,15 @@ class Planner:
                 return thinner
         return forecast
 
+    def fitted_to(self, backlog: pb.Backlog) -> "Planner":
+        """A high token limit costs no memory on a device whose examples are short."""
+        longest = max(DEFAULT_LIMIT, -(-backlog.longest // LIMIT_STEP) * LIMIT_STEP)
+        return self if longest >= self.token_limit else replace(self, token_limit=longest)
+
+    def limit_within(self, memory_bytes: int) -> int:
+        """The token limit, or as much of it as one layer can train in that memory, if that is the default or more."""
+        return _limit_within(self, memory_bytes)
+
     def ladder(self) -> list[Rung]:
         """From half the model at rank 16 down to one layer at rank 4, and then ever smaller batches."""
         layers, batch = self.config.layers, self.recipe.batch
@@ -135,6 +146,17 @@ def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share
 def smallest_plan_bytes(config: ModelConfig, recipe: Recipe, token_limit: int) -> int:
     """What one layer needs at the full batch."""
     return Planner(config, recipe, token_limit, Codec.INT8).bytes_for(Rung(1, 4, recipe.batch))
+
+
+@lru_cache(1024)
+def _limit_within(planner: Planner, memory_bytes: int) -> int:
+    lower = range((planner.token_limit - 1) // LIMIT_STEP * LIMIT_STEP, DEFAULT_LIMIT - 1, -LIMIT_STEP)
+    fitting = (
+        x
+        for x in (planner.token_limit, *lower)
+        if replace(planner, token_limit=x).bytes_for(Rung(1, 4, 1)) <= memory_bytes
+    )
+    return next(fitting, planner.token_limit)
 
 
 @lru_cache(1024)

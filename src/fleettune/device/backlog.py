@@ -12,8 +12,8 @@ from fleettune.device.examples import Examples
 from fleettune.device.inventory import Inventory
 from fleettune.device.lines import Lines, Status, digest_of, is_saved, is_settled, new_lines
 from fleettune.device.sources import Source, warn_unreadable
-from fleettune.model.shapes import Example, example_of
-from fleettune.model.tokens import Encoder
+from fleettune.model.shapes import SHAPES, Example, example_of
+from fleettune.model.tokens import Encoder, Unusable
 
 log = logging.getLogger(__name__)
 
@@ -59,10 +59,12 @@ class Backlog:
         }
 
     def _queue(self, file: int, scan: _Scan, encoder: Encoder) -> None:
-        lines, rows = self._inventory.files[file], []
+        lines, rows, why = self._inventory.files[file], [], ""
         for row, example in _new_examples(scan.source, lines):
-            if (encoded := encoder.encode_example(example)) is None:
-                lines["status"][row] = Status.SKIPPED
+            try:
+                encoded = encoder.encode_or_explain(example)
+            except Unusable as unusable:
+                lines["status"][row], why = Status.SKIPPED, str(unusable)
                 continue
             rows.append(row)
             self.counts["trimmed"] += encoded.trimmed
@@ -72,8 +74,10 @@ class Backlog:
         passed = 1 + int(np.flatnonzero(is_settled(lines)).max(initial=-1))
         broken = sum(before >= passed for before in scan.broken)
         skipped = int((lines["status"][passed:] == Status.SKIPPED).sum())
-        if broken or skipped:
-            log.warning("%s: left out %d as broken, and %d as too long.", scan.source.name, broken, skipped)
+        if broken:
+            log.warning("%s: left out %d broken lines. An example has %s.", scan.source.name, broken, SHAPES)
+        if skipped:
+            log.warning("%s: skipped %d examples, the last because %s.", scan.source.name, skipped, why)
         self.counts.update(broken=broken, skipped=skipped)
         self._inventory.queue(file, rows, self.total)
         self.total += len(rows)

@@ -24,7 +24,7 @@ _COUNT = click.IntRange(min=1)
     required=True,
     metavar="FOLDER",
     type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help='Holds .jsonl files of {"prompt": ..., "completion": ...}.',
+    help='Holds .jsonl files of {"messages": ...}, {"prompt": ..., "completion": ...} or {"text": ...}.',
 )
 @click.option(
     "--state",

@@ -1,14 +1,17 @@
 """The device's own part of the base model: fetched from the coordinators as it is needed, and checked by hash."""
 
 import hashlib
+import json
 import logging
 import os
 from pathlib import Path
 
 from fleettune.device.servers import Servers
 from fleettune.model.base import BaseModel
+from fleettune.model.chat import SETTINGS_FILE
 from fleettune.model.parts import COMMON_PARTS, part_name
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.files import replace_file
 from fleettune.wire.refusals import TryAgain
 
 log = logging.getLogger(__name__)
@@ -25,6 +28,7 @@ class Download:
         """Checks every part that is here, and fetches whatever is missing or damaged, up to that many layers."""
         catalogue = self._servers.catalogue()
         self._folder.mkdir(parents=True, exist_ok=True)
+        replace_file(self._folder / SETTINGS_FILE, json.dumps(dict(catalogue.chat)).encode())
         sound = []
         for index, expected in enumerate(catalogue.hashes):
             if (path := self._folder / part_name(index)).exists() and _sha256(path) != expected:

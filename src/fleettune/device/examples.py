@@ -1,7 +1,7 @@
 """A device's examples as tokens, which never leave the process."""
 
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import Self
@@ -10,8 +10,8 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from fleettune.device.fingerprint import CHARACTERS, EXAMPLES, fingerprint
-from fleettune.model.batch import Batch
-from fleettune.model.shapes import Example, example_of
+from fleettune.model.batch import Batch, Tokens
+from fleettune.model.shapes import Example, example_of, texts_of
 from fleettune.model.tokens import Encoded, Encoder
 
 _encoders: WeakValueDictionary[tuple[Path, int], Encoder] = WeakValueDictionary()
@@ -26,6 +26,7 @@ def encoder(folder: Path, token_limit: int) -> Encoder:
 class Examples:
     def __init__(self) -> None:
         self._tokens, self._ends, self._answers = array("i"), array("q", [0]), array("i")
+        self._ignored, self._ignored_ends = array("i"), array("q", [0])
         self._texts, self._text_ends = bytearray(), array("q", [0])  # strings would cost several times as much
 
     @classmethod
@@ -41,16 +42,23 @@ class Examples:
         self._tokens.extend(encoded.ids)
         self._ends.append(len(self._tokens))
         self._answers.append(encoded.answer)
-        for text in example["prompt"][-CHARACTERS:], example["completion"][:CHARACTERS]:
-            self._texts += text.encode()
+        self._ignored.extend(encoded.ignored)
+        self._ignored_ends.append(len(self._ignored))
+        prompt, completion = texts_of(example)
+        for text in prompt[-CHARACTERS:], completion[:CHARACTERS]:
+            self._texts += text.encode(errors="replace")
             self._text_ends.append(len(self._texts))
 
     def __len__(self) -> int:
         return len(self._answers)
 
-    def __getitem__(self, index: int) -> tuple[np.ndarray, int]:
-        """All its token ids, and how many of the last are the completion and the eos."""
-        return np.asarray(self._tokens[self._ends[index] : self._ends[index + 1]]), self._answers[index]
+    def __getitem__(self, index: int) -> tuple[np.ndarray, int, Sequence[int]]:
+        ignored = self._ignored[self._ignored_ends[index] : self._ignored_ends[index + 1]]
+        return np.asarray(self._tokens[self._ends[index] : self._ends[index + 1]]), self._answers[index], ignored
+
+    @property
+    def longest(self) -> int:
+        return int(np.diff(self._ends).max(initial=0))
 
     @property
     def tokens(self) -> int:
@@ -72,10 +80,10 @@ class Examples:
         return fingerprint(list(zip(texts[::2], texts[1::2], strict=True)))
 
     def batches(self, first: int, stop: int, size: int, max_positions: int) -> Iterator[Batch]:
-        batch: list[tuple[np.ndarray, int]] = []
+        batch: list[Tokens] = []
         positions = 0
         for index in range(first, min(stop, len(self))):
-            ids, _ = example = self[index]
+            ids, *_ = example = self[index]
             if len(batch) == size or positions + len(ids) - 1 > max_positions:
                 yield Batch.of(batch)
                 batch, positions = [], 0

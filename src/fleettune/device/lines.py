@@ -30,7 +30,9 @@ Lines = np.ndarray
 
 def digest_of(example: Mapping[str, Any]) -> int:
     """Spacing, escapes and the order of keys make no difference."""
-    return int.from_bytes(hashlib.blake2b(json.dumps(example, sort_keys=True).encode(), digest_size=8).digest())
+    return int.from_bytes(
+        hashlib.blake2b(json.dumps(example, sort_keys=True, default=str).encode(), digest_size=8).digest()
+    )
 
 
 def new_lines(digests: Any) -> Lines:

@@ -83,7 +83,7 @@ class _Known:
 
     def doubt_copy(self, file: Lines, is_free: np.ndarray) -> None:
         """A second file with the lines of one that is still there may be a backup, or the same work done again."""
-        start, count = self._longest_run(file["digest"], is_settled(self._lines))
+        start, count = self._longest_run(file["digest"], is_settled(self._lines) & ~self.free)
         if self._is_rare(file["digest"][:count], len(self.free) * ODDS):
             file[:count], is_free[:count] = self._lines[start : start + count], False
             file["status"][:count] = Status.UNSURE
@@ -95,7 +95,8 @@ class _Known:
         if not len(rows):
             return 0
         # Good-Turing: a new line equals some known one about as often as a known line has a twin.
-        expected = is_free.sum() * (self._copies(self._sorted) > 1).mean()
+        _, copies = np.unique(self._digests[self._lines["status"] != Status.UNSURE], return_counts=True)
+        expected = is_free.sum() * copies[copies > 1].sum() / max(1, copies.sum())
         if len(rows) <= 1.5 * expected + 4 * math.sqrt(expected):
             return len(rows)
         self.claim(file, is_free, rows, known_rows)

@@ -123,11 +123,14 @@ class Device:
                 return reply.finished
             if reply.HasField("position"):
                 self._missing += self._inventory.catch_up(reply.position, self._bookmark_in(reply, backlog))
+            elif reply.HasField("token_limit"):
+                log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
+                self._token_limit = reply.token_limit
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._run_leg(reply, backlog, time.monotonic() - started)
-            if reply.HasField("position") or backlog.is_spent:
+            if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
                 del backlog  # two at once may not fit
                 backlog = self._read()
 
@@ -164,6 +167,7 @@ class Device:
                 total=backlog.total,
                 mean_positions=examples.mean_positions,
                 mean_answer=examples.mean_answer,
+                longest=examples.longest,
             ),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )

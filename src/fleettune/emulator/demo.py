@@ -53,7 +53,7 @@ def lessons(workload: Path, run: Path, devices: Mapping[str, Any]) -> Iterator[s
             continue
         after = Inference(base, import_peft(run / "adapters" / "night-1" / cluster, base.config))
         heldout = truth.heldout[task]
-        examples = [(np.array(ids), answer) for ids, answer, _ in encoded(encoder, heldout)]
+        examples = [(np.array(ids), answer) for ids, answer, *_ in encoded(encoder, heldout)]
         ids, answer = examples[0]
         yield f"\n{task} (cluster {cluster}): held-out loss {before.loss(examples):.2f} -> {after.loss(examples):.2f}"
         yield _labelled("prompt", heldout[0].prompt)

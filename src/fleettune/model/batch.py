@@ -13,6 +13,9 @@ import numpy as np
 
 from fleettune.model.arrays import Indices
 
+Tokens = tuple[np.ndarray, int] | tuple[np.ndarray, int, Sequence[int]]
+"""An example's token ids, how many of the last are its answer, and any places in the answer that are not scored."""
+
 
 @dataclass(frozen=True)
 class Layout:
@@ -54,25 +57,32 @@ class Batch:
     layout: Layout
     inputs_T: Indices
     labels_A: Indices
+    scored_A: np.ndarray  # booleans
 
     @classmethod
-    def of(cls, examples: Sequence[tuple[np.ndarray, int]]) -> "Batch":
-        """Each example is all its token ids, and how many of the last are the completion and the eos."""
-        layout = Layout(tuple(len(ids) - 1 for ids, _ in examples), tuple(int(answer) for _, answer in examples))
-        inputs_T = np.concatenate([ids[:-1] for ids, _ in examples], dtype=np.int64)
-        labels_A = np.concatenate([ids[len(ids) - int(answer) :] for ids, answer in examples], dtype=np.int64)
-        return cls(layout, inputs_T, labels_A)
+    def of(cls, examples: Sequence[Tokens]) -> "Batch":
+        layout = Layout(tuple(len(each[0]) - 1 for each in examples), tuple(int(each[1]) for each in examples))
+        inputs_T = np.concatenate([each[0][:-1] for each in examples], dtype=np.int64)
+        labels_A = np.concatenate([each[0][len(each[0]) - int(each[1]) :] for each in examples], dtype=np.int64)
+        scored_A, first = np.ones(len(labels_A), bool), 0
+        for each, answer in zip(examples, layout.answers, strict=True):
+            if len(each) > 2 and len(each[2]):
+                scored_A[first + np.asarray(each[2])] = False
+            first += answer
+        return cls(layout, inputs_T, labels_A, scored_A)
 
     @classmethod
-    def as_tree(cls, examples: Sequence[tuple[np.ndarray, int]]) -> "Batch":
+    def as_tree(cls, examples: Sequence[Tokens]) -> "Batch":
         """The same examples in another order, with shared text only once. An answer's positions are never left out."""
         examples = sorted(examples, key=lambda example: example[0].tolist())
-        inputs = [ids[:-1] for ids, _ in examples]
+        inputs = [each[0][:-1] for each in examples]
         shared = [0] + [
-            _common(before, ids[: -1 - answer]) for before, (ids, answer) in zip(inputs, examples[1:], strict=False)
+            _common(before, each[0][: -1 - each[1]]) for before, each in zip(inputs, examples[1:], strict=False)
         ]
         whole, own = cls.of(examples), [ids[first:] for ids, first in zip(inputs, shared, strict=True)]
-        return cls(replace(whole.layout, shared=tuple(shared)), np.concatenate(own, dtype=np.int64), whole.labels_A)
+        return replace(
+            whole, layout=replace(whole.layout, shared=tuple(shared)), inputs_T=np.concatenate(own, dtype=np.int64)
+        )
 
 
 def _common(first: np.ndarray, second: np.ndarray) -> int:

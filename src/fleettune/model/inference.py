@@ -1,12 +1,12 @@
 """The whole model with an adapter, run forward on one machine: its loss on examples, and its answer to a prompt."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
 from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Batch
+from fleettune.model.batch import Batch, Tokens
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import Prediction
 from fleettune.model.server_half import ServerHalf
@@ -22,20 +22,21 @@ class Inference:
         self._device = DeviceHalf(base, adapter, cut=1, rank=1, rate=0.0)
         self._server = ServerHalf(base, adapter)
 
-    def loss(self, examples: Sequence[tuple[np.ndarray, int]]) -> float:
-        """The mean over all their answers' tokens. An example is as `Batch.of` takes it."""
-        total = 0.0
+    def loss(self, examples: Sequence[Tokens]) -> float:
+        """The mean over all their scored tokens."""
+        total, scored = 0.0, 0
         for first in range(0, len(examples), _BATCH):
             batch = Batch.of(examples[first : first + _BATCH])
-            total += self._device.loss(self._predict(batch))[0] * batch.layout.answer_positions
-        return total / sum(answer for _, answer in examples)
+            total += self._device.loss(self._predict(batch))[0] * int(batch.scored_A.sum())
+            scored += int(batch.scored_A.sum())
+        return total / scored
 
-    def answer(self, prompt: Sequence[int], most_tokens: int) -> list[int]:
-        """The likeliest token each time, up to the eos."""
+    def answer(self, prompt: Sequence[int], most_tokens: int, end_ids: Collection[int] = ()) -> list[int]:
+        """The likeliest token each time, up to the eos or any of `end_ids`."""
         ids, eos_id = list(prompt), self._base.config.eos_id
         for _ in range(most_tokens):
             (hidden_D,) = self._predict(Batch.of([(np.array([*ids, eos_id]), 1)])).hidden_AD
-            if (token := int((self._base.head.values @ hidden_D).argmax())) == eos_id:
+            if (token := int((self._base.head.values @ hidden_D).argmax())) in (eos_id, *end_ids):
                 break
             ids.append(token)
         return ids[len(prompt) :]

@@ -15,6 +15,7 @@ from fleettune.launch.cluster import Cluster
 from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.inference import Inference
+from fleettune.model.shapes import SHAPES
 from fleettune.operator import versions
 from fleettune.store.client import Store
 from fleettune.store.ledger.state import State, Version
@@ -39,7 +40,7 @@ async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, nam
     except OSError as error:
         raise UserError(f"Cannot read {path} ({error.strerror}): check the path.") from None
     if not len(examples):
-        raise UserError(f'{path} has no usable example: write {{"prompt": ..., "completion": ...}} on each line.')
+        raise UserError(f"{path} has no usable example: give each line {SHAPES}.")
     if not state.centres:
         raise UserError("Nothing has been trained yet: run a round first.")
     name = versions.resolve(state, name) if name else assign(examples.fingerprint(0), state.centres, None)

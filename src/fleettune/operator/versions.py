@@ -80,7 +80,7 @@ def base_of(cluster: Cluster, state: State) -> BaseModel:
     """The model in the cluster file, if it is the one that was trained."""
     base, recipe = BaseModel(cluster.model), cluster.recipe
     if state.terms:
-        check_terms(Terms(identity_of(base), cluster.token_limit, recipe.version_rank), state.terms)
+        check_terms(Terms(identity_of(base), recipe.version_rank), state.terms)
     return base
 
 
@@ -103,10 +103,14 @@ async def export(cluster: Cluster, store: Store, state: State, kept: Kept, folde
         raise UserError(f"Cannot write {folder} ({error.strerror}): name a folder that you may write to.") from None
 
 
-async def ask(cluster: Cluster, store: Store, state: State, kept: Kept, question: str, most_tokens: int) -> str:
+async def ask(
+    cluster: Cluster, store: Store, state: State, kept: Kept, question: str, most_tokens: int, plain: bool
+) -> str:
     base = base_of(cluster, state)
     model, encoder = Inference(base, await read(cluster, store, base, kept.version)), Encoder(base.folder)
-    return encoder.decode(await asyncio.to_thread(model.answer, encoder.prompt(question), most_tokens))
+    return encoder.decode(
+        await asyncio.to_thread(model.answer, encoder.prompt(question, plain), most_tokens, encoder.end_ids())
+    )
 
 
 def _model_card(cluster: Cluster, state: State, base: BaseModel, kept: Kept) -> str:
@@ -135,7 +139,8 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 
 ## Use
 
-It was trained on a prompt, a new line, the completion and the end token, with no start token and no chat template.
+Ask in the shape that the devices' examples had. Conversations went through the model's chat template, as below.
+For plain prompts and completions, tokenize the prompt and a new line instead, with `add_special_tokens=False`.
 
 ```python
 from peft import AutoPeftModelForCausalLM
@@ -143,7 +148,8 @@ from transformers import AutoTokenizer
 
 model = AutoPeftModelForCausalLM.from_pretrained(adapter_folder)
 tokenizer = AutoTokenizer.from_pretrained(model.name_or_path)
-ids = tokenizer(prompt + "\\n", add_special_tokens=False, return_tensors="pt").input_ids
+messages = [{{"role": "user", "content": prompt}}]
+ids = tokenizer.apply_chat_template(messages, add_generation_prompt=True, return_tensors="pt").input_ids
 answer = tokenizer.decode(model.generate(input_ids=ids, max_new_tokens=40)[0, ids.shape[1] :], skip_special_tokens=True)
 ```
 

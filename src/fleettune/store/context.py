@@ -69,7 +69,7 @@ class Context:
 
     @property
     def terms(self) -> Terms:
-        return Terms(identity_of(self.base), self.token_limit, self.recipe.version_rank)
+        return Terms(identity_of(self.base), self.recipe.version_rank)
 
     @asynccontextmanager
     async def following_ledger(self) -> AsyncIterator[Ledger]:

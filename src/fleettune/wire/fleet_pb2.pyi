@@ -131,23 +131,49 @@ class CatalogueReply(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class ChatEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.str
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.str = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     SIZES_FIELD_NUMBER: _builtins.int
     HASHES_FIELD_NUMBER: _builtins.int
+    CHAT_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def sizes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     @_builtins.property
     def hashes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
         """SHA-256"""
 
+    @_builtins.property
+    def chat(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
+        """its chat template and special tokens, named as in tokenizer_config.json"""
+
     def __init__(
         self,
         *,
         sizes: _abc.Iterable[_builtins.int] | None = ...,
         hashes: _abc.Iterable[_builtins.bytes] | None = ...,
+        chat: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hashes", b"hashes", "sizes", b"sizes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["chat", b"chat", "hashes", b"hashes", "sizes", b"sizes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -425,11 +451,14 @@ class Backlog(_message.Message):
     TOTAL_FIELD_NUMBER: _builtins.int
     MEAN_POSITIONS_FIELD_NUMBER: _builtins.int
     MEAN_ANSWER_FIELD_NUMBER: _builtins.int
+    LONGEST_FIELD_NUMBER: _builtins.int
     position: _builtins.int
     """how many have been acknowledged"""
     total: _builtins.int
     mean_positions: _builtins.float
     mean_answer: _builtins.float
+    longest: _builtins.int
+    """in tokens"""
     def __init__(
         self,
         *,
@@ -437,10 +466,11 @@ class Backlog(_message.Message):
         total: _builtins.int = ...,
         mean_positions: _builtins.float = ...,
         mean_answer: _builtins.float = ...,
+        longest: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["mean_answer", b"mean_answer", "mean_positions", b"mean_positions", "position", b"position", "total", b"total"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["longest", b"longest", "mean_answer", b"mean_answer", "mean_positions", b"mean_positions", "position", b"position", "total", b"total"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -482,6 +512,7 @@ class CheckInReply(_message.Message):
     POSITION_FIELD_NUMBER: _builtins.int
     FINISHED_FIELD_NUMBER: _builtins.int
     FETCH_LAYERS_FIELD_NUMBER: _builtins.int
+    TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
@@ -492,6 +523,8 @@ class CheckInReply(_message.Message):
     """why there is no more to do in this round"""
     fetch_layers: _builtins.int
     """a deeper cut would suit it: hold this many layers, and check in again"""
+    token_limit: _builtins.int
+    """its longest example is more than it may train: cut them to this, and check in again"""
     why: _builtins.str
     """with a ticket: why it has that cut, rank and batch"""
     bookmark: _builtins.bytes
@@ -510,15 +543,16 @@ class CheckInReply(_message.Message):
         position: _builtins.int = ...,
         finished: _builtins.str = ...,
         fetch_layers: _builtins.int = ...,
+        token_limit: _builtins.int = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers"]  # noqa: Y015
+    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_answer) -> _WhichOneofReturnType_answer | None: ...
 

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from fleettune.model.codec import BadTensor, Codec
+from fleettune.model.tokens import DEFAULT_LIMIT
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 
@@ -23,7 +24,7 @@ def refusing_bad_tensors() -> Iterator[None]:
 
 def max_positions(batch: int, token_limit: int) -> int:
     """The most in one step. Long examples make a smaller batch, so that memory is not sized for the rare worst case."""
-    return max(token_limit, batch * token_limit // 2)
+    return max(token_limit, batch * min(token_limit, DEFAULT_LIMIT) // 2)
 
 
 def update_codec(step_codec: int) -> Codec:

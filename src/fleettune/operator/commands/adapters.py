@@ -164,14 +164,15 @@ def rollback(task: str, version: int, cluster_file: Path, as_json: bool) -> None
 @click.argument("question")
 @_version_option
 @click.option("--tokens", type=click.IntRange(min=1), default=100, show_default=True, help="The longest answer.")
+@click.option("--plain", is_flag=True, help="Without the chat template, for plain prompts and completions.")
 @cluster_option
-def ask(task: str, question: str, number: int | None, tokens: int, cluster_file: Path) -> None:
+def ask(task: str, question: str, number: int | None, tokens: int, plain: bool, cluster_file: Path) -> None:
     """Print the released adapter's answer to a QUESTION, worked out on this machine."""
     from fleettune.operator import session, versions
 
     async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> str:
         return await versions.ask(
-            cluster, store, ledger.state, versions.find(ledger.state, task, number), question, tokens
+            cluster, store, ledger.state, versions.find(ledger.state, task, number), question, tokens, plain
         )
 
     click.echo(session.on_cluster(cluster_file, work))

@@ -24,7 +24,6 @@ class Terms(Record, frozen=True):
     """What every server must have in common for its work to be merged with the others'. The first one stands."""
 
     model: str
-    token_limit: int
     version_rank: int
 
 

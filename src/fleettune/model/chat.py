@@ -1,0 +1,112 @@
+"""A model's chat template: renders a conversation as transformers does, and finds the assistant's turns in the text."""
+
+import json
+import re
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from datetime import datetime
+from functools import partial
+from pathlib import Path
+from typing import Any, NoReturn
+
+from jinja2 import TemplateError, nodes
+from jinja2.ext import Extension, loopcontrols
+from jinja2.parser import Parser
+from jinja2.sandbox import ImmutableSandboxedEnvironment
+
+from fleettune.errors import UserError
+from fleettune.model.shapes import Message
+
+SETTINGS_FILE = "tokenizer_config.json"
+_OPEN, _CLOSE, _STAND_IN = "\ufdd0", "\ufdd1", "\ufdd2"  # Unicode keeps these for a program's internal use
+
+Span = tuple[int, int]
+
+
+def chat_settings(folder: Path) -> dict[str, str]:
+    """The `chat_template`, if the model has one, and the special tokens that a template may name."""
+    try:
+        stored = json.loads(path.read_bytes()) if (path := folder / SETTINGS_FILE).exists() else {}
+        if (path := folder / "chat_template.jinja").exists():
+            stored["chat_template"] = path.read_text()
+        elif isinstance(several := stored.get("chat_template"), list):
+            stored["chat_template"] = {each["name"]: each["template"] for each in several}.get("default")
+        named = {name: value for name, value in stored.items() if name.endswith(("_token", "chat_template"))}
+        named = {name: value["content"] if isinstance(value, dict) else value for name, value in named.items()}
+    except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
+        raise UserError(f"Cannot read {path} ({error}): download the whole model again.") from None
+    return {name: value for name, value in named.items() if isinstance(value, str)}
+
+
+class ChatTemplate:
+    def __init__(self, settings: Mapping[str, str]) -> None:
+        environment = ImmutableSandboxedEnvironment(
+            trim_blocks=True, lstrip_blocks=True, extensions=[_GenerationMarks, loopcontrols]
+        )
+        environment.filters["tojson"] = partial(json.dumps, ensure_ascii=False)
+        environment.globals |= {"raise_exception": _raise, "strftime_now": lambda form: datetime.now().strftime(form)}
+        try:
+            self._template = environment.from_string(settings["chat_template"], {"documents": None, **settings})
+        except TemplateError as error:
+            raise UserError(f"The model's chat template is not valid ({error}): mend it, or remove it.") from None
+
+    def prompt(self, messages: Sequence[Message], options: Mapping[str, Any]) -> str:
+        """The text that the assistant's next turn would follow."""
+        return _unmarked(self._render(messages, options, add_generation_prompt=True))
+
+    def render(self, messages: Sequence[Message], first: int, options: Mapping[str, Any]) -> tuple[str, list[Span]]:
+        """The text, and where in it the assistant's turns lie, from the message `first` on."""
+        text = _unmarked(marked := self._render(messages, options))
+        turns = [index for index, message in enumerate(messages) if message["role"] == "assistant" and index >= first]
+        if text == marked:
+            return text, [self._find_turn(text, messages, index, options) for index in turns]
+        edges = [mark.start() - count for count, mark in enumerate(re.finditer(f"[{_OPEN}{_CLOSE}]", marked))]
+        spans = list(zip(edges[::2], edges[1::2], strict=True))
+        if len(spans) == sum(message["role"] == "assistant" for message in messages):
+            return text, spans[-len(turns) :]
+        start = _shared(text, self.prompt(messages[:first], options)) if first else 0
+        return text, [(max(start, begin), end) for begin, end in spans if end > start]
+
+    def _find_turn(self, text: str, messages: Sequence[Message], index: int, options: Mapping[str, Any]) -> Span:
+        """For a template without `{% generation %}`: from the end of the turn's prompt to the end of the turn."""
+        before = ""
+        with suppress(TemplateError):  # some cannot render an empty conversation
+            before = self.prompt(messages[:index], options)
+        through = self._render(messages[: index + 1], options)
+        if text.startswith(before) and text.startswith(through):
+            return len(before), len(through)
+        # Some write a turn otherwise once it is not the last, as by dropping its reasoning. So find its content.
+        swapped = [*messages[:index], {**messages[index], "content": _STAND_IN}, *messages[index + 1 :]]
+        head, found, tail = self._render(swapped, options).partition(_STAND_IN)
+        if not found:
+            return _shared(text, before), _shared(text, through)
+        start, end = _shared(text, head), len(text) - _shared(text[::-1], tail[::-1])
+        closing = self._render(swapped[: index + 1], options).partition(_STAND_IN)[2]
+        return len(before) if text.startswith(before) else start, end + _shared(text[end:], closing)
+
+    def _render(self, messages: Sequence[Message], options: Mapping[str, Any], **more: bool) -> str:
+        return self._template.render({"add_generation_prompt": False, **options, **more}, messages=messages)
+
+
+class _GenerationMarks(Extension):
+    """Puts marks around what a template wraps in `{% generation %}`."""
+
+    tags = {"generation"}  # noqa: RUF012
+
+    def parse(self, parser: Parser) -> list[nodes.Node]:
+        next(parser.stream)
+        body = parser.parse_statements(("name:endgeneration",), drop_needle=True)
+        return [nodes.Output([nodes.Const(_OPEN)]), *body, nodes.Output([nodes.Const(_CLOSE)])]
+
+
+def _unmarked(text: str) -> str:
+    return text.replace(_OPEN, "").replace(_CLOSE, "")
+
+
+def _shared(one: str, other: str) -> int:
+    """The length of their common beginning."""
+    return next((at for at, (a, b) in enumerate(zip(one, other, strict=False)) if a != b), min(len(one), len(other)))
+
+
+def _raise(message: str) -> NoReturn:
+    raise TemplateError(message)

@@ -1,0 +1,142 @@
+"""Our tokens and mask are transformers'."""
+
+import json
+import re
+import shutil
+
+import numpy as np
+import pytest
+import torch
+from tokenizers import Tokenizer
+from tokenizers.processors import TemplateProcessing
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.batch import Batch
+from fleettune.model.halves import DeviceHalf
+from fleettune.model.inference import Inference
+from fleettune.model.prediction import Prediction
+from fleettune.model.shapes import example_of
+from fleettune.model.tokens import Encoder, Unusable
+
+HEADERS = """{{ bos_token }}{% if tools %}Tools: {{ tools | tojson }}
+{% endif %}
+{% for message in messages %}
+    {% if message.role not in ('system', 'user', 'assistant') %}{{ raise_exception('no such role') }}{% endif %}
+<{{ message.role }}>
+    {% if message.role == 'assistant' %}
+        {% generation %}{{ message.content | trim }}{{ eos_token }}{% endgeneration %}
+    {% else %}
+{{ message.content | trim }}
+    {% endif %}
+{% endfor %}
+{% if add_generation_prompt %}<assistant>
+{% endif %}"""
+REASONS_IN_THE_LAST_TURN = HEADERS.replace("{% generation %}", "{% generation %}{{ '<think/>' if loop.last }}")
+
+
+def say(*contents: str) -> list[dict]:
+    return [{"role": ("user", "assistant")[index % 2], "content": text} for index, text in enumerate(contents)]
+
+
+CHAT = [{"role": "system", "content": "Be brief."}, *say("Is it wet?", " Yes, très. ", "Yes?", "Yes", "And?", "Go on")]
+TOOLS = [{"type": "function", "function": {"name": "weigh", "description": "<é>"}}]
+
+
+def model(folder, template: str | None):
+    """The small model's tokenizer, with a start token."""
+    folder.mkdir()
+    shutil.copy(SMALL_MODEL / "config.json", folder)
+    tokenizer = Tokenizer.from_file(str(SMALL_MODEL / "tokenizer.json"))
+    tokenizer.add_special_tokens(["<s>"])
+    tokenizer.post_processor = TemplateProcessing("<s> $A", special_tokens=[("<s>", tokenizer.token_to_id("<s>"))])
+    tokenizer.save(str(folder / "tokenizer.json"))
+    settings = {"tokenizer_class": "TokenizersBackend", "bos_token": "<s>", "eos_token": "<|endoftext|>"}
+    (folder / "tokenizer_config.json").write_text(json.dumps(settings))
+    if template:
+        (folder / "chat_template.jinja").write_text(template)
+    return folder
+
+
+def ours(folder, record, limit: int = 999) -> tuple[list[int], list[int]]:
+    ids, answer, _, ignored = Encoder(folder, limit).encode_or_explain(example_of(record))
+    return ids, [0] * (len(ids) - answer) + [int(place not in ignored) for place in range(answer)]
+
+
+def theirs(folder, messages, **options) -> tuple[list[int], list[int]]:
+    tokenizer = AutoTokenizer.from_pretrained(folder)
+    encoded = tokenizer.apply_chat_template(messages, return_assistant_tokens_mask=True, **options)
+    return encoded["input_ids"], encoded["assistant_masks"]
+
+
+@pytest.mark.parametrize("template", [HEADERS, REASONS_IN_THE_LAST_TURN], ids=["headers", "reasoning"])
+@pytest.mark.parametrize("is_marked", [True, False])
+def test_only_the_assistant_s_turns_are_scored_whether_or_not_the_template_marks_them(tmp_path, template, is_marked):
+    marked = model(tmp_path / "marked", template)
+    bare = re.sub("% generation", "% if true", template).replace("endgeneration", "endif")
+    folder = marked if is_marked else model(tmp_path / "bare", bare)
+    for messages in (CHAT, CHAT[1:3], CHAT[:-1]):
+        assert ours(folder, {"messages": messages}) == theirs(marked, messages)
+    assert ours(folder, {"messages": CHAT, "tools": json.dumps(TOOLS)}) == theirs(marked, CHAT, tools=TOOLS)
+    shared = [{"from": "human", "value": "Wet?"}, {"from": "gpt", "value": "No"}]
+    assert ours(folder, {"conversations": shared}) == theirs(marked, say("Wet?", "No"))
+
+    ids, mask = theirs(marked, CHAT)
+    prompt = len(theirs(marked, CHAT[:4], add_generation_prompt=True)[0])
+    assert ours(folder, {"prompt": CHAT[:4], "completion": CHAT[4:]}) == (ids, [0] * prompt + mask[prompt:])
+
+
+def test_a_question_is_put_as_a_user_s_turn_and_the_answer_ends_with_the_template_s_token(tmp_path):
+    encoder = Encoder(folder := model(tmp_path / "model", HEADERS.replace("eos_token", "bos_token")))
+    assert encoder.prompt("Wet?") == theirs(folder, say("Wet?"), add_generation_prompt=True)[0]
+    assert encoder.prompt("Wet?", plain=True) == Encoder(SMALL_MODEL).prompt("Wet?")
+    assert encoder.end_ids() == Encoder(SMALL_MODEL).end_ids() | {encoder.prompt("")[0]}
+
+
+def test_text_has_the_start_and_end_tokens_and_a_plain_pair_has_no_start(tmp_path):
+    folder = model(tmp_path / "model", None)
+    ids = AutoTokenizer.from_pretrained(folder)("A box fell.<|endoftext|>")["input_ids"]
+    assert ours(folder, {"text": "A box fell."}) == (ids, [0] + [1] * (len(ids) - 1))
+    assert ours(folder, {"text": "A box fell.<|endoftext|>"})[0] == ids
+    assert ours(folder, {"text": "A box fell."}, limit=3) == (ids[:3], [0, 1, 1])
+    assert ours(folder, ("A box", "fell")) == ours(SMALL_MODEL, ("A box", "fell"))
+    with pytest.raises(Unusable, match="no chat template"):
+        ours(folder, {"messages": CHAT})
+
+
+def test_a_long_conversation_keeps_its_start_token_and_its_end(tmp_path):
+    folder = model(tmp_path / "model", HEADERS)
+    for messages in (CHAT, say("word " * 9999, "Yes", "So?", "Go on")):
+        ids, mask = theirs(folder, messages)
+        assert ours(folder, {"messages": messages}, limit=30) == (ids[:1] + ids[-29:], [0, *mask[-29:]])
+        assert Encoder(folder, 30).encode_example(example_of({"messages": messages})).trimmed
+    for answer in ("word " * 40, "word " * 9999):
+        with pytest.raises(Unusable, match="too long"):
+            ours(folder, {"messages": say("Why?", answer)}, limit=30)
+    with pytest.raises(Unusable, match="refuses"):
+        ours(folder, {"messages": [{"role": "critic", "content": "Hm"}, *CHAT]})
+
+
+@pytest.mark.parametrize(
+    "record",
+    [{"messages": []}, {"messages": CHAT[:2]}, {"messages": [*CHAT, "hi"]}, {"messages": CHAT, "tools": "{"},
+     {"prompt": CHAT, "completion": "yes"}, {"prompt": CHAT, "completion": []}, {"text": ""}, {"text": 7}],
+)  # fmt: skip
+def test_what_is_not_an_example_is_broken(record):
+    assert example_of(record) is None
+
+
+def test_the_loss_is_transformers_and_no_gradient_flows_from_a_user_s_turn():
+    base, (ids, mask) = BaseModel(SMALL_MODEL), theirs(SMALL_MODEL, CHAT)
+    encoded = Encoder(SMALL_MODEL).encode_example(example_of({"messages": CHAT}))
+    examples, adapter = [(np.array(encoded.ids), encoded.answer, encoded.ignored)] * 2, initial_adapter(base.config, 1)
+    labels = torch.tensor([[token if is_scored else -100 for token, is_scored in zip(ids, mask, strict=True)]])
+    wanted = AutoModelForCausalLM.from_pretrained(SMALL_MODEL, dtype=torch.float32)(torch.tensor([ids]), labels=labels)
+    assert Inference(base, adapter).loss(examples) == pytest.approx(wanted.loss.item(), rel=1e-4)
+
+    half = DeviceHalf(base, adapter, 1, 1, 0.0)
+    half.forward(Batch.of(examples))
+    ones_AD = np.ones((2 * encoded.answer, base.config.width), np.float32)
+    gradient_AD = half.loss(Prediction(ones_AD, ones_AD, ones_AD[:, 0]))[1]
+    assert gradient_AD.dtype == np.float32 and gradient_AD.any(axis=1).tolist() == 2 * mask[-encoded.answer :]
