@@ -3,7 +3,8 @@ import json
 import pytest
 from click.testing import CliRunner
 
-from fleettune.audit import commands, eavesdropper
+from fleettune.audit import commands, eavesdropper, fingerprint_attack
+from fleettune.device import fingerprint
 from fleettune.errors import UserError
 
 
@@ -37,3 +38,16 @@ def test_bad_input_is_refused(secrets):
         leakage(secrets, "--cut", "6")
     with pytest.raises(UserError, match="no usable example"):
         leakage(secrets.parent)
+
+
+def test_a_word_is_hidden_by_the_noise_and_by_nothing_else(secrets):
+    """The bound is 59.9%, and 400 trials stray from it by 2.5%."""
+    rows = leakage(secrets, "--fingerprints", "--trials", "400")
+    assert [row["examples"] for row in rows] == [1, 20]
+    assert all(row["right"] < 0.7 and row["right_without_noise"] == 1 for row in rows)
+
+
+def test_the_attack_wins_if_noise_is_drawn_afresh_every_night(secrets, monkeypatch):
+    monkeypatch.setattr(fingerprint_attack, "SIZES", [1])
+    monkeypatch.setattr(fingerprint, "replace_file", lambda *_: None)
+    assert leakage(secrets, "--fingerprints", "--trials", "60")[0]["right"] > 0.7

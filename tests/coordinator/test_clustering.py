@@ -1,211 +1,146 @@
-"""Clusters are found from fingerprints, follow the work, and otherwise hold still."""
-
+from collections import Counter
+from dataclasses import replace
 from functools import cache
 from random import Random
 
 import numpy as np
 import pytest
 
-from fleettune.coordinator.clustering import MOST_CLUSTERS, assign, differs, regroup
-from fleettune.device.fingerprint import EXAMPLES, fingerprint
-from fleettune.emulator.workloads import kestrel, phrases
-from fleettune.emulator.workloads.text import CorpusTask
-from fleettune.wire.fingerprint import SIZE, project
-from tests.support.light import fingerprint_of
+from fleettune.coordinator.clustering import MOST_CENTRES, centres_for, cluster_for, first_centres, regroup
+from fleettune.coordinator.fingerprints import Fingerprints
+from fleettune.device.examples import Examples
+from fleettune.device.fingerprint import WINDOW, choose
+from fleettune.device.gradient import Sketcher
+from fleettune.emulator.workloads import kestrel
+from fleettune.emulator.workloads.fleet import Member, Scenario
+from fleettune.emulator.workloads.writer import gathered
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.tokens import Encoder
+from fleettune.store.ledger import records
+from fleettune.wire import fingerprint as wire
+from fleettune.wire import fleet_pb2 as pb
+from tests.support.states import Script
 
-DEPOTS = 6
-
-
-def labelling(name):
-    """Twenty answers, of which each depot mostly gives two."""
-    rng = Random(name)
-    labels = ["".join(rng.choices("abcdefghijklmnopqrstuvwxyz", k=6)) for _ in range(20)]
-    corpus = [(label, (f"item {rng.randrange(10**6)} of the {label[:3]} kind", label)) for label in labels * 50]
-    return CorpusTask(corpus, seed=3, depots=DEPOTS)
-
-
-def late_for_another_cause(rng, habits):
-    prompt, completion = kestrel.chat(rng, habits)
-    summary, cause = completion[:-1].split(" due to ")
-    causes = list(phrases.DELAYS)
-    return prompt, f"{summary} due to {causes[causes.index(cause) - 1]}."
+SKETCHER, ENCODER = Sketcher(BaseModel(SMALL_MODEL)), Encoder(SMALL_MODEL)
+CALM = Scenario(devices=60, examples=120, drift=0, broken=0, tasks=kestrel.SHARES)
 
 
-def listing_labels(template):
-    def listed(rng, habits):
-        prompt, completion = template(rng, habits)
-        return f"{prompt} Choose from: {' '.join([*phrases.DAMAGE, *phrases.CONTENTS])}", completion
-
-    return listed
+def tokens(pairs) -> list:
+    examples = Examples.of(pairs, ENCODER)
+    return [examples[index] for index in range(len(examples))]
 
 
-def only_copying(rng, habits):
-    place = rng.choice(phrases.PLACES)
-    return f"{rng.choice(habits.names)} went to {place} on {rng.choice(phrases.DAYS)}", place
+def noised(examples: list, seed: int) -> bytes:
+    noise_D = np.random.default_rng(seed).normal(0, wire.noise(len(examples)))
+    return wire.encode(SKETCHER.total(examples, noise_D), len(examples))
 
 
-def weighing(rng, habits):
-    """Each digit that an answer copies is in about half of the prompts."""
-    kilos = rng.randrange(7)
-    return f"Parcel {rng.randrange(2000)} weighs {kilos} kilos.", f"{kilos} kilos"
-
-
-TEMPLATES = kestrel.TASKS | {
-    "chat-twin": late_for_another_cause,
-    "listed": listing_labels(kestrel.damage),
-    "listed-twin": listing_labels(kestrel.damage_twin),
-    "weighing": weighing,
-    "copying": only_copying,
-}
+def fleet_of(scenario: Scenario) -> list[tuple[str, bytes, list]]:
+    """Each device's last task, its fingerprint and its last examples."""
+    tasks = {name: kestrel.load(name, scenario.seed, scenario.depots) for name in scenario.task_names}
+    members = [Member(scenario, row) for row in range(scenario.devices)]
+    days = [tokens(gathered(member, 1, tasks))[: wire.MOST_EXAMPLES] for member in members]
+    return [(m.day(1).last_task, noised(day, m.row), day[-WINDOW:]) for m, day in zip(members, days, strict=True)]
 
 
 @cache
-def devices(task, count, day=0, examples=EXAMPLES):
-    habits = [kestrel.Habits(3, depot) for depot in range(DEPOTS)]
-    work = kestrel.TemplatedTask(TEMPLATES[task], habits) if task in TEMPLATES else labelling(task)
-    rng = Random(f"{task}/{day}")
-    return [fingerprint(work.examples(rng, index % DEPOTS, examples)) for index in range(count)]
+def calm() -> list[tuple[str, bytes, list]]:
+    return fleet_of(CALM)
 
 
-def fleet(**counts):
-    return [sketch for task, count in counts.items() for sketch in devices(task.replace("_", "-"), count)]
-
-
-def settle(fingerprints, centres=None):
+def regrouped(fleet: list, centres: dict | None = None) -> dict[str, list[bytes]]:
     centres = centres or {}
-    change = regroup(fingerprints, centres)
-    if change is None:
+    if (change := regroup([fingerprint for _, fingerprint, _ in fleet], centres)) is None:
         return centres
-    assert sorted([*change.kept, *change.ended]) == sorted(centres)
-    return change.kept | {f"c{len(centres) + index}": new.centre for index, new in enumerate(change.founded)}
+    return change.kept | {f"c{len(centres) + index}": [new.centre] for index, new in enumerate(change.founded, 1)}
 
 
-def home(fingerprints, centres):
-    (name,) = {assign(sketch, centres, None) for sketch in fingerprints}
-    return name
+def homes(fleet: list, centres: dict) -> dict[str, Counter]:
+    """The tasks of the devices that choose each cluster."""
+    message = pb.Centres(centres=[own for (own,) in centres.values()], clusters=centres)
+    found: dict[str, Counter] = {}
+    for task, _, examples in fleet:
+        found.setdefault(choose(SKETCHER, examples, message), Counter())[task] += 1
+    return found
 
 
 @pytest.mark.parametrize(
-    "counts",
+    "changes",
     [
-        {"damage": 30, "chat": 18, "route": 12},
-        {"damage": 2, "chat": 2, "route": 2},
-        {"damage": 120, "chat": 60, "repair": 3},
-        {"damage": 30, "damage_twin": 10, "chat": 18},
-        {"chat": 30, "chat_twin": 10},
-        {"listed": 30, "listed_twin": 10},
-        {"chat": 60},
-        {"copying": 60},
-        {"weighing": 60},
-        {"animals": 60},
-        {"animals": 30, "plants": 30},
-        {"chat": 1},
+        {},
+        {"tasks": {"chat": 1}},
+        {"devices": 12},
+        {"devices": 200, "examples": 25},
+        {"devices": 100, "tasks": {**kestrel.SHARES, "repair": 0.03}},
+        {"examples": 300, "tasks": {"damage": 1, "damage-twin": 1}},
+        {"examples": 200, "drift": 0.3},
     ],
     ids=str,
 )
-def test_each_task_gets_one_cluster_and_then_nothing_changes(counts):
-    centres = settle(fleet(**counts))
-    assert sorted(home(fleet(**{task: count}), centres) for task, count in counts.items()) == sorted(centres)
-    assert regroup(fleet(**counts), centres) is None
+def test_devices_choose_their_tasks_cluster(changes):
+    scenario = replace(CALM, **changes)
+    fleet = fleet_of(scenario)
+    found = homes(fleet, regrouped(fleet))
+    assert {tasks.most_common(1)[0][0] for tasks in found.values()} == set(scenario.tasks)
+    assert len(found) <= len(scenario.tasks) + 1
+    assert sum(max(tasks.values()) for tasks in found.values()) >= 0.95 * len(fleet)
 
 
-def test_three_devices_with_three_tasks_get_a_cluster():
-    assert len(settle(fleet(damage=1, chat=1, route=1))) == 1
+def test_a_new_task_parts_from_the_cluster_that_had_its_devices_and_the_rest_hold_still():
+    centres = regrouped(calm())
+    assert len(centres) == 3 and regroup([fingerprint for _, fingerprint, _ in calm()], centres) is None
+    newcomers = fleet_of(replace(CALM, devices=6, tasks={"booking": 1}))
+    change = regroup([fingerprint for _, fingerprint, _ in calm() + newcomers], centres)
+    assert change.kept.keys() == centres.keys()
+    assert [new.parent in homes(newcomers, centres) for new in change.founded] == [True]
 
 
-def test_devices_with_few_examples_join_their_task_and_found_nothing():
-    small = devices("chat", 20, examples=3)
-    centres = settle(fleet(chat=18, route=12) + small)
-    assert len(centres) == 2
-    assert home(small, centres) == home(fleet(chat=18), centres)
+def test_a_cluster_whose_devices_are_away_keeps_its_centre():
+    centres = regrouped(calm())
+    after = regrouped([device for device in calm() if device[0] == "chat"], centres)
+    assert after.keys() == centres.keys() and homes(calm(), after) == homes(calm(), centres)
 
 
-def test_a_fleet_that_arrives_one_by_one_keeps_its_names():
-    arrivals, centres = fleet(damage=30, chat=18, route=12), {}
-    Random(0).shuffle(arrivals)
-    for count in range(1, len(arrivals) + 1):
-        before, centres = centres, settle(arrivals[:count], centres)
-        assert set(before) <= set(centres)
-    assert len({home(fleet(damage=30), centres), home(fleet(chat=18), centres), home(fleet(route=12), centres)}) == 3
-    assert len(centres) == 3
+def test_devices_with_too_little_to_tell_found_nothing_and_go_to_the_likeliest_cluster():
+    centres, booking = regrouped(calm()), kestrel.load("booking", 0, 1)
+    few = [("", noised(tokens(booking.examples(Random(seed), 0, wire.TELLING - 1)), seed), []) for seed in range(200)]
+    assert regrouped(calm() + few, centres).keys() == centres.keys()
+
+    def places(examples: int, sizes: dict, last: str | None = None) -> Counter:
+        requests = (pb.CheckInRequest(fingerprint=noised(day[:examples], 7)) for t, _, day in calm() if t == "chat")
+        return Counter(cluster_for(request, centres, sizes, last) for request in requests)
+
+    (chat,) = homes([device for device in calm() if device[0] == "chat"], centres)
+    other = min(centres.keys() - {chat})
+    assert places(1, {other: 9}).keys() == places(1, {}, last=other).keys() == {other}
+    assert places(40, {other: 9}, last=other).keys() == {chat}
 
 
-def test_a_cluster_waits_for_its_devices_and_a_new_task_does_not_take_it():
-    centres = settle(fleet(damage=30, chat=18, route=12))
-    assert regroup(fleet(damage=30), centres) is None
-    change = regroup(fleet(booking=10), centres)
-    assert (change.kept, change.ended) == (centres, [])
-    (founding,) = change.founded
-    assert founding.parent in centres
+def test_no_fleet_gets_more_centres_than_the_most():
+    rng = np.random.default_rng(0)
+    means = wire.NORMS_D * rng.normal(0, 0.07, (3 * MOST_CENTRES, wire.WIDTH))
+    centres = regrouped([("", wire.encode(500 * mean_D, 500), []) for mean_D in means for _ in range(4)])
+    assert MOST_CENTRES / 2 < len(centres) <= MOST_CENTRES
 
 
-def test_a_twin_that_outgrows_its_parent_starts_from_it_and_leaves_it_the_name():
-    centres = settle(fleet(damage=30, chat=18))
-    name = home(fleet(damage=30), centres)
-    drifted = fleet(damage=10, damage_twin=20, chat=18)
-    assert [new.parent for new in regroup(drifted, centres).founded] == [name]
-    assert home(fleet(damage=10), settle(drifted, centres)) == name
+def test_a_device_that_chooses_is_given_the_centres_until_it_has_the_latest():
+    state = Script("a").state
+    assert centres_for(pb.CheckInRequest(), state) is None
+    centres = centres_for(pb.CheckInRequest(grouping=0), state).centres
+    assert centres.clusters == ["c1", "c2"]
+    assert centres_for(pb.CheckInRequest(grouping=centres.grouping), state) is None
 
 
-def test_two_clusters_that_do_the_same_work_become_one():
-    first, second = fleet(chat=18)[:2]
-    change = regroup(fleet(chat=18), {"a": first, "b": second})
-    assert (len(change.kept), len(change.ended), change.founded) == (1, 1, [])
+def test_a_cluster_of_an_older_release_keeps_its_devices_and_gets_its_centre_from_them():
+    state = Script("a").state
+    state.clusters["c2"].centres, state.devices["a"].cluster = [], "c2"
+    assert cluster_for(pb.CheckInRequest(cluster="c1"), state.centres, {}, "c2") == "c2"
+    assert first_centres(state, {"a": calm()[0][1]}).keys() == {"c2"}
 
 
-def test_a_device_moves_for_another_task_but_not_for_a_tie():
-    centres = settle(fleet(damage=30, chat=18))
-    damage, chat = home(fleet(damage=30), centres), home(fleet(chat=18), centres)
-    sketch = fleet(chat=18)[0]
-    assert assign(sketch, centres, damage) == chat
-    for current in "ab":
-        assert assign(sketch, {"a": centres[chat], "b": centres[chat]}, current) == current
-
-
-def test_a_fingerprint_is_news_for_other_work_or_more_examples():
-    today = devices("damage", 30)
-    assert not any(map(differs, today, devices("damage", 30, day=1)))
-    assert all(map(differs, today, devices("route", 12)))
-    assert all(map(differs, today, devices("damage-twin", 10)))
-    assert all(map(differs, devices("damage", 5, examples=10), today))
-
-
-@pytest.mark.filterwarnings("error")
-def test_made_up_fingerprints_found_no_cluster_and_move_no_centre():
-    rng, honest = Random(0), fleet(damage=30, chat=18, repair=3)
-    hostile = [rng.randbytes(SIZE) for _ in range(40)] + [bytes(SIZE), b"\x80" * SIZE, b"", b"x" * 5000]
-    centres = settle(honest + hostile)
-    assert len(centres) == 3
-    assert regroup(honest, centres) is None
-    assert regroup(hostile, centres) is None
-    for sketch in hostile[:-2]:
-        assert assign(sketch, centres, None) in centres
-        differs(honest[0], sketch)
-
-
-def test_devices_that_conspire_cannot_found_clusters_without_end():
-    rng, honest = Random(0), fleet(damage=30, chat=18)
-    centres = before = settle(honest)
-    for _ in range(3):
-        centres = settle(honest + [rng.randbytes(SIZE - 1) + b"\x40" for _ in range(40)] * 2, centres)
-        centres = {name if name in before else f"{name}-{rng.random()}": centre for name, centre in centres.items()}
-        assert len(centres) <= MOST_CLUSTERS
-    assert {home(fleet(damage=30), centres), home(fleet(chat=18), centres)} == set(before)
-
-
-def test_the_map_keeps_tasks_apart():
-    damage, chat, route = np.split(project(fleet(damage=12, chat=12, route=12)), 3)
-    for one, other in ((damage, chat), (chat, route), (route, damage)):
-        assert np.linalg.norm(one.mean(axis=0) - other.mean(axis=0)) > 5 * one.std(axis=0).max()
-    assert project([]).shape == (0, 2)
-    assert np.isfinite(project(fleet(chat=1))).all()
-
-
-def test_devices_with_copies_of_one_file_are_no_task_of_their_own():
-    pool = [fingerprint_of(seed) for seed in range(64)]
-    for seed in range(20):
-        assert len(regroup(Random(seed).choices(pool, k=300), {}).founded) == 1
-
-
-def test_a_task_whose_devices_all_have_the_same_file_still_gets_a_cluster():
-    assert len(regroup([*devices("chat", 60), *devices("damage", 1) * 5], {}).founded) == 2
+def test_only_the_latest_fingerprint_of_an_enrolled_device_is_held_and_no_record_has_room_for_one():
+    script, held = Script("a", "b"), Fingerprints()
+    held.note("a", b"old"), held.note("a", b"new"), held.note("b", b"any")
+    script.write(records.Revoke("b"))
+    assert held.of_enrolled(script.state) == {"a": b"new"}
+    assert "fingerprint" not in records.Sighting.__struct_fields__ + script.state.devices["a"].__struct_fields__

@@ -1,62 +1,89 @@
-"""A fingerprint describes the latest work, in a fixed size, whatever the text."""
-
-import os
-import subprocess
-import sys
+import shutil
 from random import Random
+from statistics import NormalDist
 
 import numpy as np
 import pytest
 
-from fleettune.device.fingerprint import EXAMPLES, fingerprint
-from fleettune.emulator.workloads import kestrel
+from fleettune.device.examples import Examples
+from fleettune.device.fingerprint import Fingerprints, fingerprint
+from fleettune.device.gradient import Sketcher
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.tokens import Encoded
 from fleettune.wire import fingerprint as wire
+from fleettune.wire import fleet_pb2 as pb
+
+SKETCHER = Sketcher(BaseModel(SMALL_MODEL))
 
 
-def examples(task, count, seed=0):
-    return kestrel.load(task, 0, 1).examples(Random(seed), 0, count)
+def made_up(rng: Random, count: int) -> list[tuple[np.ndarray, int]]:
+    lengths = [(rng.choice((1, 2, 30, 150)), rng.choice((1, 2, 3, 40))) for _ in range(count)]
+    return [(np.array(rng.choices(range(4096), k=sum(pair)), np.int32), pair[1]) for pair in lengths]
 
 
-@pytest.mark.filterwarnings("error")
-@pytest.mark.parametrize(
-    "texts",
-    [
-        [("", "")],
-        [("same", "same")] * EXAMPLES,
-        [("!" * 10**5, "?" * 10**5), ("包裹湿了", "水损")] * 8,
-    ],
-)
-def test_any_text_has_a_fingerprint(texts):
-    sketch = fingerprint(texts)
-    assert len(sketch) == wire.SIZE <= 1024
-    assert wire.examples_in(sketch) == len(texts)
+def held(examples: list[tuple[np.ndarray, int]]) -> Examples:
+    store = Examples()
+    for ids, answer in examples:
+        store.add(Encoded(ids.tolist(), answer, trimmed=False))
+    return store
 
 
-def test_capitals_change_nothing():
-    plain = examples("chat", EXAMPLES)
-    assert fingerprint([(prompt.upper(), answer) for prompt, answer in plain]) == fingerprint(plain)
+def sent(path, examples: list[tuple[np.ndarray, int]], first: int = 0) -> pb.CheckInRequest:
+    Fingerprints(SKETCHER, path / "fingerprint").describe(request := pb.CheckInRequest(), held(examples), first)
+    return request
 
 
-def test_every_process_makes_the_same_fingerprint():
-    texts = examples("route", 20)
-    code = f"from fleettune.device.fingerprint import fingerprint; print(fingerprint({texts!r}).hex())"
-    printed = subprocess.check_output([sys.executable, "-c", code], env=os.environ | {"PYTHONHASHSEED": "7"}, text=True)
-    assert bytes.fromhex(printed) == fingerprint(texts)
+def counted(request: pb.CheckInRequest) -> int:
+    return int(wire.decode([request.fingerprint]).examples_N[0])
 
 
-@pytest.mark.parametrize("later", [8, 32, 56])
-def test_only_what_follows_a_change_of_task_counts(later):
-    after = examples("route", later)
-    assert fingerprint(examples("damage", EXAMPLES - later) + after) == fingerprint(after)
+@pytest.mark.parametrize("count", [1, 2, 20, 100, 512])
+def test_no_example_moves_a_fingerprint_by_more_than_the_guarantee_allows(count):
+    """Part by part, given the same noised means, as the guarantee's proof has it."""
+    assert NormalDist().cdf(wire.MU / 2) < 0.6
+    rng, others, moves = Random(count), made_up(Random(0), count - 1), []
+    noise_D = np.random.default_rng(count).normal(0, wire.noise(count))
+    for _ in range(max(2000 // count, 8)):
+        one, other = ([example, *others] for example in made_up(rng, 2))
+        move_D = (SKETCHER.mean(one) - SKETCHER.mean(other)) * count
+        move_D[wire.PAIRING] = 0
+        move_D[wire.PAIRING] = (SKETCHER.total(one, noise_D) - SKETCHER.total(other, noise_D + move_D))[wire.PAIRING]
+        moves.append(np.linalg.norm(move_D / wire.noise(count)))
+    assert 0.6 * wire.MU < max(moves) <= wire.MU
 
 
-def test_a_few_odd_examples_at_the_end_are_no_change_of_task():
-    usual = examples("damage", EXAMPLES - 3)
-    assert fingerprint(usual + examples("chat", 3)) == fingerprint(usual)
+def test_the_noise_is_as_large_as_it_is_said_to_be():
+    examples = made_up(Random(1), 1)
+    points = wire.decode([fingerprint(SKETCHER, examples) for _ in range(500)])
+    assert wire.SIZE <= 1024
+    assert (points.means_ND.std(axis=0) / wire.noise(1)).mean() == pytest.approx(1, abs=0.02)
 
 
-@pytest.mark.parametrize("count", [16, EXAMPLES])
-def test_the_stated_signal_is_what_other_examples_repeat(count):
-    for part in wire.decode([fingerprint(examples("damage", count, seed)) for seed in range(60)]):
-        repeated = np.vecdot(part.directions_ND[1:], part.directions_ND[:-1]).mean()
-        assert part.signal_N.mean() == pytest.approx(repeated, abs=0.08)
+def test_an_example_enters_one_fingerprint_through_restarts_new_examples_and_a_new_order(tmp_path):
+    old, new = made_up(Random(2), 700), made_up(Random(3), 30)
+    first = sent(tmp_path, old)
+    assert counted(first) == 350
+    assert sent(tmp_path, old + new, first=349) == first
+    assert counted(sent(tmp_path, old, first=350)) == 350
+    last = sent(tmp_path, new + old)
+    assert counted(last) == 30
+    assert sent(tmp_path, old[::-1]) == sent(tmp_path, new, first=30) == last
+
+
+def test_a_device_with_few_examples_says_nothing_without_noise(tmp_path):
+    fingerprints, request = Fingerprints(SKETCHER, tmp_path / "fingerprint"), pb.CheckInRequest()
+    fingerprints.centres = pb.Centres(grouping=1, centres=[wire.encode_centre(np.zeros(wire.WIDTH))], clusters=["c1"])
+    fingerprints.describe(request, held(made_up(Random(4), wire.TELLING - 1)), 0)
+    assert not request.cluster and not request.HasField("grouping")
+    fingerprints.describe(request, held(made_up(Random(4), wire.TELLING)), 0)
+    assert request.cluster == "c1"
+
+
+def test_the_sketch_is_of_the_models_own_weights(tmp_path):
+    shutil.copytree(SMALL_MODEL, tmp_path / "other")
+    embedding, examples = BaseModel(tmp_path / "other").embedding, made_up(Random(5), 4)
+    with embedding.path.open("r+b") as file:
+        file.seek(embedding.offset)
+        file.write(embedding.values[::-1].astype("<f2").tobytes())
+    change_D = Sketcher(BaseModel(tmp_path / "other")).mean(examples) - SKETCHER.mean(examples)
+    assert min(np.linalg.norm(change_D[part]) for part in (wire.ANSWERS, wire.PROMPTS, wire.PAIRING)) > 0.1

@@ -6,6 +6,7 @@ import random
 import ssl
 from itertools import islice
 
+import numpy as np
 import pytest
 
 from fleettune.coordinator import clustering
@@ -250,14 +251,13 @@ def odd_fingerprint(dice: random.Random) -> bytes:
 
 @pytest.mark.filterwarnings("error")
 async def test_no_fingerprints_break_the_clustering():
-    """They are in the ledger for good, so a failure here would end every coordinator again and again."""
+    """They come with every check-in, so a failure here would end every coordinator again and again."""
     dice = random.Random(0)
     for _ in range(150):
         kinds, centres = [odd_fingerprint(dice) for _ in range(dice.choice((1, 2, 3, 30)))], {}
         for night in range(3):
             fleet = dice.choices(kinds, k=dice.choice((1, 2, 3, 7, 60)))
             if change := clustering.regroup(fleet, centres):
-                centres = change.kept | {f"c{night}.{index}": new.centre for index, new in enumerate(change.founded)}
-            assert centres and all(map(fingerprint.is_valid, centres.values()))
-            assert clustering.assign(odd_fingerprint(dice), centres, None) in centres
-            clustering.differs(fleet[0], odd_fingerprint(dice))
+                centres = change.kept | {f"c{night}.{index}": [new.centre] for index, new in enumerate(change.founded)}
+            assert all(own and np.isfinite(fingerprint.decode_centres(own)).all() for own in centres.values())
+            assert clustering.cluster_for(check_in(fingerprint=odd_fingerprint(dice)), centres, {}, None) in centres

@@ -150,7 +150,7 @@ class Ledgers(RuleBasedStateMachine):
             position = view.devices[device].position
             floor = {"own": self.handed[device], "empty": 0, "ahead of the ledger": self.state.number}[disk]
             where = (device, view.round.number, cluster, position, floor)
-            self.propose(r.Sighting(device, view.round.number, "", 99, b"x", cluster))
+            self.propose(r.Sighting(device, view.round.number, "", 99, cluster))
             self.propose(r.Seating(*where, PLAN, "s", 1, 0.1, 10, 1, 9, f"k{choice % 2}", view.sequence), delayed)
 
     @precondition(lambda self: self.legs)
@@ -205,7 +205,7 @@ class Ledgers(RuleBasedStateMachine):
         view = self.view(lag)
         parent = pick(view.centres, choice)
         ended = [parent] if parent and ends else []
-        kept = {name: b"moved" for name in view.centres if name not in ended}
+        kept = {name: [b"moved"] for name in view.centres if name not in ended}
         self.propose(r.Regroup(view.grouping, kept, [r.Founding(b"", parent)], ended, ""), delayed)
 
     @rule(lag=lags, delayed=rarely, choice=choices, back=st.booleans())

@@ -18,12 +18,15 @@ from h2.connection import H2Connection
 from h2.exceptions import H2Error
 from h2.settings import SettingCodes
 
+from fleettune.device.examples import Examples
 from fleettune.device.fingerprint import fingerprint
+from fleettune.device.gradient import Sketcher
 from fleettune.device.servers import KEEP_LINE_S, LONGEST_PAUSE_S, _crowd_pauses
 from fleettune.model.adapter import Factors, initial_adapter, of_layers, pack
-from fleettune.model.base import SMALL_MODEL
+from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.codec import Codec, encode
 from fleettune.model.config import ModelConfig
+from fleettune.model.tokens import Encoder
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call
@@ -255,7 +258,8 @@ def check_in(night: int = 1, total: int = 800, position: int = 0, **changes) -> 
 @cache
 def fingerprint_of(seed: int) -> bytes:
     """They are all of one task."""
-    return fingerprint(random.Random(seed).sample(sums(2000), 64))
+    examples = Examples.of(random.Random(seed).sample(sums(2000), 64), Encoder(SMALL_MODEL))
+    return fingerprint(Sketcher(BaseModel(SMALL_MODEL)), [examples[index] for index in range(64)])
 
 
 @cache

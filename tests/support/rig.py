@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 
+from fleettune.coordinator.clustering import regroup
 from fleettune.emulator.sizing import free_ports
 from fleettune.launch.cluster import LOOPBACK, Cluster
 from fleettune.launch.keys import issue_keys
@@ -51,7 +52,8 @@ class Rig:
 
     async def found_cluster(self) -> None:
         """Its name is c1."""
-        await self.ledger.propose(records.Regroup(0, {}, [records.Founding(fingerprint_of(0), None)], [], "by hand"))
+        change = regroup([fingerprint_of(seed) for seed in range(64)], {})
+        await self.ledger.propose(records.Regroup(0, {}, change.founded[:1], [], "by hand"))
 
     async def store_server_half(self) -> str:
         """One for any number of legs. It is labelled as a leg to come, so that no sweep takes it."""

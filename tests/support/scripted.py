@@ -49,16 +49,17 @@ class Script:
     def close(self) -> None:
         self.propose(r.CloseRound(self.state.round.number, "every device is done"))
 
-    def found(self, parent: str | None = None, centre: bytes = b"") -> str:
+    def found(self, parent: str | None = None) -> str:
+        centre = fingerprint.encode_centre(self.rng.normal(0, 0.05, fingerprint.WIDTH))
         self.propose(r.Regroup(self.state.grouping, {}, [r.Founding(centre, parent)], [], "a new task has appeared"))
         name = f"c{len(self.state.clusters)}"
         self.propose(r.Takeover(name, "aggregator0", 1))
         return name
 
-    def sight(self, device: str, usable: int, cluster: str | None = None, sketch=b"", excuse=None, **more) -> None:
+    def sight(self, device: str, usable: int, cluster: str | None = None, excuse=None, **more) -> None:
         night, position = self.state.round.number, self.state.devices[device].position
         self.note(device, "read", position=position, usable=usable, broken=1, skipped=0, trimmed=0)
-        self.propose(r.Sighting(device, night, self.kinds[device], position + usable, sketch, cluster, excuse, **more))
+        self.propose(r.Sighting(device, night, self.kinds[device], position + usable, cluster, excuse, **more))
 
     def seat(self, device: str, cluster: str, server: str = "split0") -> Leg:
         state, night = self.state, self.state.round.number
@@ -151,10 +152,8 @@ def busy_night(devices: int, cycles: int, close: bool = True) -> Script:
     script.open(window_s=cycles * 10)
     clusters = [script.found() for _ in range(3)]
     homes = {name: rng.choices(clusters, [5, 3, 2])[0] for name in script.kinds}
-    tasks = {name: script.rng.integers(-60, 60, fingerprint.SIZE) for name in clusters}
     for name, home in homes.items():
-        sketch = (tasks[home] + script.rng.integers(-60, 60, fingerprint.SIZE)).astype(np.int8).tobytes()
-        script.sight(name, 64 * rng.randint(cycles // 4 + 1, cycles + 2), home, sketch)
+        script.sight(name, 64 * rng.randint(cycles // 4 + 1, cycles + 2), home)
     for cycle in range(cycles):
         if cycle == cycles // 3:
             script.fault("split", "kill", "split1")

@@ -23,7 +23,7 @@ class Script:
         return verdict
 
     def sight(self, device: str, total: int, cluster: str = "c1", at: float = 0.0) -> None:
-        self.write(r.Sighting(device, 1, "scanner", total, b"", cluster), at)
+        self.write(r.Sighting(device, 1, "scanner", total, cluster), at)
 
     def seat(
         self, device: str, cluster: str = "c1", at: float = 0.0, at_least_s: float = 1.0, duty: float = 0.5, **more

@@ -149,10 +149,11 @@ def _happenings(
             yield lines.Opened(window_s, **place)
         case records.CloseRound(why=why):
             yield lines.Closed(why, **place)
-        case records.Sighting(device, _, kind, total, fingerprint, cluster, excuse):
-            yield lines.Sighting(device, kind, total, cluster, excuse, fingerprint, **place)
+        case records.Sighting(device, _, kind, total, cluster, excuse):
+            yield lines.Sighting(device, kind, total, cluster, excuse, **place)
         case records.Regroup(ended=ended, why=why):
-            yield lines.Regrouped([name for name in state.clusters if name not in heads], ended, why, **place)
+            founded = [name for name in state.clusters if name not in heads]
+            yield lines.Regrouped(founded, ended, why, state.centres, **place)
         case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
             steps = [lines.LegSteps(*msgspec.structs.astuple(each)) for each in legs]
             carried = not state.round.open

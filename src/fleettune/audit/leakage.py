@@ -32,14 +32,18 @@ class Leakage(NamedTuple):
     whole_examples: float
 
 
-def leakage_by_cut(data: Path, model: Path, cuts: Sequence[int], codec: Codec, count: int) -> Iterator[Leakage]:
-    base = BaseModel(model)
+def usable_examples(data: Path, base: BaseModel, count: int) -> list[Encoded]:
+    if not (examples := encoded(Encoder(base.folder), read_examples(data))[:count]):
+        raise UserError(f'{data} has no usable example: give a file with one {{"prompt", "completion"}} a line.')
+    return examples
+
+
+def leakage_by_cut(
+    base: BaseModel, examples: Sequence[Encoded], cuts: Sequence[int], codec: Codec
+) -> Iterator[Leakage]:
     possible = range(1, base.config.layers)
     if not set(cuts) <= set(possible):
         raise UserError(f"This model has {base.config.layers} layers: give a --cut from 1 to {possible[-1]}.")
-    examples = encoded(Encoder(model), read_examples(data))[:count]
-    if not examples:
-        raise UserError(f'{data} has no usable example: give a file with one {{"prompt", "completion"}} a line.')
     return (leakage_at(cut, base, examples, codec) for cut in cuts or possible)
 
 

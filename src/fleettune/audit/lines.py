@@ -39,13 +39,13 @@ class Sighting(Line):
     total: int
     cluster: str | None
     excuse: str | None
-    fingerprint: bytes
 
 
 class Regrouped(Line):
     founded: list[str]
     ended: list[str]
     why: str
+    centres: dict[str, list[bytes]]
 
 
 class Leg(Line):

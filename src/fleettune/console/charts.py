@@ -11,9 +11,10 @@ import numpy as np
 from fleettune.console import words
 from fleettune.console.trends import Trend
 from fleettune.store.ledger.state import State
-from fleettune.wire.fingerprint import is_valid, project
+from fleettune.wire.fingerprint import FORM, decode_centres, principal_axes
 
 WIDTH, HEIGHT = 520, 230
+SCATTER = 0.03
 LEFT, RIGHT, TOP, BOTTOM = 46, 500, 14, 206
 MOST_POINTS = 150
 MOST_DOTS = 2000
@@ -101,12 +102,18 @@ def held_out_plot(state: State) -> Plot:
 
 
 def fingerprint_map(trend: Trend) -> list[Dot]:
-    """A large fleet is shown by a sample, chosen by name so that it stays the same from one drawing to the next."""
-    valid = (device for device, fingerprint in trend.fingerprints.items() if is_valid(fingerprint))
-    devices = heapq.nsmallest(MOST_DOTS, valid, key=lambda device: zlib.crc32(device.encode()))
-    if not devices:
+    """No device's own fingerprint is kept, so each is scattered about a centre of its cluster.
+
+    A large fleet is shown by a sample, chosen by name so that it stays the same from one drawing to the next.
+    """
+    centres = {name: decode_centres(own)[:, FORM] for name, own in trend.centres.items() if own}
+    placed = (device for device, cluster in trend.clusters.items() if cluster in centres)
+    if not (devices := heapq.nsmallest(MOST_DOTS, placed, key=lambda device: zlib.crc32(device.encode()))):
         return []
-    points_N2 = project([trend.fingerprints[device] for device in devices])
+    rng = np.random.default_rng(0)
+    points_ND = np.stack([rng.choice(centres[trend.clusters[device]]) for device in devices])
+    points_N2 = points_ND @ principal_axes(points_ND - points_ND.mean(axis=0), 2)
+    points_N2 += rng.normal(0, SCATTER, points_N2.shape)
     points_N2 -= (points_N2.max(axis=0) + points_N2.min(axis=0)) / 2
     points_N2 *= np.array([WIDTH, HEIGHT]) * 0.45 / np.maximum(np.abs(points_N2).max(axis=0), 1e-6)
     moved = {move.device for move in trend.moves}

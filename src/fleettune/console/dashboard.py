@@ -115,9 +115,7 @@ class Dashboard:
             return self._panels
 
     async def _map(self, trend: Trend) -> None:
-        still = replace(
-            trend, fingerprints=dict(trend.fingerprints), clusters=dict(trend.clusters), moves=trend.moves[:]
-        )
+        still = replace(trend, clusters=dict(trend.clusters), moves=trend.moves[:])
         self._dots, self._mapped_at = await asyncio.to_thread(charts.fingerprint_map, still), time.monotonic()
 
 

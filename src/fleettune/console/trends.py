@@ -36,7 +36,7 @@ class Trend:
     moves: list[Move] = field(default_factory=list)
     refusals: Counter[str] = field(default_factory=Counter)
     happenings: list[tuple[float, str]] = field(default_factory=list)
-    fingerprints: dict[str, bytes] = field(default_factory=dict)
+    centres: dict[str, list[bytes]] = field(default_factory=dict)
     clusters: dict[str, str] = field(default_factory=dict)
     """Each device's latest."""
 
@@ -48,6 +48,7 @@ class Trends:
         self.nights: dict[int, Trend] = defaultdict(Trend)
         self._unmerged: dict[str, lines.Update] = {}
         self._clusters: dict[str, str] = {}
+        self._centres: dict[str, list[bytes]] = {}
         self._seated_at: dict[str, float] = {}
         self._effort: dict[str, tuple[float, float]] = {}
 
@@ -60,7 +61,9 @@ class Trends:
         trend = self.nights[line.night]
         if isinstance(line, lines.Opened):
             trend.opened_at = line.t
-        at_s = line.t - trend.opened_at
+        if isinstance(line, lines.Regrouped):
+            self._centres = line.centres
+        at_s, trend.centres = line.t - trend.opened_at, self._centres
         match line:
             case lines.Leg(device=device, cluster=cluster):
                 self._seated_at[device] = line.t
@@ -68,10 +71,8 @@ class Trends:
             case lines.Update():
                 self._unmerged[line.update] = line
                 self._note_effort(line)
-            case lines.Sighting(device=device, cluster=cluster, fingerprint=fingerprint):
+            case lines.Sighting(device=device, cluster=cluster):
                 self._place(trend, at_s, device, cluster)
-                if fingerprint:
-                    trend.fingerprints[device] = fingerprint
             case lines.Refusal(reason=reason):
                 trend.refusals[reason] += 1
             case lines.Version(cause="merge"):

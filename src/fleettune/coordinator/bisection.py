@@ -1,79 +1,128 @@
-"""Cuts a group of devices in two, again and again, for as long as the two sides do different work."""
+"""Cuts a group of fingerprints in two, again and again, while the sides differ by more than noise can explain."""
 
-from operator import itemgetter
+import math
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.coordinator.separation import Group, separation
-from fleettune.wire.fingerprint import MAPPING, PARTS, points, principal_axes, unit
+from fleettune.wire.fingerprint import FORM, PAIRING, PROMPTS, SAME_FORM, Points, principal_axes, squared_distances
 
-AXES = 3
-CLIQUES = 4
-MISFITS = 400
-REFINEMENTS = 5
+OTHER_FORM = 0.18
+"""Groups this far apart in form are parted. That parts some depots too, which the trial of their adapters mends."""
+OTHER_PROMPTS = 0.09
+"""Groups whose prompts are this far apart are bound to pair them otherwise, and are no twins."""
+SAMPLING = 1.0
+"""The variance of one example's vector within its task, over all of a part's values."""
+HABITS = 0.003
+"""How far each value strays from one device to the next, however many examples they have."""
+PAIRING_MARGIN = 0.9
+"""Of a bound on the evidence that a search finds in noise. The form's cuts must pass all of it."""
+MOST_DISPERSION = 2.0
+"""Twins are two tight groups. A cloud of depots that each pair names of their own is wider."""
+FEWEST_TWINS = 4
+AXES, SEEDS, REFINEMENTS = 3, 4, 6
 
 
-def divide(group: Group, fewest: int, most: int) -> list[Group]:
-    """At most `most` pieces. A cut leaves at least `fewest` devices on each side."""
-    done: list[Group] = []
+def mean_of(group: Points, part: slice | None = None) -> np.ndarray:
+    if part is None:
+        return np.hstack([mean_of(group, part) for part in (FORM, PROMPTS, PAIRING)])
+    weights_N = _precisions(group, part)
+    return weights_N @ group.means_ND[:, part] / weights_N.sum()
+
+
+def divide(group: Points, fewest: int, most: int) -> list[Points]:
+    """At most `most` pieces, by form. A cut leaves at least `fewest` devices on each side."""
+    done: list[Points] = []
     todo = [group]
     while todo and len(done) + len(todo) < most:
         piece = todo.pop(0)
-        if sides := _best_cut(piece, fewest):
-            todo += sides
+        if cuts := [cut for cut in _cuts(piece, FORM, fewest) if cut.distance(FORM) > OTHER_FORM]:
+            todo += max(cuts, key=lambda cut: cut.evidence(FORM))
         else:
             done.append(piece)
     return done + todo
 
 
-def _best_cut(group: Group, fewest: int) -> list[Group]:
-    """Looks at the form of the examples first. Only tasks of one form need the noisier mapping."""
+def twins(group: Points) -> list[Points]:
+    """The group, or its two sides if they give the same prompts other answers."""
+    if len(group) < 2 * FEWEST_TWINS:
+        return [group]
+    # Centring on noised means adds to the pairing's noise, by a different amount on each device. So it is measured.
+    strays_N = np.sqrt(np.mean((group.means_ND[:, PAIRING] - mean_of(group, PAIRING)) ** 2, axis=1))
+    excess_N = np.maximum(strays_N * np.sqrt(_precisions(group, PAIRING)), 1)
+    if np.mean(excess_N**2) > MOST_DISPERSION:
+        return [group]
+    measured = replace(group, noise_ND=group.noise_ND.copy())
+    measured.noise_ND[:, PAIRING] *= excess_N[:, None]
+    cuts = [cut for cut in _cuts(measured, PAIRING, FEWEST_TWINS) if cut.parts_twins()]
+    return list(max(cuts, key=lambda cut: cut.evidence(PAIRING))) if cuts else [group]
+
+
+class _Cut(NamedTuple):
+    one: Points
+    other: Points
+
+    def evidence(self, part: slice) -> float:
+        """The square of the sides' distance, in units of its noise."""
+        return float(np.sum((mean_of(self.one, part) - mean_of(self.other, part)) ** 2)) / self._variance(part)
+
+    def is_beyond_luck(self, part: slice) -> bool:
+        return (
+            self.evidence(part)
+            > (PAIRING_MARGIN if part == PAIRING else 1) * (math.sqrt(_width(part)) + math.sqrt(self._search())) ** 2
+        )
+
+    def distance(self, part: slice) -> float:
+        """Less what noise adds to it, and what a search of these very values makes of that noise."""
+        excess = self.evidence(part) - _width(part) - (self._search() / 2 if part == FORM else 0)
+        return math.sqrt(max(excess, 0) * self._variance(part))
+
+    def parts_twins(self) -> bool:
+        """Both sides pair their answers with their prompts, about as strongly, and in opposite ways."""
+        one_D, other_D = means = [mean_of(side, PAIRING) for side in self]
+        noises = [_width(PAIRING) / _precisions(side, PAIRING).sum() for side in self]
+        weaker, stronger = sorted(mean_D @ mean_D - noise for mean_D, noise in zip(means, noises, strict=True))
+        is_opposed = weaker > stronger / 9 > 0 and one_D @ other_D < 0
+        is_alike_otherwise = self.distance(PROMPTS) < OTHER_PROMPTS and self.distance(FORM) < SAME_FORM
+        return is_opposed and is_alike_otherwise
+
+    def _search(self) -> float:
+        """Twice the logarithm of the number of such cuts, or the bound from the top singular value if that is less."""
+        count, fewer = sum(map(len, self)), min(map(len, self))
+        return min(count, 2 * fewer * math.log(math.e * count / fewer))
+
+    def _variance(self, part: slice) -> float:
+        return float(sum(1 / _precisions(side, part).sum() for side in self))
+
+
+def _precisions(group: Points, part: slice) -> np.ndarray:
+    return 1 / (group.noise_ND[:, part.start] ** 2 + SAMPLING / _width(part) / group.examples_N + HABITS**2)
+
+
+def _width(part: slice) -> int:
+    return part.stop - part.start
+
+
+def _cuts(group: Points, part: slice, fewest: int) -> Iterator[_Cut]:
+    """Two-means from several starts: across the widest axes for large tasks, and around outliers for rare ones."""
     if len(group) < 2 * fewest:
-        return []
-    for parts in (PARTS[:MAPPING], [MAPPING]):
-        points_ND = points(group.parts, parts)
-        cuts_CN = _refined(points_ND, np.vstack([_across_axes(points_ND), _around_cliques(points_ND, fewest)]))
-        distinct = {(cut ^ cut[0]).tobytes(): cut for cut in cuts_CN if fewest <= cut.sum() <= len(cut) - fewest}
-        candidates = ([group[cut], group[~cut]] for cut in distinct.values())
-        scored = ((separation(one, other), [one, other]) for one, other in candidates)
-        score, sides = max(scored, key=itemgetter(0), default=(0, []))
-        if score > 1:
-            return sides
-    return []
-
-
-def _across_axes(points_ND: np.ndarray) -> np.ndarray:
-    """Cuts across the directions in which the points differ most. These find large tasks."""
-    centred_ND = points_ND - points_ND.mean(axis=0)
-    return (centred_ND @ principal_axes(centred_ND, AXES)).T > 0
-
-
-def _around_cliques(points_ND: np.ndarray, fewest: int) -> np.ndarray:
-    """Cuts around points that are far more like a few others than like the rest. These find rare tasks."""
-    fit_N = points_ND @ unit(points_ND.sum(axis=0))
-    misfits = np.argsort(fit_N)[:MISFITS]
-    likeness_MM = points_ND[misfits] @ points_ND[misfits].T
-    nearest_MF = np.argpartition(-likeness_MM, fewest - 1)[:, :fewest]
-    appeal_M = np.take_along_axis(likeness_MM, nearest_MF, axis=1).min(axis=1) - fit_N[misfits]
-    cuts_CN = np.zeros((CLIQUES, len(points_ND)), bool)
-    for cut_N in cuts_CN:
-        seed = appeal_M.argmax()
-        cut_N[misfits[nearest_MF[seed]]] = True
-        appeal_M[cut_N[misfits] | (likeness_MM[seed] > fit_N[misfits])] = -np.inf
-    return cuts_CN
-
-
-def _refined(points_ND: np.ndarray, cuts_CN: np.ndarray) -> np.ndarray:
-    """Two-means, in which a point does not count towards its own side's mean, or its noise would hold it there."""
-    total_D = points_ND.sum(axis=0)
-    to_total_N = points_ND @ total_D
-
-    def cosines(sums_CD: np.ndarray, dots_CN: np.ndarray, inside_CN: np.ndarray) -> np.ndarray:
-        squares_CN = (sums_CD**2).sum(axis=1, keepdims=True) - inside_CN * (2 * dots_CN - 1)
-        return (dots_CN - inside_CN) / np.sqrt(np.maximum(squares_CN, 1e-2))
-
-    for _ in range(REFINEMENTS):
-        sums_CD = cuts_CN.astype(np.float32) @ points_ND
-        dots_CN = sums_CD @ points_ND.T
-        cuts_CN = cosines(sums_CD, dots_CN, cuts_CN) > cosines(total_D - sums_CD, to_total_N - dots_CN, ~cuts_CN)
-    return cuts_CN
+        return
+    weights_N, centred_ND = _precisions(group, part), group.means_ND[:, part] - mean_of(group, part)
+    scaled_ND = centred_ND * np.sqrt(weights_N)[:, None]
+    starts = list((centred_ND @ principal_axes(scaled_ND, AXES)).T > 0)
+    oddness_N = np.vecdot(scaled_ND, scaled_ND)
+    for _ in range(SEEDS):
+        seed_D = centred_ND[oddness_N.argmax()]
+        starts.append(centred_ND @ seed_D > seed_D @ seed_D / 3)
+        oddness_N[starts[-1]] = 0
+    for cut_N in starts:
+        for _ in range(REFINEMENTS):
+            sides_2N = np.stack([cut_N, ~cut_N]) * weights_N
+            means_2D = sides_2N @ centred_ND / np.maximum(sides_2N.sum(axis=1, keepdims=True), 1e-9)
+            cut_N = squared_distances(centred_ND, means_2D).argmin(axis=1) == 0
+        if fewest <= cut_N.sum() <= len(group) - fewest:
+            cut = _Cut(group[cut_N], group[~cut_N])
+            if cut.is_beyond_luck(part):
+                yield cut

@@ -1,160 +1,158 @@
-"""Which clusters there should be, and which one a device belongs in. Pure functions of fingerprints.
+"""Which centres there should be, and where a device goes that cannot choose. Pure functions of fingerprints.
 
-A cluster's centre has the form of a fingerprint. A cluster ends only when another does the same work, or to make room:
-one whose devices are away keeps its centre, and its adapter, for their return.
+A centre is the mean fingerprint of a group of devices. A new one founds a cluster, and `usefulness.py` finds out
+whether that was worth it, so a cluster may come to have several.
+One whose devices are away is kept for their return.
 """
 
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import cache, lru_cache
-from itertools import combinations
-from statistics import median
+from itertools import chain, combinations
 
 import numpy as np
 
-from fleettune.coordinator.bisection import divide
-from fleettune.coordinator.separation import Group, separation
-from fleettune.wire.fingerprint import decode, examples_in, is_valid, point, points, unit
+from fleettune.coordinator.bisection import OTHER_FORM, divide, mean_of, twins
+from fleettune.store.ledger.records import Founding
+from fleettune.store.ledger.state import State
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.fingerprint import FORM, PAIRING, TELLING, Points, decode, decode_centres, encode_centre, nearest
 
-MOST_CLUSTERS = 32
-SAMPLE = 5000  # devices that one regrouping looks at
-TELLING = 16  # examples; a fingerprint of fewer is placed in a cluster, but shapes none
-ALIKE = 0.25  # two devices of one task have a likeness of 0.3 or more, and made-up bytes one near 0
-LOYALTY = 0.02  # by how much another centre must fit better before a device moves
-STILL = 0.03  # how far a centre may be out of date
-REUNION = 0.7  # clusters part above a separation of 1, and join again only below this
-STRANGER = 2.0  # a group this separate from a centre is nearest to it only for want of its own
+Centres = Mapping[str, Sequence[bytes]]
+"""Those of each cluster."""
 
-
-@dataclass(frozen=True)
-class Founding:
-    centre: bytes
-    parent: str | None  # the cluster whose version it starts from
+MOST_CENTRES = 48
+SAMPLE = 5000
+"""Devices that one regrouping looks at."""
+STILL = 0.05
+"""How far a centre may be out of date."""
+BLEND = 0.15
+"""A fingerprint this near to the line between two centres is of a device that went from one's work to the other's."""
+LOYALTY = 20
+"""How many times likelier a device is to be in its last cluster than that cluster's size alone would make it."""
 
 
 @dataclass(frozen=True)
 class Regrouping:
-    kept: dict[str, bytes]  # every cluster that goes on, with its centre
+    kept: dict[str, list[bytes]]
     founded: list[Founding]
-    ended: list[str]
-    reason: str
 
 
-@dataclass(frozen=True, eq=False)
-class _Draft:
-    """A cluster to be."""
-
-    group: Group
-    name: str | None = None
-    parent: str | None = None
-    absent: bool = False  # too few of its devices have called, so its old centre stands in for them
+@dataclass(eq=False)
+class _Centre:
+    mean_D: np.ndarray
+    cluster: str | None
+    """If it is new, the one that it parts from."""
+    is_new: bool = False
 
 
-def assign(fingerprint: bytes, centres: Mapping[str, bytes], current: str | None) -> str:
-    """The cluster for a device, of at least one."""
-    fits = dict(zip(centres, _centre_points(*centres.values()) @ point(fingerprint), strict=True))
-    return max(fits, key=lambda name: fits[name] + LOYALTY * (name == current))
+def cluster_for(
+    request: pb.CheckInRequest, centres: Centres, sizes: Mapping[str, float], last: str | None
+) -> str | None:
+    """The device's own choice, or else the likeliest: the more noise there is, the more the clusters' sizes decide."""
+    names = [name for name, own in centres.items() for _ in own]
+    if last and last in centres and not centres[last]:
+        return last
+    if request.cluster in centres:
+        return request.cluster
+    if not names or not request.fingerprint:
+        return None
+    point = decode([request.fingerprint])
+    misfits_C = np.sum(((decode_centres(chain(*centres.values())) - point.means_ND) / point.noise_ND) ** 2, axis=1)
+    priors_C = [math.log((1 + sizes.get(name, 0)) * (LOYALTY if name == last else 1)) for name in names]
+    return names[int(np.argmax(priors_C - misfits_C / 2))]
 
 
-def differs(old: bytes, new: bytes) -> bool:
-    """Whether the new one is worth recording: it is of other work, or from far more examples."""
-    if old == new:
+def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | None:
+    """For a device that chooses its cluster, unless it has chosen among these."""
+    is_stale = request.HasField("grouping") and request.grouping != state.grouping
+    return pb.CheckInReply(centres=centres_message(state)) if is_stale else None
+
+
+def centres_message(state: State) -> pb.Centres:
+    names = [name for name, own in state.centres.items() for _ in own]
+    return pb.Centres(grouping=state.grouping, centres=chain(*state.centres.values()), clusters=names)
+
+
+def first_centres(state: State, fingerprints: Mapping[str, bytes]) -> dict[str, list[bytes]]:
+    """For the clusters that an older release founded."""
+    bare = [name for name, own in state.centres.items() if not own]
+    members = {name: [own for d, own in fingerprints.items() if state.devices[d].cluster == name] for name in bare}
+    return {name: [encode_centre(mean_of(decode(own)))] for name, own in members.items() if own}
+
+
+def regroup(fingerprints: Sequence[bytes], centres: Centres) -> Regrouping | None:
+    """From each device's latest fingerprint, of which there is at least one. None leaves things as they are."""
+    chosen = np.random.default_rng(0).permutation(len(fingerprints))[:SAMPLE]
+    everyone = decode([fingerprints[index] for index in chosen])
+    fleet, fewest = everyone[everyone.examples_N >= TELLING], 2 if len(everyone) < 300 else 3
+    old = {_Centre(decode_centres([centre])[0], name): centre for name, own in centres.items() for centre in own}
+    found = list(old) or [_Centre(mean_of(everyone), None, is_new=True)]
+    if len(found) >= MOST_CENTRES:
+        found = _without_spares(found, fleet)
+    for _ in range(2):  # the second mends the first, whose cuts may go through a task
+        found += [new for centre, own in _members(found, fleet) for new in _part_by_form(centre, own, fewest)]
+        found = _without_blends(found, fleet, fewest)[:MOST_CENTRES]
+    found += [new for centre, own in _members(found, fleet) for new in _part_twins(centre, own)]
+
+    founded = [Founding(encode_centre(new.mean_D), new.cluster) for new in found[:MOST_CENTRES] if new.is_new]
+    moves = [np.linalg.norm(centre.mean_D - decode_centres([was])[0]) for centre, was in old.items()]
+    if not founded and max(moves) < STILL:
+        return None
+    kept = {name: [encode_centre(c.mean_D) for c in found if c.cluster == name and not c.is_new] for name in centres}
+    return Regrouping(kept, founded)
+
+
+def _members(centres: list[_Centre], fleet: Points) -> list[tuple[_Centre, Points]]:
+    homes_N = nearest(fleet.means_ND, np.stack([centre.mean_D for centre in centres]))
+    return [(centre, fleet[homes_N == index]) for index, centre in enumerate(centres)]
+
+
+def _part_by_form(centre: _Centre, members: Points, fewest: int) -> list[_Centre]:
+    """Moves the centre to the nearest group among its devices, and returns a centre for each of the others."""
+    if len(members) < fewest:
+        return []
+    means = sorted(map(mean_of, divide(members, fewest, MOST_CENTRES)), key=lambda D: _apart(D, centre.mean_D))
+    if centre.is_new or _apart(means[0], centre.mean_D) < OTHER_FORM:
+        centre.mean_D = means.pop(0)
+    return [_Centre(mean_D, centre.cluster, is_new=True) for mean_D in means]
+
+
+def _part_twins(centre: _Centre, members: Points) -> list[_Centre]:
+    """Twins keep one form."""
+    if len(sides := twins(members)) == 1:
+        return []
+    means = (np.hstack([centre.mean_D[: PAIRING.start], mean_of(side, PAIRING)]) for side in sides)
+    centre.mean_D, other_D = sorted(means, key=lambda mean_D: _apart(mean_D, centre.mean_D, PAIRING))
+    return [_Centre(other_D, centre.cluster, is_new=True)]
+
+
+def _without_blends(centres: list[_Centre], fleet: Points, fewest: int) -> list[_Centre]:
+    """Drops each new centre whose devices the others account for, the smallest first."""
+    kept = list(centres)
+    for centre, members in sorted(_members(centres, fleet), key=lambda pair: len(pair[1])):
+        if centre.is_new and (others := [other.mean_D for other in kept if other is not centre]):
+            is_near = min(_apart(centre.mean_D, other_D) for other_D in others) < OTHER_FORM
+            if is_near or len(members) < fewest or _are_blends(members[np.arange(len(members))[:32]], others):
+                kept.remove(centre)
+    return kept
+
+
+def _are_blends(members: Points, centres: list[np.ndarray]) -> bool:
+    if len(centres) < 2:
         return False
-    return examples_in(new) > 1.5 * examples_in(old) or separation(Group.of(old), Group.of(new), caution=0.5) > 1
+    starts_LD, ends_LD = np.array(list(combinations(centres, 2)))[..., FORM].swapaxes(0, 1)
+    offsets_NLD, lines_LD = members.means_ND[:, None, FORM] - starts_LD, ends_LD - starts_LD
+    along_NL = np.clip(np.vecdot(offsets_NLD, lines_LD) / np.maximum(np.vecdot(lines_LD, lines_LD), 1e-9), 0, 1)
+    squares_N = np.sum((offsets_NLD - along_NL[..., None] * lines_LD) ** 2, axis=2).min(axis=1)
+    return bool(np.median(squares_N - np.sum(members.noise_ND[:, FORM] ** 2, axis=1)) < BLEND**2)
 
 
-def regroup(fingerprints: Sequence[bytes], centres: Mapping[str, bytes]) -> Regrouping | None:
-    """From each device's latest fingerprint. None leaves things as they are."""
-    if not (sample := _sample(fingerprints)):
-        return None
-    everyone = Group.of(*sample)
-    fleet, fewest = everyone[_has_a_peer(everyone)], 2 if len(sample) < 300 else 3
-    if centres:
-        nearest_N = (points(fleet.parts) @ _centre_points(*centres.values()).T).argmax(axis=1)
-        drafts = [
-            draft
-            for index, (name, centre) in enumerate(centres.items())
-            for draft in _successors(name, centre, fleet[nearest_N == index], fewest)
-        ]
-    else:
-        drafts = [_Draft(piece) for piece in divide(fleet or everyone, fewest, MOST_CLUSTERS)]
-    return _change(centres, _largest(_joined(_largest(drafts, 2 * MOST_CLUSTERS)), MOST_CLUSTERS))
+def _without_spares(centres: list[_Centre], fleet: Points) -> list[_Centre]:
+    """Makes room: a centre that no device is near goes, unless it is its cluster's first."""
+    firsts = {centre.cluster: centre for centre in reversed(centres)}
+    return [centre for centre, own in _members(centres, fleet) if len(own) or firsts[centre.cluster] is centre]
 
 
-def _sample(fingerprints: Sequence[bytes]) -> list[bytes]:
-    valid = list(filter(is_valid, fingerprints))
-    enough = min(TELLING, median(map(examples_in, valid)) / 2) if valid else 0
-    telling = [fingerprint for fingerprint in valid if examples_in(fingerprint) >= enough]
-    if len(telling) <= SAMPLE:
-        return telling
-    return [telling[index] for index in np.random.default_rng(0).choice(len(telling), SAMPLE, replace=False)]
-
-
-def _has_a_peer(fleet: Group) -> np.ndarray:
-    """Which fingerprints resemble the rest of the fleet, or at least one other. Made-up bytes do neither."""
-    points_ND = points(fleet.parts)
-    likeness_N = np.einsum("nd,nd->n", points_ND, unit(points_ND.sum(axis=0) - points_ND))
-    misfits = np.flatnonzero(likeness_N < ALIKE)
-    likeness_MN = points_ND[misfits] @ points_ND.T
-    likeness_MN[np.arange(len(misfits)), misfits] = 0
-    likeness_N[misfits] = likeness_MN.max(axis=1)
-    return likeness_N >= ALIKE
-
-
-def _successors(name: str, centre: bytes, members: Group, fewest: int) -> list[_Draft]:
-    """A cluster's devices, in as many drafts as they have tasks. The one most like the centre keeps the name."""
-    old = Group.of(centre)
-    pieces = divide(members, fewest, MOST_CLUSTERS) if len(members) >= fewest else []
-    pieces.sort(key=lambda piece: _shift(centre, piece.centre))
-    if pieces and separation(old, pieces[0]) < STRANGER:
-        heir = _Draft(pieces.pop(0), name)
-    else:
-        heir = _Draft(old, name, absent=True)
-    return [heir, *(_Draft(piece, parent=name) for piece in pieces)]
-
-
-def _joined(drafts: list[_Draft]) -> list[_Draft]:
-    """Unites drafts that do the same work, the closest pair first."""
-
-    @cache
-    def apart(pair: tuple[_Draft, _Draft]) -> float:
-        one, other = pair
-        if one.name and other.name:  # founding a cluster takes proof of a difference, ending one proof of none
-            return separation(one.group, other.group, caution=0) / REUNION
-        return separation(one.group, other.group)
-
-    while len(drafts) > 1 and apart(pair := min(combinations(drafts, 2), key=apart)) <= 1:
-        heir, other = sorted(pair, key=lambda draft: (draft.name is None, -len(draft.group)))
-        group = heir.group if other.absent else other.group if heir.absent else heir.group + other.group
-        united = _Draft(group, heir.name, heir.parent, heir.absent and other.absent)
-        drafts = [*(draft for draft in drafts if draft not in pair), united]
-    return drafts
-
-
-def _largest(drafts: list[_Draft], count: int) -> list[_Draft]:
-    return sorted(drafts, key=lambda draft: -len(draft.group))[:count]
-
-
-def _change(centres: Mapping[str, bytes], drafts: Sequence[_Draft]) -> Regrouping | None:
-    kept = {d.name: centres[d.name] if d.absent else d.group.centre for d in drafts if d.name}
-    founded = [draft for draft in drafts if not draft.name]
-    ended = [name for name in centres if name not in kept]
-    findings = [
-        *(f"{len(draft.group)} devices do work that has no cluster" for draft in founded),
-        *(f"{name} is no longer needed" for name in ended),
-        *(f"the centre of {name} has moved" for name in kept if _shift(centres[name], kept[name]) > STILL),
-    ]
-    if not findings:
-        return None
-    return Regrouping(kept, [Founding(d.group.centre, d.parent) for d in founded], ended, "; ".join(findings))
-
-
-@lru_cache(maxsize=2)
-def _centre_points(*centres: bytes) -> np.ndarray:
-    return points(decode(centres))
-
-
-def _shift(old: bytes, new: bytes) -> float:
-    """One less their likeness."""
-    return math.dist(*points(decode([old, new]))) ** 2 / 2
+def _apart(one_D: np.ndarray, other_D: np.ndarray, part: slice = FORM) -> float:
+    return float(np.linalg.norm((one_D - other_D)[part]))

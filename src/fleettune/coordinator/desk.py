@@ -73,6 +73,10 @@ class Desk:
             return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
         if device.excuse and device.excuse != Reason.TOO_SMALL:
             raise Refused(device.excuse, "its updates were refused too often tonight")
+        if request.fingerprint:
+            self._view.fingerprints.note(name, request.fingerprint)
+        if centres := clustering.centres_for(request, state):
+            return centres
         if backlog.total == backlog.position:
             cluster = self._cluster_of(name, request) or device.cluster
             is_news = not device.done or cluster != device.cluster or _has_new_counts(device, request)
@@ -132,10 +136,8 @@ class Desk:
 
     def _cluster_of(self, name: str, request: pb.CheckInRequest) -> str:
         state = self._ledger.state
-        centres, current = state.centres, state.devices[name].cluster
-        if not centres or not request.fingerprint:
-            return UNCLUSTERED
-        return clustering.assign(request.fingerprint, centres, current if current in centres else None)
+        sizes, last = self._view.census.examples, state.devices[name].cluster
+        return clustering.cluster_for(request, state.centres, sizes, last) or UNCLUSTERED
 
     async def _hold(self, caller: Caller) -> pb.CheckInReply:
         self._lobby.enter(caller, self.places)
@@ -205,10 +207,7 @@ class Desk:
         if not self._allowance.take(name, self._ledger.now()):
             return False
         lines = _line_counts(self._ledger.state.devices[name], request)
-        sighting = Sighting(
-            name, request.round, request.kind, request.backlog.total,
-            b"" if excuse else request.fingerprint, cluster, excuse, lines,
-        )  # fmt: skip
+        sighting = Sighting(name, request.round, request.kind, request.backlog.total, cluster, excuse, lines)
         try:
             await self._ledger.propose(sighting)
         except StoreUnavailable as error:
@@ -220,11 +219,10 @@ def _is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
     seen, backlog = device.sighting, request.backlog
     return (
         seen is None
-        or not seen.fingerprint
+        or seen.excuse is not None
         or seen.total != backlog.total
         or _has_new_counts(device, request)
         or (device.cluster is not None and cluster != device.cluster)
-        or clustering.differs(device.fingerprint, request.fingerprint)
     )
 
 

@@ -1,4 +1,4 @@
-"""The duties of the first coordinator alive: the round's clock, and the clusters.
+"""The duties of the first coordinator alive: the round's clock here, and the clusters in `regrouping.py`.
 
 Two that both believe they lead do no harm, since the ledger takes only the first of their proposals.
 """
@@ -6,20 +6,18 @@ Two that both believe they lead do no harm, since the ledger takes only the firs
 import asyncio
 import datetime
 import logging
-import time
 from contextlib import suppress
 from typing import NoReturn
 
-from fleettune.coordinator import clustering, rounds
+from fleettune.coordinator import rounds
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.view import View
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import CloseRound, Founding, OpenRound, Regroup, Tick
+from fleettune.store.ledger.records import CloseRound, OpenRound, Tick
 
 log = logging.getLogger(__name__)
 
-REGROUP_EVERY_S = 2.0
 QUIET_TICK_S = 15.0
 """A quiet ledger is told the time this often, so that whoever starts next has it without the store's wall clock."""
 
@@ -50,20 +48,6 @@ class Lead:
                 elif now > state.time + QUIET_TICK_S:
                     await ledger.propose(Tick())
 
-    async def keep_clusters(self) -> NoReturn:
-        state, seen = self._ledger.state, -1
-        while True:
-            await asyncio.sleep(0.05)
-            if state.fingerprints_seen == seen or not state.round.open or not self.leads():
-                continue
-            if rounds.may_regroup(state, self._view.census, self._ledger.now()):
-                started, seeing = time.monotonic(), state.fingerprints_seen
-                with suppress(StoreUnavailable):
-                    await self._regroup()
-                    seen = seeing
-                if state.centres:
-                    await asyncio.sleep(max(REGROUP_EVERY_S, 5 * (time.monotonic() - started)))
-
     def leads(self) -> bool:
         return [member.name for member in self._view.coordinators.serving()[:1]] == [self._name]
 
@@ -84,14 +68,3 @@ class Lead:
             log.info("closing round %d: %s", state.round.number, why)
             await ledger.propose(CloseRound(state.round.number, why))
             await ledger.save_snapshot()
-
-    async def _regroup(self) -> None:
-        state = self._ledger.state
-        fingerprints = [
-            device.fingerprint for device in state.devices.values() if device.fingerprint and not device.revoked
-        ]
-        grouping = state.grouping
-        if fingerprints and (change := await asyncio.to_thread(clustering.regroup, fingerprints, state.centres)):
-            log.info("regrouping: %s", change.reason)
-            founded = [Founding(new.centre, new.parent) for new in change.founded]
-            await self._ledger.propose(Regroup(grouping, change.kept, founded, change.ended, change.reason))

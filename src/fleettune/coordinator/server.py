@@ -9,6 +9,7 @@ from fleettune.coordinator.lead import Lead
 from fleettune.coordinator.library import Library
 from fleettune.coordinator.lobby import Lobby
 from fleettune.coordinator.planning import Planner
+from fleettune.coordinator.regrouping import keep_clusters
 from fleettune.coordinator.reviews import review_nights
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.usher import Usher
@@ -55,7 +56,8 @@ async def run(context: Context, settings: Settings) -> None:
             if joining
             else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS),
-            running(announce(store, describe), view.refresh(), usher.run(), lead.keep_time(), lead.keep_clusters()),
+            running(announce(store, describe), view.refresh(), usher.run(), lead.keep_time()),
+            running(view.fingerprints.share(store.bus), keep_clusters(view, lead.leads)),
             running(review_nights(ledger, settings, lead.leads)),
         ):
             await context.stopping.wait()

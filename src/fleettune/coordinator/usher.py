@@ -6,7 +6,7 @@ from contextlib import suppress
 from itertools import islice
 from typing import NoReturn
 
-from fleettune.coordinator import cycles, pacing
+from fleettune.coordinator import clustering, cycles, pacing
 from fleettune.coordinator.cycles import Traffic
 from fleettune.coordinator.desk import Desk
 from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
@@ -70,8 +70,11 @@ class Usher:
 
     def _sort_again(self) -> None:
         for caller in self._lobby.empty():
-            caller.candidate = self._desk.candidate(caller.candidate.device, caller.request)
-            self._lobby.enter(caller, self._desk.places)
+            if centres := clustering.centres_for(caller.request, self._ledger.state):
+                caller.answer(centres)
+            else:
+                caller.candidate = self._desk.candidate(caller.candidate.device, caller.request)
+                self._lobby.enter(caller, self._desk.places)
 
     def _dismiss_if_over(self) -> None:
         this = self._ledger.state.round

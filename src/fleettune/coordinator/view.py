@@ -9,6 +9,7 @@ from statistics import median
 from typing import NoReturn
 
 from fleettune.coordinator.census import Census
+from fleettune.coordinator.fingerprints import Fingerprints
 from fleettune.coordinator.planning import Pace
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.presence import Member, Roster
@@ -39,6 +40,7 @@ class View:
     split_servers: Roster
     aggregators: Roster
     census: Census = field(default_factory=Census)
+    fingerprints: Fingerprints = field(default_factory=Fingerprints)
     servers: list[Member] = field(default_factory=list)
     """The split servers that take new legs."""
     server_flops_per_s: float = FIRST_PACE.flops_per_s

@@ -69,7 +69,7 @@ class Backlog:
             rows.append(row)
             self.counts["trimmed"] += encoded.trimmed
             if self.examples.tokens < HELD_TOKENS:
-                self.examples.add(example, encoded)
+                self.examples.add(encoded)
         # Bad lines that lie before a trained one were counted on an earlier night.
         passed = 1 + int(np.flatnonzero(is_settled(lines)).max(initial=-1))
         broken = sum(before >= passed for before in scan.broken)

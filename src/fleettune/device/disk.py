@@ -52,7 +52,7 @@ class Disk:
             self.notes = Notes(**{name: stored[name] for name in asdict(Notes()) if name in stored})
         except (FileNotFoundError, ValueError, TypeError):
             self.notes = Notes()
-        self._inventory = folder / "inventory"
+        self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
         self.inventory = self._load_inventory()
 
     def save_inventory(self) -> None:

@@ -2,16 +2,14 @@
 
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
 from pathlib import Path
 from typing import Self
 from weakref import WeakValueDictionary
 
 import numpy as np
 
-from fleettune.device.fingerprint import CHARACTERS, EXAMPLES, fingerprint
 from fleettune.model.batch import Batch, Tokens
-from fleettune.model.shapes import Example, example_of, texts_of
+from fleettune.model.shapes import example_of
 from fleettune.model.tokens import Encoded, Encoder
 
 _encoders: WeakValueDictionary[tuple[Path, int], Encoder] = WeakValueDictionary()
@@ -27,7 +25,6 @@ class Examples:
     def __init__(self) -> None:
         self._tokens, self._ends, self._answers = array("i"), array("q", [0]), array("i")
         self._ignored, self._ignored_ends = array("i"), array("q", [0])
-        self._texts, self._text_ends = bytearray(), array("q", [0])  # strings would cost several times as much
 
     @classmethod
     def of(cls, records: Iterable[object], encoder: Encoder) -> Self:
@@ -35,19 +32,15 @@ class Examples:
         examples = cls()
         for example in filter(None, map(example_of, records)):
             if encoded := encoder.encode_example(example):
-                examples.add(example, encoded)
+                examples.add(encoded)
         return examples
 
-    def add(self, example: Example, encoded: Encoded) -> None:
+    def add(self, encoded: Encoded) -> None:
         self._tokens.extend(encoded.ids)
         self._ends.append(len(self._tokens))
         self._answers.append(encoded.answer)
         self._ignored.extend(encoded.ignored)
         self._ignored_ends.append(len(self._ignored))
-        prompt, completion = texts_of(example)
-        for text in prompt[-CHARACTERS:], completion[:CHARACTERS]:
-            self._texts += text.encode(errors="replace")
-            self._text_ends.append(len(self._texts))
 
     def __len__(self) -> int:
         return len(self._answers)
@@ -71,13 +64,6 @@ class Examples:
     @property
     def mean_answer(self) -> float:
         return float(np.mean(self._answers)) if len(self) else 0.0
-
-    def fingerprint(self, position: int) -> bytes:
-        """Of the examples that come next; near the end, of the last ones."""
-        first = max(0, min(position, len(self) - EXAMPLES))
-        ends = self._text_ends[2 * first : 2 * (first + EXAMPLES) + 1]
-        texts = [self._texts[start:end].decode() for start, end in pairwise(ends)]
-        return fingerprint(list(zip(texts[::2], texts[1::2], strict=True)))
 
     def batches(self, first: int, stop: int, size: int, max_positions: int) -> Iterator[Batch]:
         batch: list[Tokens] = []

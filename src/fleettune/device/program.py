@@ -12,7 +12,9 @@ from fleettune.device.bookmark import Bookmark
 from fleettune.device.disk import Disk, Parcel
 from fleettune.device.download import Download
 from fleettune.device.examples import encoder
+from fleettune.device.fingerprint import Fingerprints
 from fleettune.device.from_version_1 import PositionsByFile
+from fleettune.device.gradient import Sketcher
 from fleettune.device.inventory import Finder
 from fleettune.device.leg import Leg
 from fleettune.device.servers import Servers
@@ -114,10 +116,10 @@ class Device:
     def _train(self) -> str:
         """Returns why there is no more to do."""
         self.progress, self._saved, self._missing = {}, 0, 0
-        backlog = self._read()
+        backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
             started = time.monotonic()
-            reply = self._check_in(self._describe(backlog))
+            reply = self._check_in(self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
                 return reply.finished
@@ -126,6 +128,8 @@ class Device:
             elif reply.HasField("token_limit"):
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
+            elif reply.HasField("centres"):
+                fingerprints.centres = reply.centres
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
@@ -150,9 +154,9 @@ class Device:
         left = backlog.total - self._inventory.position + unsure
         log.info("Round %d: %d examples saved and %d left; %s.", self._night, self._saved, left, why)
 
-    def _describe(self, backlog: Backlog) -> pb.CheckInRequest:
+    def _describe(self, backlog: Backlog, fingerprints: Fingerprints) -> pb.CheckInRequest:
         examples, position = backlog.examples, self._inventory.position
-        return pb.CheckInRequest(
+        request = pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
             memory_bytes=self._memory_bytes,
@@ -160,8 +164,6 @@ class Device:
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
             layers=self._download.layers,
-            # Also with nothing left, since its task may have changed during its last leg.
-            fingerprint=examples.fingerprint(position - backlog.first) if len(examples) else b"",
             backlog=pb.Backlog(
                 position=position,
                 total=backlog.total,
@@ -171,6 +173,9 @@ class Device:
             ),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
+        if len(examples):
+            fingerprints.describe(request, examples, position - backlog.first)
+        return request
 
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         while (reply := self._servers.check_in(request)).HasField("call_again_s"):

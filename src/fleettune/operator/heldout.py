@@ -6,9 +6,11 @@ from pathlib import Path
 
 import numpy as np
 
-from fleettune.coordinator.clustering import assign
+from fleettune.coordinator.clustering import centres_message
 from fleettune.coordinator.judging import is_worse
 from fleettune.device.examples import Examples, encoder
+from fleettune.device.fingerprint import choose
+from fleettune.device.gradient import Sketcher
 from fleettune.device.sources import jsonl_source
 from fleettune.errors import UserError
 from fleettune.launch.cluster import Cluster
@@ -19,6 +21,7 @@ from fleettune.model.shapes import SHAPES
 from fleettune.operator import versions
 from fleettune.store.client import Store
 from fleettune.store.ledger.state import State, Version
+from fleettune.wire.fingerprint import MOST_EXAMPLES
 
 
 @dataclass(frozen=True)
@@ -43,7 +46,10 @@ async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, nam
         raise UserError(f"{path} has no usable example: give each line {SHAPES}.")
     if not state.centres:
         raise UserError("Nothing has been trained yet: run a round first.")
-    name = versions.resolve(state, name) if name else assign(examples.fingerprint(0), state.centres, None)
+    if not name and not any(state.centres.values()):
+        raise UserError("The clusters have had no round since the upgrade: name the one to evaluate.")
+    some = [examples[index] for index in range(min(len(examples), MOST_EXAMPLES))]
+    name = versions.resolve(state, name) if name else choose(Sketcher(base), some, centres_message(state))
     kept = [each.version for each in versions.kept_versions(state, name)]
     losses = {}
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it

@@ -1,89 +1,108 @@
-"""A fingerprint's bytes: six sketches of a device's work, each a direction and the share of it that is not noise."""
+"""A fingerprint's bytes, its noise, and the one rule by which both ends match a sketch to a cluster's centre.
 
-from collections.abc import Sequence
+Each example gives one vector. A fingerprint is their sum with Gaussian noise on every value, and how many there were.
+A centre is a mean of many. `device/gradient.py` says what the parts are.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from itertools import accumulate, pairwise, starmap
 
 import numpy as np
 
-VOCABULARY, FREQUENCIES, ANSWER_LENGTHS, PROMPT_WORDS, PROMPT_LENGTHS, MAPPING = PARTS = range(6)
-"""Which words the answers use, how often and how many; which words the prompts use and how many; which go together."""
+_WIDTHS = (40, 10, 6, 12, 120)
+_NORMS = (0.55, 0.5, 0.3, 0.35, 0.7)
+"""What each part of one example's vector is clipped to."""
+_DIAMETERS = (2, 2**0.5, 2**0.5, 2, 2)
+"""How far apart two unit vectors of each part can be. The histograms of lengths are never negative."""
 
-WIDTHS = (256, 128, 20, 64, 30, 512)
-WEIGHTS = (1.0, 0.3, 0.5, 0.1, 0.4, 0.7)
-"""How much each part counts in the likeness of two fingerprints. Those that depots sway count least."""
+ANSWERS, ANSWER_LENGTH, PROMPT_LENGTH, PROMPTS, PAIRING = starmap(slice, pairwise(accumulate(_WIDTHS, initial=0)))
+FORM = slice(0, PROMPTS.start)
+"""The first three parts together: what the work looks like. Depots differ in their prompts' words as much as tasks."""
+NORMS_D = np.repeat(_NORMS, _WIDTHS)
+WIDTH = sum(_WIDTHS)
+SIZE = 2 * (1 + WIDTH)
 
-SIZE = sum(WIDTHS) + len(PARTS) + 1
-"""An int8 for each value, a byte for each part's signal, and one for the number of examples."""
+MU = 0.5
+"""Of Gaussian differential privacy: no test tells one example from another in its place over 59.9% of the time."""
 
-_EDGES = np.cumsum((0, *WIDTHS))
-_SHARES = np.array(WEIGHTS, np.float32) / sum(WEIGHTS)
+MOST_EXAMPLES = 512
+TELLING = 16
+"""A device with fewer examples founds no cluster, and does not choose its own."""
+SAME_FORM = 0.15
+"""Centres this close in form are twins: only the pairing tells them apart."""
 
-Sketch = tuple[np.ndarray, float]
-"""A vector, and the share of its square that other examples of the same work would repeat."""
+_STEPS = 64
+"""Values are int16, in this many steps to the unit."""
 
 
 @dataclass(frozen=True)
-class Sketches:
-    """One part of N fingerprints."""
+class Points:
+    """N fingerprints."""
 
-    directions_ND: np.ndarray  # of unit length
-    signal_N: np.ndarray
+    means_ND: np.ndarray
+    examples_N: np.ndarray
+    noise_ND: np.ndarray
+    """The standard deviation that was added to each mean."""
 
+    def __len__(self) -> int:
+        return len(self.examples_N)
 
-def encode(parts: Sequence[Sketch], examples: int) -> bytes:
-    values = [np.rint(vector / max(np.abs(vector).max(), 1e-9) * 127).astype(np.int8) for vector, _ in parts]
-    signals = [round(min(max(signal, 0), 1) * 255) for _, signal in parts]
-    return b"".join(part.tobytes() for part in values) + bytes([*signals, examples])
-
-
-def decode(fingerprints: Sequence[bytes]) -> list[Sketches]:
-    """By part. Any bytes of the right size decode to finite numbers."""
-    bytes_NB = np.frombuffer(b"".join(fingerprints), np.uint8).reshape(-1, SIZE)
-    signals_NP = np.maximum(bytes_NB[:, _EDGES[-1] :], 1) / np.float32(255)
-    values_NB = bytes_NB.view(np.int8)
-    return [
-        Sketches(unit(values_NB[:, _EDGES[part] : _EDGES[part + 1]].astype(np.float32)), signals_NP[:, part])
-        for part in PARTS
-    ]
+    def __getitem__(self, rows: np.ndarray) -> "Points":
+        return Points(self.means_ND[rows], self.examples_N[rows], self.noise_ND[rows])
 
 
-def examples_in(fingerprint: bytes) -> int:
-    return fingerprint[-1]
+def noise(examples: np.ndarray | float) -> np.ndarray:
+    """The standard deviation for each value of a sum of so many examples, along a last axis.
+
+    Form and the rest share the square of `MU`. A few examples cannot show their pairing, so they spend it on form.
+    """
+    share = np.clip(64 / np.asarray(examples, float)[..., None], 0.2, 0.9)
+    moves = np.multiply(_NORMS, _DIAMETERS)
+    form, rest = math.hypot(*moves[:3]) / np.sqrt(share), math.hypot(*moves[3:]) / np.sqrt(1 - share)
+    return np.where(np.arange(WIDTH) < FORM.stop, form, rest) / MU
+
+
+def encode(sum_D: np.ndarray, examples: int) -> bytes:
+    return np.rint(np.append(examples, sum_D * _STEPS)).clip(-(2**15), 2**15 - 1).astype("<i2").tobytes()
+
+
+def decode(fingerprints: Sequence[bytes]) -> Points:
+    """Any bytes of the right size will do. What no examples and noise add up to is read as saying nothing."""
+    values_NV = np.frombuffer(b"".join(fingerprints), "<i2").reshape(-1, 1 + WIDTH).astype(np.float32)
+    examples_N, sums_ND = values_NV[:, 0].clip(1, MOST_EXAMPLES), values_NV[:, 1:] / _STEPS
+    longest_N = math.hypot(*_NORMS) * examples_N + 2 * np.linalg.norm(noise(examples_N), axis=1)
+    is_impossible_N = np.linalg.norm(sums_ND, axis=1) > longest_N
+    examples_N[is_impossible_N], sums_ND[is_impossible_N] = 1, 0
+    return Points(sums_ND / examples_N[:, None], examples_N, noise(examples_N) / examples_N[:, None])
 
 
 def is_valid(data: bytes) -> bool:
     return len(data) == SIZE
 
 
-def points(sketches: Sequence[Sketches], parts: Sequence[int] = PARTS) -> np.ndarray:
-    """N x D, such that the product of two rows is the weighted mean of their parts' cosines."""
-    total = sum(WEIGHTS[part] for part in parts)
-    return np.hstack([sketches[part].directions_ND * (WEIGHTS[part] / total) ** 0.5 for part in parts])
+def encode_centre(mean_D: np.ndarray) -> bytes:
+    return mean_D.astype("<f2").tobytes()
 
 
-def point(fingerprint: bytes) -> np.ndarray:
-    """One row of `points`, at a tenth of the cost. A coordinator needs it for every call."""
-    values_D = np.frombuffer(fingerprint, np.int8, _EDGES[-1]).astype(np.float32)
-    squares_P = np.maximum(np.add.reduceat(values_D * values_D, _EDGES[:-1]), 1e-12)
-    return values_D * np.sqrt(_SHARES / squares_P).repeat(WIDTHS)
+def decode_centres(centres: Iterable[bytes]) -> np.ndarray:
+    """C x D."""
+    return np.frombuffer(b"".join(centres), "<f2").reshape(-1, WIDTH).astype(np.float32)
 
 
-def project(fingerprints: Sequence[bytes]) -> np.ndarray:
-    """N x 2, for a map on which like work lies together."""
-    if not fingerprints:
-        return np.zeros((0, 2), np.float32)
-    points_ND = points(decode(fingerprints))
-    points_ND -= points_ND.mean(axis=0)
-    return points_ND @ principal_axes(points_ND, 2)
+def nearest(means_ND: np.ndarray, centres_CD: np.ndarray) -> np.ndarray:
+    """Each mean's centre: the nearest in form, or whichever of its twins pairs most like it."""
+    by_form_N = squared_distances(means_ND[:, FORM], centres_CD[:, FORM]).argmin(axis=1)
+    twins_CC = squared_distances(centres_CD[:, FORM], centres_CD[:, FORM]) < SAME_FORM**2
+    pairings_CD = centres_CD[:, PAIRING] / np.maximum(np.linalg.norm(centres_CD[:, PAIRING], axis=1)[:, None], 1e-9)
+    return np.where(twins_CC[by_form_N], means_ND[:, PAIRING] @ pairings_CD.T, -np.inf).argmax(axis=1)
+
+
+def squared_distances(one_ND: np.ndarray, other_MD: np.ndarray) -> np.ndarray:
+    return np.vecdot(one_ND, one_ND)[:, None] + np.vecdot(other_MD, other_MD) - 2 * one_ND @ other_MD.T
 
 
 def principal_axes(centred_ND: np.ndarray, count: int) -> np.ndarray:
-    """D x count, by subspace iteration from a fixed start, so that like points get like axes."""
-    axes_DA = np.random.default_rng(0).standard_normal((centred_ND.shape[1], count), np.float32)
-    for _ in range(8):
-        axes_DA = np.linalg.qr(centred_ND.T @ (centred_ND @ axes_DA)).Q
-    return axes_DA
-
-
-def unit(vectors: np.ndarray) -> np.ndarray:
-    return vectors / np.sqrt(np.maximum(np.einsum("...d,...d->...", vectors, vectors), 1e-12))[..., None]
+    """D x count, the widest first."""
+    return np.linalg.eigh(centred_ND.T @ centred_ND).eigenvectors[:, ::-1][:, :count]

@@ -356,9 +356,11 @@ class CheckInRequest(_message.Message):
     AVOID_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
     LINES_FIELD_NUMBER: _builtins.int
+    GROUPING_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     fingerprint: _builtins.bytes
-    """of the examples about to be trained"""
+    """of the examples that it is training, with noise"""
     kind: _builtins.str
     """a label for reports"""
     memory_bytes: _builtins.int
@@ -368,6 +370,10 @@ class CheckInRequest(_message.Message):
     """the split server that failed its last leg"""
     layers: _builtins.int
     """how many of the model's layers it holds; 0 if all"""
+    grouping: _builtins.int
+    """of the centres that it holds; unset if it has too few examples to choose by"""
+    cluster: _builtins.str
+    """the one whose centre is nearest to its next examples"""
     @_builtins.property
     def backlog(self) -> Global___Backlog: ...
     @_builtins.property
@@ -387,12 +393,16 @@ class CheckInRequest(_message.Message):
         avoid: _builtins.str = ...,
         layers: _builtins.int = ...,
         lines: Global___LineCounts | None = ...,
+        grouping: _builtins.int | None = ...,
+        cluster: _builtins.str = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["backlog", b"backlog", "lines", b"lines", "pace", b"pace"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "pace", b"pace"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["avoid", b"avoid", "backlog", b"backlog", "fingerprint", b"fingerprint", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "memory_bytes", b"memory_bytes", "pace", b"pace", "round", b"round"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "memory_bytes", b"memory_bytes", "pace", b"pace", "round", b"round"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
+    _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__grouping) -> _WhichOneofReturnType__grouping | None: ...
 
 Global___CheckInRequest: _TypeAlias = CheckInRequest  # noqa: Y015
 
@@ -513,6 +523,7 @@ class CheckInReply(_message.Message):
     FINISHED_FIELD_NUMBER: _builtins.int
     FETCH_LAYERS_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
+    CENTRES_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
@@ -532,6 +543,10 @@ class CheckInReply(_message.Message):
     @_builtins.property
     def ticket(self) -> Global___Sealed: ...
     @_builtins.property
+    def centres(self) -> Global___Centres:
+        """the clusters have changed: choose among these, and check in again"""
+
+    @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """with a ticket: the cluster's owner first"""
 
@@ -544,19 +559,49 @@ class CheckInReply(_message.Message):
         finished: _builtins.str = ...,
         fetch_layers: _builtins.int = ...,
         token_limit: _builtins.int = ...,
+        centres: Global___Centres | None = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit"]  # noqa: Y015
+    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "centres"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_answer) -> _WhichOneofReturnType_answer | None: ...
 
 Global___CheckInReply: _TypeAlias = CheckInReply  # noqa: Y015
+
+@_typing.final
+class Centres(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    GROUPING_FIELD_NUMBER: _builtins.int
+    CENTRES_FIELD_NUMBER: _builtins.int
+    CLUSTERS_FIELD_NUMBER: _builtins.int
+    grouping: _builtins.int
+    @_builtins.property
+    def centres(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]: ...
+    @_builtins.property
+    def clusters(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """that of each centre"""
+
+    def __init__(
+        self,
+        *,
+        grouping: _builtins.int = ...,
+        centres: _abc.Iterable[_builtins.bytes] | None = ...,
+        clusters: _abc.Iterable[_builtins.str] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "grouping", b"grouping"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Centres: _TypeAlias = Centres  # noqa: Y015
 
 @_typing.final
 class Sealed(_message.Message):

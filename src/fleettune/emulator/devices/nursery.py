@@ -11,6 +11,8 @@ from functools import partial
 from fleettune.coordinator.planning import smallest_plan_bytes
 from fleettune.device.backlog import Backlog
 from fleettune.device.examples import encoder
+from fleettune.device.fingerprint import fingerprint
+from fleettune.device.gradient import Sketcher
 from fleettune.device.inventory import Inventory
 from fleettune.device.sources import Source
 from fleettune.emulator.devices.board import OVER_CAP_CODE, RESTART_CODE, Board
@@ -94,7 +96,7 @@ def _warm(base: BaseModel, token_limit: int) -> None:
     inventory, source = Inventory(), Source("", lambda: [("Warm up.", "Done.")] * 64)
     examples = Backlog(inventory, [source], encoder(base.folder, token_limit)).examples
     inventory.bookmark(len(examples)).encrypt(bytes(32))
-    examples.fingerprint(0)
+    fingerprint(Sketcher(base), [examples[0]])
     identity_of(base)
     half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0, exact=False)
     half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))

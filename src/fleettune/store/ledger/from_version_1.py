@@ -38,7 +38,8 @@ def _device(old: Fields) -> Fields:
 
 
 def _cluster(old: Fields) -> Fields:
-    return _pick(old, "centre", "head", "parent", "ended", "term", "trained", "earlier_nights", "kept") | {
+    """Its centre is of another kind of fingerprint. Its devices stay in it until they have given it a new one."""
+    return _pick(old, "head", "parent", "ended", "term", "trained", "earlier_nights", "kept") | {
         "released": old["head"]
     }
 

@@ -86,7 +86,6 @@ class Sighting(Record, frozen=True):
     round: int
     kind: str
     total: int
-    fingerprint: bytes
     cluster: str | None
     excuse: Reason | None = None
     """Why it cannot train at all."""
@@ -103,7 +102,8 @@ class Founding(msgspec.Struct, frozen=True, array_like=True):
 class Regroup(Record, frozen=True):
     grouping: int
     """The grouping that this one replaces."""
-    kept: dict[str, bytes]
+    kept: dict[str, list[bytes]]
+    """The centres of the clusters that go on."""
     founded: list[Founding]
     ended: list[str]
     why: str

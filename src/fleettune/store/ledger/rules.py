@@ -149,9 +149,6 @@ def _sight(state: State, record: r.Sighting) -> Verdict:
     device.sighting = record
     if device.excuse in (None, Reason.TOO_SMALL):  # it may have been given more memory
         device.excuse = record.excuse
-    if record.fingerprint:
-        device.fingerprint = record.fingerprint
-        state.fingerprints_seen += 1
     if record.cluster in state.clusters:
         device.cluster = record.cluster
     state.round.hear(record.device, state.time)
@@ -163,13 +160,13 @@ def _regroup(state: State, record: r.Regroup) -> Verdict:
     if record.grouping != state.grouping or not named <= state.centres.keys():
         return Rejected("the clusters have changed since")
     state.grouping += 1
-    for name, centre in record.kept.items():
-        state.clusters[name].centre = centre
+    for name, centres in record.kept.items():
+        state.clusters[name].centres = centres
     for new in record.founded:
         start = state.clusters[new.parent].head if new.parent else Version(0, 0)
         head = Version(state.number, 0, start.weights, rank=start.rank)
         released = state.clusters[new.parent].released if new.parent else start
-        cluster = Cluster(new.centre, head, new.parent, founded_from=start, released=released)
+        cluster = Cluster(head, [new.centre], new.parent, founded_from=start, released=released)
         state.clusters[f"c{len(state.clusters) + 1}"] = cluster
     for name in record.ended:
         state.clusters[name].ended = True

@@ -123,8 +123,9 @@ class Measuring(Struct):
 
 
 class Cluster(Struct):
-    centre: bytes
     head: Version
+    centres: list[bytes] = []
+    """The mean fingerprints of its groups of devices."""
     parent: str | None = None
     ended: bool = False
     owner: str | None = None
@@ -176,7 +177,6 @@ class Device(Struct):
     """Which those are, in a form that only the device can read."""
     highest_version: int = 0
     cluster: str | None = None
-    fingerprint: bytes = b""
     sighting: Sighting | None = None
     """From this round."""
     leg: int | None = None
@@ -226,7 +226,6 @@ class State(Struct):
     devices: dict[str, Device] = {}
     clusters: dict[str, Cluster] = {}
     grouping: int = 0
-    fingerprints_seen: int = 0
     legs: dict[int, Leg] = {}
     """Seated and not yet answered: at most one for each device."""
     answers: dict[int, Answer] = {}
@@ -241,8 +240,8 @@ class State(Struct):
         return self.epoch * EPOCH + self.sequence
 
     @property
-    def centres(self) -> dict[str, bytes]:
-        return {name: cluster.centre for name, cluster in self.clusters.items() if not cluster.ended}
+    def centres(self) -> dict[str, list[bytes]]:
+        return {name: cluster.centres for name, cluster in self.clusters.items() if not cluster.ended}
 
     def mergeable(self, cluster: Cluster) -> list[Saved]:
         """Its pending updates, less those that are carried into a round which has not opened."""

@@ -1,0 +1,93 @@
+"""Sketches of each example's gradient, from the two ends of the model that every device holds.
+
+The layers are skipped: the prompt's mean embedding reaches the head through one linear map, which is zero. The loss
+then has the gradient `mean row of the head - label's row` at the head's input, which says what the answers are like,
+and the outer product of that with the prompt at the map, which says which prompts get which answers. Going through the
+layers tells tasks apart no better (journal/fingerprint.md). The lengths of prompt and answer are added as they are.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Tokens
+from fleettune.model.weights import Weight
+from fleettune.wire import fingerprint as wire
+
+SAMPLED_ROWS = 512
+TOKENS = 64
+"""Read from the end of a prompt and the start of an answer."""
+COPIED = 0.2
+"""The weight of an answer's token that is also in its prompt. A depot's own names would drown what the task decides."""
+
+
+class Sketcher:
+    def __init__(self, base: BaseModel) -> None:
+        self._answers = _Rows(base.head, _width(wire.ANSWERS), seed=0)
+        self._prompts = _Rows(base.embedding, _width(wire.PROMPTS), seed=1)
+
+    def total(self, examples: Sequence[Tokens], noise_D: np.ndarray) -> np.ndarray:
+        """The sum of their vectors and the noise. Each part of a vector has the length that `wire.NORMS_D` gives."""
+        prompts, answers = zip(*map(_prompt_and_answer, examples), strict=True)
+        answer_EA, prompt_EP = map(np.stack, zip(*map(self._sketch, answers, prompts), strict=True))
+        total_D = noise_D.copy()
+
+        def add(part: slice, rows: np.ndarray) -> np.ndarray:
+            total_D[part] += wire.NORMS_D[part] * _unit(rows).sum(axis=0)
+            return total_D[part] / wire.NORMS_D[part] / len(examples)
+
+        add(wire.ANSWER_LENGTH, _bumps(answers, _width(wire.ANSWER_LENGTH), per_octave=1.5))
+        add(wire.PROMPT_LENGTH, _bumps(prompts, _width(wire.PROMPT_LENGTH), per_octave=0.9))
+        # Centring takes out what the device always writes. The means are the noised ones: a true mean would let one
+        # example move every other's vector.
+        answer_EA -= add(wire.ANSWERS, answer_EA)
+        prompt_EP -= add(wire.PROMPTS, prompt_EP)
+        outer_EAP = answer_EA[:, : _width(wire.PAIRING) // _width(wire.PROMPTS), None] * prompt_EP[:, None, :]
+        add(wire.PAIRING, outer_EAP.reshape(len(examples), -1))
+        return total_D
+
+    def mean(self, examples: Sequence[Tokens]) -> np.ndarray:
+        """Without noise, so it must never leave the device."""
+        return self.total(examples, np.zeros(wire.WIDTH)) / len(examples)
+
+    def _sketch(self, answer_T: np.ndarray, prompt_T: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        answer_T, prompt_T = answer_T[:TOKENS], prompt_T[-TOKENS:]
+        weights_T = np.where((answer_T[:, None] == prompt_T).any(axis=1), COPIED, 1.0)
+        return _unit(weights_T @ self._answers.of(answer_T)), _unit(self._prompts.of(prompt_T).sum(axis=0))
+
+
+class _Rows:
+    """The rows of the head or the embedding, each less the mean row and of unit length, projected at random."""
+
+    def __init__(self, weight: Weight, width: int, seed: int) -> None:
+        self._weight = weight
+        vocabulary, model_width = weight.shape
+        self._mean_D = weight.rows(np.linspace(0, vocabulary - 1, SAMPLED_ROWS).astype(np.int64)).mean(axis=0)
+        # Signs from a bit generator's raw stream, which numpy keeps the same from release to release.
+        bits = np.random.PCG64(seed).random_raw((model_width, width))
+        self._projection_DP = np.where(bits & np.uint64(1), np.float32(1), np.float32(-1))
+
+    def of(self, tokens_T: np.ndarray) -> np.ndarray:
+        return _unit(self._weight.rows(tokens_T) - self._mean_D) @ self._projection_DP
+
+
+def _prompt_and_answer(example: Tokens) -> tuple[np.ndarray, np.ndarray]:
+    """The answer is the scored tokens but the last, an eos, which would say nothing."""
+    ids, answer = example[:2]
+    scored = np.delete(ids[-answer:], example[2]) if len(example) > 2 and example[2] else ids[-answer:]
+    return ids[:-answer], scored[: max(len(scored) - 1, 1)]
+
+
+def _bumps(texts: Sequence[np.ndarray], width: int, per_octave: float) -> np.ndarray:
+    """A soft histogram of each one's length, so that near lengths overlap."""
+    places_E = np.minimum(per_octave * np.log2([len(ids) for ids in texts]), width - 1)
+    return np.exp(-((places_E[:, None] - np.arange(width)) ** 2) / 1.4)
+
+
+def _unit(rows: np.ndarray) -> np.ndarray:
+    return rows / np.maximum(np.sqrt(np.vecdot(rows, rows))[..., None], 1e-3)
+
+
+def _width(part: slice) -> int:
+    return part.stop - part.start
