@@ -1,47 +1,68 @@
 """When a cycle ends, who owns a cluster, and which blobs are garbage."""
 
-from fleettune.aggregator.cycle import end_of_cycle, heirs
+from fleettune.aggregator.cycle import end_of_cycle, heirs, replicas_at_work
 from fleettune.aggregator.sweep import garbage
-from fleettune.store.ledger.records import CloseRound, Takeover
+from fleettune.store.ledger.records import CloseRound, OpenRound, Takeover
 from tests.support.states import Script
 
 
-def ends(script: Script, now: float, arriving=()) -> bool:
-    pending = list(script.state.clusters["c1"].pending.values())
-    return end_of_cycle(script.state, "c1", pending, arriving, now) is not None
+def ends(script: Script, now: float) -> bool:
+    return end_of_cycle(script.state, "c1", list(script.state.clusters["c1"].pending.values()), now) is not None
 
 
-def test_a_cycle_ends_when_its_legs_are_in_and_never_waits_for_a_slow_one():
-    script = Script("a", "b", "slow")
-    a, b = script.seat("a"), script.seat("b")
-    script.seat("slow", at_least_s=40)
-    assert not ends(script, 5)
-    script.hand_in(a, at=4)
-    assert not ends(script, 5)
-    script.hand_in(b, at=10.1)
+def test_a_cycle_ends_when_its_busy_replicas_are_in_and_never_waits_for_a_slow_device():
+    script = Script("a", "b", "slow", "new")
+    a, b = script.seat("a"), script.seat("b", server="s1")
+    script.seat("slow", leg_s=40, server="s2", is_slow=True)
+    script.seat("new", at=9, server="s3")
+    script.write(script.replica_update(a), at=9)
+    assert not ends(script, 9) and not ends(script, 10.1)
+    script.write(script.replica_update(b), at=10.1)
     assert ends(script, 10.1)
 
 
-def test_a_silent_leg_costs_only_the_grace_unless_its_update_is_arriving():
-    script = Script("a", "silent")
-    a = script.seat("a")
-    script.seat("silent")
-    script.hand_in(a, at=10)
-    assert not ends(script, 10.5)
-    assert ends(script, 11.5)
-    assert not ends(script, 11.5, arriving={"silent"})
+def test_a_silent_server_costs_only_the_grace():
+    script = Script("a", "b")
+    a, _ = script.seat("a"), script.seat("b", server="s1")
+    script.write(script.replica_update(a), at=10)
+    assert not ends(script, 12.4)
+    assert ends(script, 12.6)
 
 
 def test_a_late_update_waits_for_the_running_cycle_but_not_past_the_close():
     script = Script("a", "slow")
-    a, slow = script.seat("a"), script.seat("slow", at_least_s=15)
+    a, slow = script.seat("a"), script.seat("slow", leg_s=15)
     script.hand_in(a, at=10)
-    script.publish("c1", through=10, at=10)
+    script.publish("c1", at=10)
     script.seat("a", at=10.2)
     script.hand_in(slow, at=15)
     assert not ends(script, 18)
     script.write(CloseRound(1, ""), at=18)
     assert ends(script, 18)
+
+
+def test_a_server_with_little_of_a_clusters_work_hardly_dilutes_the_others():
+    script = Script("a", "b", "c")
+    assert replicas_at_work(script.state, "c1") == 1
+    script.seat("a"), script.seat("b", server="s1")
+    assert replicas_at_work(script.state, "c1") == 2
+    script.seat("c", server="s2", duty=0.01)
+    assert 2 < replicas_at_work(script.state, "c1") < 2.1
+
+
+def test_a_replicas_blob_is_kept_until_it_is_merged_or_can_never_be():
+    script = Script("a")
+    leg = script.seat("a")
+    script.write(merged := script.replica_update(leg))
+    script.publish("c1", at=1)
+    script.write(pending := script.replica_update(leg))
+    keys = [merged.factors, pending.factors, unrecorded := script.replica_update(leg).factors]
+    assert garbage(script.state, keys) == [merged.factors]
+    for night in 2, 3:
+        assert unrecorded not in garbage(script.state, keys)
+        script.write(CloseRound(night - 1, ""))
+        script.write(OpenRound(night, 1000))
+    assert garbage(script.state, keys) == [merged.factors, unrecorded]
 
 
 def test_a_living_owner_keeps_its_cluster_and_a_dead_ones_go_to_the_least_busy():
@@ -56,10 +77,10 @@ def test_only_what_the_ledger_has_finished_with_is_garbage():
     script = Script("merged", "pending", "open", "replaced")
     merged, pending, replaced = script.seat("merged"), script.seat("pending"), script.seat("replaced")
     script.hand_in(merged, at=1)
-    script.publish("c1", through=10, at=2)
+    script.publish("c1", at=2)
     still_open = script.seat("open", at=3)
     script.hand_in(script.seat("replaced", at=3), at=4)
-    script.publish("c1", through=13, at=5)
+    script.publish("c1", at=5)
     script.hand_in(pending, at=6)
 
     live = [

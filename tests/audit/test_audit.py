@@ -87,10 +87,6 @@ def inject(script, **fields):
     script.note("a", "injected", **fields)
 
 
-def reverse_step(arithmetic):
-    change(arithmetic, excess=[2 * value for value in arithmetic.sum])
-
-
 def scale(vector, factor):
     vector[:] = [factor * value for value in vector]
 
@@ -119,13 +115,16 @@ FAULTS = [
     (1, "other examples than were sent", lambda s: change(line(s, lines.Update), examples=15)),
     (1, "does not have", lambda s: event(s, "b", "read").update(usable=31)),
     (1, "count the same examples", train_the_same_examples),
-    (1, "not that of the updates", lambda s: change(merge(s), weights=[0.5, 1.0])),
+    (1, "not that of the updates", lambda s: change(merge(s), weights=[0.25, 0.25, 0.25, 0.5])),
     (1, "not that of the updates", lambda s: change(merge(s).arithmetic, sum=[None] * 64)),
-    (1, "no weight", lambda s: change(merge(s), weights=[0.5, 0.0])),
-    (1, "took away nearly all", lambda s: change(merge(s, 1).arithmetic, excess=merge(s, 1).arithmetic.sum)),
-    (1, "goes against its sum", lambda s: reverse_step(merge(s, 1).arithmetic)),
-    (1, "levelling added", lambda s: scale(merge(s, 1).arithmetic.excess, -20)),
-    (1, "not its parent plus", lambda s: scale(merge(s, 1).arithmetic.excess, 1.001)),
+    (1, "no weight", lambda s: change(merge(s), weights=[0.25, 0.25, 0.25, 0.0])),
+    (1, "velocity is not that of the sums", lambda s: scale(merge(s, 1).arithmetic.velocity, -2)),
+    (1, "velocity is not that of the sums", lambda s: scale(merge(s, -1).arithmetic.velocity, 1.001)),
+    (1, "its momentum is", lambda s: change(merge(s, 1).arithmetic, momentum=-2.0)),
+    (1, "not its parent plus", lambda s: change(merge(s, 1).arithmetic, momentum=0.501)),
+    (1, "steps were in replicas' updates", lambda s: line(s, lines.ReplicaUpdate).legs[0].steps.pop()),
+    (1, "more than one update of a replica", lambda s: line(s, lines.ReplicaUpdate).legs[0].steps.append(0)),
+    (3, "added to other weights", lambda s: change(line(s, lines.ReplicaUpdate), replica=1)),
     (1, "not its parent plus", lambda s: scale(merge(s, -1).arithmetic.version, 1.001)),
     (1, "cut off more", publish_something_else),
     (1, "new weights but no updates", lambda s: change(line(s, lines.Version, cause="republish"), blob="other")),

@@ -25,7 +25,7 @@ from tests.support.states import PLAN, Script
 
 CONFIG = ModelConfig.load(SMALL_MODEL)
 SCANNER_BYTES = int(1.25 * smallest_plan_bytes(CONFIG, Recipe(), 192))
-CALM, CROWDED = cycles.Traffic(20, 500_000, 50), cycles.Traffic(4000, 500_000, 50)
+CALM, CROWDED = cycles.Traffic(20, 10**6, 10**6, 50), cycles.Traffic(4000, 10**9, 10**9, 50)
 QUICK = Pace(3e10, 0.001, 1e8)
 
 
@@ -53,7 +53,7 @@ def test_a_slow_processor_gets_a_shallower_cut_and_a_slow_link_fewer_bits():
 
 def queue(cluster: str, duties: list[float], avoid: str = "") -> list[Candidate]:
     return [
-        Candidate(f"{cluster}-{index}", cluster, avoid, 0, lambda duty=duty: Forecast(PLAN, 1.0, duty, 10))
+        Candidate(f"{cluster}-{index}", cluster, avoid, 0, lambda duty=duty: Forecast(PLAN, 1.0, duty, 10, 0.0))
         for index, duty in enumerate(duties)
     ]
 
@@ -61,15 +61,8 @@ def queue(cluster: str, duties: list[float], avoid: str = "") -> list[Candidate]
 def seated(script: Script, queues: dict, now: float = 0, servers: int = 4, seats: int = 48, remaining=None):
     members = [Member("split", f"s{index}", "", 1, seats=seats) for index in range(servers)]
     floor = Floor.of(script.state, members, (), now)
-    demands = {
-        name: Demand(
-            queue,
-            (remaining or {}).get(name, 1),
-            cycles.most_legs(script.state.clusters[name], 1e6, Recipe(), CALM, now),
-        )
-        for name, queue in queues.items()
-    }
-    return list(pacing.choose(floor, demands, 1.5))
+    demands = {name: Demand(queue, 999, 1.0) for name, queue in queues.items()}
+    return list(pacing.choose(floor, demands, remaining or dict.fromkeys(queues, 1), 1.5))
 
 
 def test_the_fewest_legs_that_keep_each_server_busy_are_seated_in_order():
@@ -77,6 +70,16 @@ def test_the_fewest_legs_that_keep_each_server_busy_are_seated_in_order():
     assert [choice.candidate.device for choice in choices] == [f"c1-{index}" for index in range(12)]
     assert set(Counter(choice.server.name for choice in choices).values()) == {3}
     assert len(seated(Script(), {"c1": queue("c1", [0.125] * 99)})) == 48
+
+
+def test_a_cluster_has_as_few_replicas_as_can_carry_its_legs():
+    assert len({choice.server.name for choice in seated(Script(), {"c1": queue("c1", [0.125] * 20)})}) == 2
+    choices = seated(Script(), {name: queue(name, [0.125] * 99) for name in ("c1", "c2")}, servers=8)
+    assert len(choices) == 96 and len({(choice.server.name, choice.candidate.cluster) for choice in choices}) == 8
+
+
+def test_a_cluster_borrows_the_servers_that_another_leaves_idle():
+    assert len(seated(Script(), {"c1": queue("c1", [0.5] * 99)}, remaining={"c1": 1, "c2": 3})) == 9
 
 
 def test_clusters_share_the_servers_by_their_examples_and_a_rare_one_is_not_starved():
@@ -92,19 +95,14 @@ def test_slow_devices_cannot_take_every_seat_from_quick_ones():
     assert len(seated(Script(), {"c1": queue("c1", [0.01] * 50)}, servers=1, seats=8)) == 8
 
 
-def test_a_silent_leg_frees_its_seat_and_a_late_version_does_not_stop_the_cluster():
+def test_a_leg_stops_counting_as_load_when_its_server_says_so_or_long_after_its_end():
     script = Script("silent")
-    script.seat("silent", duty=1.5)
+    leg = script.seat("silent", duty=1.5)
     waiting = {"c1": queue("c1", [0.5])}
-    assert not seated(script, waiting, now=5, servers=1)
-    assert not seated(script, waiting, now=10.5, servers=2)
-    assert seated(script, waiting, now=13, servers=1)
-
-
-def test_a_cluster_whose_steps_take_seconds_waits_as_much_longer_for_its_version():
-    cluster = Script().state.clusters["c1"]
-    cluster.cycle_ends, cluster.cycle_s, cluster.step_s = 100, 40, 8
-    assert [cycles.most_legs(cluster, 500, Recipe(), CALM, now) for now in (80, 115, 130)] == [2, 0, 2]
+    assert not seated(script, waiting, now=15, servers=1)
+    assert seated(script, waiting, now=41, servers=1)
+    floor = Floor.of(script.state, [Member("split", "s0", "", 1, seats=48, stopped=[leg.number])], (), 5)
+    assert (floor.legs, floor.loads["c1"], floor.peers["c1"]) == (1, 0, 0)
 
 
 def test_a_device_is_kept_from_the_server_that_failed_it():
@@ -113,34 +111,24 @@ def test_a_device_is_kept_from_the_server_that_failed_it():
     }
 
 
-def test_cycles_shorten_to_keep_their_number_and_lengthen_to_fit_the_store():
-    recipe = Recipe(batch=8, leg_steps=16)
-    assert cycles.cycle_s(1e6, 20, 0.125, recipe, CALM, 14_400) == 2
-    assert cycles.cycle_s(8 * 8 * 20 * cycles.CYCLES, 20, 0.125, recipe, CALM, 14_400) == 1
-    assert cycles.cycle_s(1e6, 20, 0.125, recipe, CROWDED, 14_400) == 40
-    assert cycles.cycle_s(1e6, 20, 2.0, recipe, CALM, 14_400) == cycles.LONGEST_LEG_S
+def test_cycles_last_a_few_steps_and_lengthen_to_fit_the_store():
+    assert cycles.cycle_s(0.05, 0.02, CALM, 14_400) == cycles.SHORTEST_CYCLE_S
+    assert cycles.cycle_s(2.0, 0.02, CALM, 14_400) == 2 * cycles.CYCLE_STEPS
+    assert cycles.cycle_s(0.05, 0.02, CROWDED, 14_400) == 60
+    assert cycles.cycle_s(0.05, 0.02, CROWDED, 160) == 10
 
 
 def test_a_small_cluster_gets_few_legs_however_many_servers_are_idle():
-    cluster = Script().state.clusters["c1"]
-    assert cycles.most_legs(cluster, 500, Recipe(), CALM, 0) == 2
+    assert cycles.most_legs(500, Recipe()) == 2
     floor = Floor.of(Script().state, [Member("split", "s0", "", 1, seats=48)], (), 0)
-    assert len(list(pacing.choose(floor, {"c1": Demand(queue("c1", [0.1] * 9), 500, 2)}, 1.5))) == 2
+    assert len(list(pacing.choose(floor, {"c1": Demand(queue("c1", [0.1] * 9), 2, 1.0)}, {"c1": 500}, 1.5))) == 2
 
 
-def test_legs_end_with_their_cycle_unless_they_are_slow_or_too_many():
-    quick, slow = Forecast(PLAN, 0.1, 0.05, 4000), Forecast(PLAN, 5.0, 0.05, 400)
-    assert cycles.shortest_leg_s(quick, 2, Recipe(), CALM) == 0
-    assert cycles.shortest_leg_s(slow, 2, Recipe(), CALM) > 5 * Recipe().leg_steps
-    lengths = [cycles.shortest_leg_s(quick, 40, Recipe(), CROWDED) for _ in range(200)]
-    assert 20 <= min(lengths) < 30 < 50 < max(lengths) <= 60
-    assert cycles.shortest_leg_s(quick._replace(steps=200), 40, Recipe(), CROWDED) >= 60
-
-
-def test_a_night_that_has_been_staggered_stays_so_but_its_cycles_shorten():
-    draining = CALM._replace(peak_legs=CROWDED.legs)
-    assert draining.is_staggered and not CALM.is_staggered
-    assert draining.burst_s == CALM.burst_s
+def test_legs_differ_in_length_and_lengthen_to_fit_the_store_and_leave_no_scraps():
+    lengths = [cycles.leg_s(0.5, 4000, 1.0, Recipe(), CALM) for _ in range(200)]
+    assert 6 <= min(lengths) < 7 < 9 < max(lengths) <= 10
+    assert cycles.leg_s(0.5, 4000, 1.0, Recipe(), CROWDED) >= 30
+    assert min(cycles.leg_s(0.5, 15, 1.0, Recipe(), CALM) for _ in range(200)) > 0.5 * 15
 
 
 def test_coordinators_fill_different_vacancies_and_any_of_them_an_idle_server():
@@ -149,9 +137,12 @@ def test_coordinators_fill_different_vacancies_and_any_of_them_an_idle_server():
     def filled(name: str, peers: list[str], load: float) -> set[str]:
         floor = Floor.of(Script().state, members, (), 0)
         for table in floor.tables.values():
-            floor.add(table, "c1", load)
+            floor.add(table, "c1", PLAN, load, True)
         floor.leave_to_peers(name, peers, 1.0)
-        return {each.server.name for each in pacing.choose(floor, {"c1": Demand(queue("c1", [0.1] * 99), 1, 99)}, 1.0)}
+        return {
+            each.server.name
+            for each in pacing.choose(floor, {"c1": Demand(queue("c1", [0.1] * 99), 99, 1)}, {"c1": 1}, 1.0)
+        }
 
     assert (filled("a", ["a", "b"], 0.9), filled("b", ["a"], 0.9)) == ({"s0", "s2"}, {"s1", "s3"})
     assert len(filled("a", ["b"], 0.5)) == len(filled("a", [], 0.9)) == 4
@@ -221,12 +212,12 @@ def test_a_step_of_many_minutes_gets_a_smaller_batch():
     assert LONGEST_STEP_S / 2 < slow.step_s <= LONGEST_STEP_S
 
 
-def test_a_late_leg_counts_against_its_clusters_cap_unless_its_device_is_slow():
+def test_a_leg_counts_against_its_clusters_cap_unless_its_device_is_slow():
     script = Script("late", "slow")
-    script.seat("late", at_least_s=40)
-    script.seat("slow", at_least_s=40, is_slow=True)
+    script.seat("late", leg_s=40)
+    script.seat("slow", leg_s=40, is_slow=True)
     floor = Floor.of(script.state, [Member("split", "s0", "", 1, seats=48)], (), 0)
-    assert (floor.legs, floor.counted["c1"]) == (2, 1)
+    assert (floor.legs, floor.peers["c1"]) == (2, 1)
 
 
 def test_a_high_token_limit_costs_only_devices_with_long_examples_and_is_lowered_to_what_fits():

@@ -27,7 +27,7 @@ KILL = {"night": 1, "at": 0.5, "role": "split", "action": "kill"}
         (lambda w: add_faults(w, KILL | {"night": 2}), [], "set for night 2"),
         (lambda w: add_faults(w, KILL | {"point": "merging"}), [], "choose from saving, saved"),
         (lambda w: (w / "data").rename(w / "elsewhere"), [], "has no data"),
-        (lambda w: None, ["--set", "split.seets=1"], "write seats"),
+        (lambda w: None, ["--set", "split.slts=1"], "write slots"),
         (lambda w: None, ["--model", "."], "config.json"),
         (lambda w: None, ["--model", "nowhere"], "nowhere"),
         (lambda w: None, ["--cluster", "nowhere.toml"], "Cannot read nowhere.toml"),

@@ -26,11 +26,10 @@ def test_a_written_file_explains_its_settings_and_reads_back_the_same(tmp_path):
 @pytest.mark.parametrize(
     ("assignments", "machine", "message"),
     [
-        (["split.seets=3"], {}, "split.seets is unknown: write seats"),
+        (["split.slts=3"], {}, "split.slts is unknown: write slots"),
         (["zzz=3"], {}, "zzz is unknown: choose from model, "),
         (["split.slots=many"], {}, "split.slots is 'many': make it a valid integer"),
         (["split.slots=0"], {}, "split.slots is 0: make it greater than"),
-        (["recipe.server_rank=999"], {}, "lower recipe.server_rank"),
         (["coordinator.codec=int3"], {}, "'int8'"),
         (["seats"], {}, "SECTION.KEY=VALUE"),
         ([], {"splits": 1}, "machines[1].splits is unknown: write split"),

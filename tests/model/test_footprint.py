@@ -4,14 +4,16 @@ import tracemalloc
 
 import numpy as np
 import pytest
-from fleettune.model.engine import Engine
 
+from fleettune.capacity.estimate import LLAMA_1B
 from fleettune.model import footprint
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack, unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Layout
+from fleettune.model.codec import Codec
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import Prediction
+from fleettune.model.server_half import ServerHalf
 from tests.support.models import random_examples, random_model
 
 VERSION_RANK = 32
@@ -75,26 +77,32 @@ def device_estimate_and_peak(folder, cut, rank, examples, exact):
 
 @pytest.mark.parametrize("cut", [1, 2])
 def test_a_server_holds_what_it_budgets(folder, cut):
-    engine = Engine(BaseModel(folder))
-    config, layers = engine.base.config, range(engine.base.config.layers)
+    base = BaseModel(folder)
+    config, layers = base.config, range(base.config.layers)
     layout = Layout(lengths=(50,) * 6, answers=(50,) * 6)  # a budget is for the worst case
+    data = packed_version(config, layers)
 
-    def seat(start, keep_graph, cut=cut):
-        half = engine.open(start, cut, 1e-3)
-        engine.forward([(half, np.ones((layout.positions, config.width), np.float32), layout, keep_graph)])
+    def forward(half, keep_graph, cut=cut):
+        return half.forward(np.ones((layout.positions, config.width), np.float32), layout, cut, keep_graph)[1]
+
+    def replica():
+        half = ServerHalf(base, unpack(data, config, layers, VERSION_RANK, VERSION_CODEC))
+        half.backward(forward(half, True, cut=1), np.ones((layout.positions, config.width), np.float32))
         return half
 
-    data = packed_version(config, layers)
-    seat(engine.load(unpack(data, config, layers, VERSION_RANK, VERSION_CODEC), 16), True, cut=1)  # reads the weights
+    replica()  # reads the weights
     marks = [held()]
-    start = engine.load(unpack(data, config, layers, VERSION_RANK, VERSION_CODEC), 16)
-    seat(start, False, cut=1)
+    half = replica()
     marks.append(held())
-    seats = []
+    passes = []
     for keep_graph in False, True:
-        seats.append(seat(start, keep_graph))
+        passes.append(forward(half, keep_graph))
         marks.append(held())
-    shared, without_graph, with_graph = np.diff(marks)
-    assert footprint.start_bytes(config, VERSION_RANK) == pytest.approx(shared, rel=0.1)
-    assert footprint.seat_bytes(config, cut, 16, layout.positions) == pytest.approx(without_graph, rel=0.1)
+    between_passes, without_graph, with_graph = np.diff(marks)
+    assert footprint.replica_bytes(config, VERSION_RANK) * 5 / 6 == pytest.approx(between_passes, rel=0.1)
+    assert footprint.pass_bytes(config, layout.positions) == pytest.approx(without_graph, rel=0.1)
     assert footprint.graph_bytes(config, cut, layout.positions) == pytest.approx(with_graph - without_graph, rel=0.1)
+
+
+def test_a_device_costs_a_server_under_10_mb_between_steps_at_1b():
+    assert footprint.slot_bytes(LLAMA_1B, 1536, Codec.INT8) < 10e6

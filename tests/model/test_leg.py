@@ -5,19 +5,19 @@ import json
 import numpy as np
 import pytest
 import torch
-from fleettune.model.engine import Engine
 from peft import PeftModel
 from transformers import AutoModelForCausalLM
 
-from fleettune.model import optimizer, weights
+from fleettune.model import optimizer, server_half, weights
 from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.export import export_peft
 from fleettune.model.halves import DeviceHalf
+from fleettune.model.server_half import ServerHalf
 from tests.support import models
 from tests.support.models import WHOLE_BLOCKS, random_adapter, random_examples
-from tests.support.reference import ReferenceLeg, distance, padded, products
+from tests.support.reference import ReferenceLeg, ReferenceReplica, distance, padded, products
 
 RATE = 0.002
 SHIPPED_EPSILON = optimizer.EPSILON
@@ -70,38 +70,45 @@ def smooth_steps(monkeypatch):
     A larger epsilon removes that, which allows a tight bound, and makes the factors depend on the gradient's scale too.
     """
     monkeypatch.setattr(optimizer, "EPSILON", 1e-4)
+    monkeypatch.setattr(server_half, "MOST_OVER_MEDIAN", 100)  # `test_server_half.py` has the clip
 
 
 def random_model(*arguments, **settings):
     return models.random_model(*arguments, **WHOLE_BLOCKS | settings)
 
 
-def train(base, version, batches, cut, device_rank, server_rank, keep_graph=True):
-    engine = Engine(base)
-    device = DeviceHalf(base, of_layers(version, range(cut)), cut, device_rank, RATE)
-    server = engine.open(engine.load(version, server_rank), cut, RATE)
-    losses = []
-    for batch in map(Batch.of, batches):
-        [prediction] = engine.forward([(server, device.forward(batch), batch.layout, keep_graph)])
-        loss, gradient_AD = device.loss(prediction)
-        device.backward(engine.backward([(server, gradient_AD)])[0])
-        losses.append(loss)
-    return losses, device.change() | server.change()
+def train(base, version, steps, plans, keep_graph=True, own_rate=RATE):
+    """Each step has a batch for each plan's device. Returns the losses, the devices' changes and the server's."""
+    devices = [DeviceHalf(base, of_layers(version, range(cut)), cut, rank, own_rate) for cut, rank in plans]
+    server, losses = ServerHalf(base, version), []
+    for step in steps:
+        passes = [
+            server.forward(device.forward(batch), batch.layout, cut, keep_graph)
+            for device, (cut, _), batch in zip(devices, plans, map(Batch.of, step), strict=True)
+        ]
+        for device, (prediction, activations) in zip(devices, passes, strict=True):
+            loss, gradient_AD = device.loss(prediction)
+            device.backward(server.backward(activations, gradient_AD))
+            losses.append(loss)
+        server.step(RATE)
+    return losses, [products(device.change()) for device in devices], products(server.take_change())
 
 
 def assert_matches_peft(
-    folder, cut=1, device_rank=4, server_rank=8, make_version=random_adapter, lengths=(2, 40), bound=2e-4
+    folder, cut=1, device_rank=4, version_rank=16, make_version=random_adapter, lengths=(2, 40), bound=2e-4, others=()
 ):
-    base = BaseModel(folder)
-    version = make_version(base.config, 16)
-    batches = [random_examples(base.config, 5, seed, lengths) for seed in range(6)]
-    losses, change = train(base, version, batches, cut, device_rank, server_rank)
-    reference = ReferenceLeg(folder, version, cut, device_rank, server_rank, RATE)
-    assert losses == pytest.approx([reference.step(examples) for examples in batches], abs=1e-4)
-    assert distance(products(change), reference.change()) < bound
-    assert all(
-        len(a_RI) == 2 * (device_rank if layer < cut else server_rank) for (layer, _), (a_RI, _) in change.items()
-    )
+    base, plans = BaseModel(folder), [(cut, device_rank), *others]
+    version = make_version(base.config, version_rank)
+    steps = [[random_examples(base.config, 5, 9 * at + seed, lengths) for at in range(len(plans))] for seed in range(6)]
+    losses, own, shared = train(base, version, steps, plans)
+    replica, expected = ReferenceReplica(version, RATE), []
+    legs = [ReferenceLeg(folder, version, *plan, RATE, replica) for plan in plans]
+    for step in steps:
+        expected += [leg.step(examples) for leg, examples in zip(legs, step, strict=True)]
+        replica.step()
+    assert losses == pytest.approx(expected, abs=1e-4)
+    assert max(distance(change, leg.change()) for change, leg in zip(own, legs, strict=True)) < bound
+    assert distance(shared, replica.change()) < 5 * bound  # orthogonalizing magnifies the weakest directions' rounding
 
 
 @pytest.fixture(scope="module")
@@ -110,20 +117,20 @@ def folder(tmp_path_factory):
 
 
 @pytest.mark.parametrize("cut", [1, 2, 3])
-@pytest.mark.parametrize(("device_rank", "server_rank"), [(1, 3), (4, 16), (16, 8)])
-def test_every_cut_and_rank(folder, build, cut, device_rank, server_rank):
-    assert_matches_peft(folder, cut, device_rank, server_rank)
+@pytest.mark.parametrize(("device_rank", "version_rank"), [(1, 3), (4, 16), (16, 16)])
+def test_every_cut_and_rank(folder, build, cut, device_rank, version_rank):
+    assert_matches_peft(folder, cut, device_rank, version_rank)
 
 
 def test_the_shipped_model(build):
-    assert_matches_peft(SMALL_MODEL, cut=2, server_rank=16)
+    assert_matches_peft(SMALL_MODEL, cut=2, version_rank=32)
 
 
 def test_the_shipped_epsilon(folder, build, monkeypatch):
     """Only this sees what becomes of gradients far smaller than the other tests' epsilon."""
     monkeypatch.setattr(optimizer, "EPSILON", SHIPPED_EPSILON)
     assert_matches_peft(folder, make_version=initial_adapter, bound=5e-3)
-    assert_matches_peft(SMALL_MODEL, cut=2, server_rank=16, bound=5e-3)
+    assert_matches_peft(SMALL_MODEL, cut=2, version_rank=32, bound=5e-3)
 
 
 def test_a_first_version(folder):
@@ -163,43 +170,40 @@ def test_matrices_too_large_to_keep(tmp_path, monkeypatch):
 
 def test_recomputing_the_graph_changes_nothing(folder, build):
     base = BaseModel(folder)
-    version, batches = random_adapter(base.config, 8), [random_examples(base.config, 4, seed) for seed in range(3)]
-    kept, recomputed = (train(base, version, batches, 1, 4, 4, keep_graph) for keep_graph in (True, False))
+    version, steps = random_adapter(base.config, 8), [[random_examples(base.config, 4, seed)] for seed in range(3)]
+    kept, recomputed = (train(base, version, steps, [(1, 4)], keep_graph) for keep_graph in (True, False))
     assert kept[0] == recomputed[0]
-    assert distance(products(kept[1]), products(recomputed[1])) == 0
+    assert distance(kept[1][0], recomputed[1][0]) == distance(kept[2], recomputed[2]) == 0
 
 
-def test_interleaved_legs_from_one_start_do_not_touch_each_other(folder):
+def test_devices_of_different_cuts_and_ranks_share_a_server_half(folder):
+    assert_matches_peft(folder, others=[(2, 8), (3, 16), (1, 2)])
+
+
+def test_a_shared_step_is_one_step_on_the_joined_batch(folder):
+    """The devices' own layers are held still, so that one PEFT model can stand for them all."""
     base = BaseModel(folder)
-    version, engine = random_adapter(base.config, 8), Engine(base)
-    start = engine.load(version, 4)
-    legs = [(DeviceHalf(base, version, cut, 2, RATE), engine.open(start, cut, RATE)) for cut in (1, 2)]
-    batches = [[random_examples(base.config, 3, seed=10 * leg + step) for step in range(3)] for leg in range(2)]
-    for step in zip(*batches, strict=True):
-        sent = [
-            (server, device.forward(batch), batch.layout, True)
-            for (device, server), batch in zip(legs, map(Batch.of, step), strict=True)
-        ]
-        gradients = [
-            (server, device.loss(p)[1]) for (device, server), p in zip(legs, engine.forward(sent), strict=True)
-        ]
-        for (device, _), gradient_TD in zip(legs, engine.backward(gradients), strict=True):
-            device.backward(gradient_TD)
-    for cut, (device, server), own_batches in zip((1, 2), legs, batches, strict=True):
-        _, alone = train(base, random_adapter(base.config, 8), own_batches, cut, 2, 4)
-        assert distance(products(device.change() | server.change()), products(alone)) == 0
+    version = random_adapter(base.config, 8)
+    steps = [[random_examples(base.config, size, 10 * seed + size) for size in (1, 3, 6)] for seed in range(5)]
+    *_, shared = train(base, version, steps, [(1, 4)] * 3, own_rate=0.0)
+    replica = ReferenceReplica(version, RATE)
+    pooled = ReferenceLeg(folder, version, 1, 4, 0.0, replica)
+    for step in steps:
+        pooled.step([example for examples in step for example in examples])
+        replica.step()
+    assert distance(shared, replica.change()) < 1e-3
 
 
 @pytest.mark.parametrize("family", ["untied head", *FAMILIES])
 def test_an_exported_adapter_gives_peft_the_same_logits(family, tmp_path):
     folder = random_model(tmp_path / "base", **VARIANTS[family])
     base = BaseModel(folder)
-    version, engine = random_adapter(base.config, 8), Engine(base)
+    version = random_adapter(base.config, 8)
     export_peft(version, base.config, tmp_path)
     ids = np.arange(1, 30)
     batch = Batch.of([(ids, len(ids) - 1)])
     hidden_TD = DeviceHalf(base, version, 2, 4, RATE).forward(batch)
-    [prediction] = engine.forward([(engine.open(engine.load(version, 4), 2, RATE), hidden_TD, batch.layout, False)])
+    prediction, _ = ServerHalf(base, version).forward(hidden_TD, batch.layout, 2, False)
     model = PeftModel.from_pretrained(AutoModelForCausalLM.from_pretrained(folder), tmp_path)
     with torch.no_grad():
         logits = model(**padded([(ids, 1)])).logits[0, :-1].numpy()

@@ -2,27 +2,33 @@
 
 import asyncio
 import itertools
-from dataclasses import dataclass, replace
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import aclosing
+from dataclasses import dataclass
 
 import numpy as np
 import pytest
 import pytest_asyncio
-import torch
-from fleettune.model.gpu.engine import GpuEngine
 
 from fleettune.device.leg import Leg
 from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, encode
-from fleettune.model.footprint import graph_bytes, seat_bytes, start_bytes
+from fleettune.model.footprint import graph_bytes, pass_bytes, replica_bytes, slot_bytes, version_bytes
+from fleettune.model.halves import DeviceHalf
+from fleettune.split import lanes, versions
 from fleettune.store.context import Context
+from fleettune.store.heads import Head, announce_head
+from fleettune.store.ledger import records
+from fleettune.store.ledger.state import Version
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
 from fleettune.wire.tensors import max_positions
 from tests.support.models import random_adapter, random_examples
-from tests.support.reference import ReferenceLeg, distance, products
+from tests.support.reference import Products, ReferenceLeg, ReferenceReplica, distance, products
 from tests.support.servers import Servers, running_servers
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -40,10 +46,10 @@ class Bench:
     def ticket(self, device: str, **changes) -> pb.Ticket:
         split = changes.pop("split", self.split)
         fields = {
-            "leg": next(_legs), "device": device, "cluster": "c1", "version": 7, "weights": self.weights,
+            "leg": next(_legs), "device": device, "cluster": f"c{next(_legs)}", "version": 7, "weights": self.weights,
             "version_rank": self.servers.recipe.version_rank, "server": split.name, "server_address": split.address,
             "server_boot": split.boot, "cut": 1, "rank": 4, "batch": 4, "max_positions": 192, "codec": Codec.EXACT,
-            "rate": RATE, "max_examples": 100, "seconds": 600, "patience_s": 600,
+            "rate": RATE, "round": 1, "cycle_s": 1, "max_examples": 100, "seconds": 600, "patience_s": 600,
             "expires_at": self.servers.ledger.now() + 600,
         }  # fmt: skip
         return pb.Ticket(**fields | changes)
@@ -53,6 +59,24 @@ class Bench:
 
     async def call(self, device: str, call, request, role: str = "device"):
         return await asyncio.to_thread(self.servers.link(device, role).call, self.split.address, call, request, 30)
+
+    async def step(self, device: str, request: pb.ForwardRequest) -> pb.BackwardReply:
+        return await self.call(device, calls.BACKWARD, backward(await self.call(device, calls.FORWARD, request)))
+
+    async def stored(self, cluster: str) -> tuple[list[records.ReplicaUpdate], Products]:
+        """That cluster's updates in the log, and their sum."""
+        store, config, updates = self.servers.store, self.servers.base.config, []
+        last = await store.log.last_sequence()
+        async with aclosing(store.log.follow(0)) as entries:
+            async for entry in entries:
+                record = records.decode(entry.data).record
+                if isinstance(record, records.ReplicaUpdate) and record.cluster == cluster:
+                    updates.append(record)
+                if entry.sequence == last:
+                    break
+        shape = config, range(1, config.layers), 2 * self.servers.recipe.version_rank, Codec.EXACT
+        parts = [products(unpack(await store.blobs.get(update.factors), *shape)) for update in updates]
+        return updates, {key: sum(part[key] for part in parts) for key in parts[0]}
 
     async def refusal(self, device: str, call, request) -> Reason:
         with pytest.raises(Refused) as refusal:
@@ -76,9 +100,9 @@ def forward(leg: Leg, /, step: int = 0, fill: float = 0.5, lengths=(5,), answers
     return pb.ForwardRequest(stamp=pb.Stamp(**own | stamp), lengths=lengths, answers=answers, hidden=hidden)
 
 
-def backward(request: pb.ForwardRequest) -> pb.BackwardRequest:
-    gradient = np.full((sum(request.answers), 128), 0.01, np.float32)
-    return pb.BackwardRequest(stamp=request.stamp, gradient=encode(gradient, Codec.EXACT))
+def backward(asked: pb.ForwardRequest | pb.ForwardReply, fill: float = 0.01) -> pb.BackwardRequest:
+    gradient = np.full((2, 128), fill, np.float32)
+    return pb.BackwardRequest(stamp=asked.stamp, gradient=encode(gradient, Codec.EXACT))
 
 
 @pytest.mark.parametrize("rank", [4, 8, 16])
@@ -89,33 +113,97 @@ async def test_a_leg_equals_peft_on_one_machine(bench: Bench, cut: int, rank: in
     leg = bench.leg("a", cut=cut, rank=rank)
     update = await asyncio.to_thread(leg.run, map(Batch.of, steps))
     receipt = servers.seal.verify(update.receipt, pb.Receipt, "a")
-    server_half, server_rank = await servers.store.blobs.get(receipt.server_half), servers.recipe.server_rank
-    change = unpack(update.factors, config, range(cut), 2 * rank, Codec.EXACT)
-    change |= unpack(server_half, config, range(cut, config.layers), 2 * server_rank, Codec.EXACT)
+    updates, shared = await bench.stored(leg.ticket.cluster)
 
-    reference = ReferenceLeg(servers.base.folder, bench.version, cut, rank, server_rank, RATE)
-    assert leg.losses == pytest.approx([reference.step(examples) for examples in steps], rel=1e-3)
-    assert distance(products(change), reference.change()) < 0.03
-    assert (receipt.steps, receipt.examples) == (4, 16)
+    replica, expected = ReferenceReplica(bench.version, RATE), []
+    reference = ReferenceLeg(servers.base.folder, bench.version, cut, rank, RATE, replica)
+    for examples in steps:
+        expected.append(reference.step(examples))
+        replica.step()
+    assert leg.losses == pytest.approx(expected, rel=1e-3)
+    assert (
+        distance(products(unpack(update.factors, config, range(cut), 2 * rank, Codec.EXACT)), reference.change()) < 0.03
+    )
+    assert distance(shared, replica.change()) < 0.03
+    assert (receipt.steps, receipt.examples) == (4, 16) == (4, sum(u.legs[0].examples for u in updates))
     assert receipt.tokens == sum(len(ids) for examples in steps for ids, _ in examples)
 
 
-async def test_a_batching_engine_serves_legs_at_once_and_refuses_a_nan_among_them(bench: Bench, monkeypatch):
-    servers = bench.servers
-    engine = GpuEngine(servers.base, 192, "cpu", torch.float32)
-    monkeypatch.setattr("fleettune.split.server.choose_engine", lambda _, settings: (engine, settings))
-    batching = replace(bench, split=await servers.start("split", "batching"))
-    steps = [random_examples(servers.base.config, 4, seed) for seed in range(3)]
-    legs = {cut: batching.leg(f"cut-{cut}", cut=cut) for cut in (1, 2, 4)}
-    await asyncio.to_thread((faulty := batching.leg("faulty")).open)
-    *_, reason = await asyncio.gather(
-        *(asyncio.to_thread(leg.run, map(Batch.of, steps)) for leg in legs.values()),
-        batching.refusal("faulty", calls.FORWARD, forward(faulty, fill=np.nan)),
-    )
+async def test_devices_on_one_replica_equal_peft_on_their_joined_batches(bench: Bench, monkeypatch):
+    monkeypatch.setattr(lanes, "FASTEST_LANE_S", 600)
+    monkeypatch.setattr("fleettune.model.server_half.MOST_OVER_MEDIAN", 100)
+    base, plans, together = bench.servers.base, [(1, 4), (1, 4), (2, 8), (3, 16)], threading.Barrier(4, timeout=120)
+    loss = DeviceHalf.loss
+    monkeypatch.setattr(DeviceHalf, "loss", lambda *arguments: (together.wait(), loss(*arguments))[1])
+    legs = [bench.leg(f"shared-{at}", cluster="joined", cut=cut, rank=rank) for at, (cut, rank) in enumerate(plans)]
+    batches = [[random_examples(base.config, 4, 10 * at + step) for step in range(4)] for at in range(4)]
+    await asyncio.to_thread((faulty := bench.leg("faulty", cluster="joined")).open)
+    with ThreadPoolExecutor(4) as threads:
+        *_, reason = await asyncio.gather(
+            *(
+                asyncio.wrap_future(threads.submit(leg.run, map(Batch.of, own)))
+                for leg, own in zip(legs, batches, strict=True)
+            ),
+            bench.refusal("faulty", calls.FORWARD, forward(faulty, fill=np.nan)),
+        )
     assert reason == Reason.NOT_FINITE
-    for cut, leg in legs.items():
-        reference = ReferenceLeg(servers.base.folder, bench.version, cut, 4, servers.recipe.server_rank, RATE)
-        assert leg.losses == pytest.approx([reference.step(examples) for examples in steps], rel=1e-3)
+    assert len({tuple((stamp.replica, stamp.replica_step) for stamp in leg.applied) for leg in legs}) == 1
+
+    replica = ReferenceReplica(bench.version, RATE)
+    references = [ReferenceLeg(base.folder, bench.version, *plan, RATE, replica) for plan in plans]
+    for step in range(4):
+        expected = [reference.step(own[step]) for reference, own in zip(references, batches, strict=True)]
+        assert [leg.losses[step] for leg in legs] == pytest.approx(expected, rel=1e-3)
+        replica.step()
+    assert distance((await bench.stored("joined"))[1], replica.change()) < 0.03
+
+
+async def test_a_late_gradient_is_refused_and_its_device_goes_on_in_a_slower_lane(bench: Bench):
+    late, prompt = bench.leg("late", cluster="pair"), bench.leg("prompt", cluster="pair")
+    for leg in late, prompt:
+        await asyncio.to_thread(leg.open)
+    stale = await bench.call("late", calls.FORWARD, forward(late))
+    while (
+        await bench.step("prompt", forward(prompt, len(prompt.losses)))
+    ).stamp.replica_step == stale.stamp.replica_step:
+        prompt.losses.append(0.0)
+    for _ in range(2):
+        assert await bench.refusal("late", calls.BACKWARD, backward(stale)) == Reason.LATE_GRADIENT
+
+    again = await bench.call("late", calls.FORWARD, forward(late))
+    assert again.stamp.replica != stale.stamp.replica
+    assert await bench.refusal("late", calls.BACKWARD, backward(stale)) == Reason.STALE_STAMP
+    await bench.call("late", calls.BACKWARD, backward(again))
+    await bench.call("late", calls.CLOSE, pb.CloseRequest(stamp=forward(late, 1).stamp))
+    updates, _ = await bench.stored("pair")
+    stored = [(update.replica, each.steps) for update in updates for each in update.legs if each.device == "late"]
+    assert stored == [(again.stamp.replica, [again.stamp.replica_step])]
+
+
+async def test_a_replica_adopts_a_new_version_but_only_between_steps(bench: Bench):
+    servers, leg = bench.servers, bench.leg("h", rate=0)
+    await asyncio.to_thread(leg.open)
+    before = await bench.call("h", calls.FORWARD, forward(leg))
+    newer = {key: (a_RI, -b_RO) for key, (a_RI, b_RO) in bench.version.items()}
+    version = Version(8, 1, await servers.store.blobs.put("test.1", pack(newer, VERSION_CODEC)), 32)
+    await announce_head(servers.store, Head(leg.ticket.cluster, version, 1e18, 0.0, 0.0))
+    await asyncio.sleep(1)
+    first = await bench.call("h", calls.BACKWARD, backward(before))
+
+    await asyncio.to_thread((unmoved := bench.leg("i", rate=0)).open)
+    assert first.gradient == (await bench.step("i", forward(unmoved))).gradient
+    async with asyncio.timeout(60):
+        for step in itertools.count(1):
+            if (await bench.step("h", forward(leg, step, lengths=(5,)))).gradient != first.gradient:
+                break
+            await asyncio.sleep(0.5)
+
+
+async def test_a_gradient_that_no_label_could_give_ends_the_leg(bench: Bench):
+    await asyncio.to_thread((leg := bench.leg("j")).open)
+    reply = await bench.call("j", calls.FORWARD, forward(leg))
+    assert await bench.refusal("j", calls.BACKWARD, backward(reply, 5.0)) == Reason.IMPOSSIBLE_GRADIENT
+    assert await bench.refusal("j", calls.BACKWARD, backward(reply)) == Reason.NO_SEAT
 
 
 async def test_a_repeat_gets_the_same_reply_and_anything_else_out_of_turn_is_refused(bench: Bench):
@@ -126,10 +214,15 @@ async def test_a_repeat_gets_the_same_reply_and_anything_else_out_of_turn_is_ref
         assert await bench.refusal("b", calls.FORWARD, wrong) == Reason.STALE_STAMP
     assert await bench.refusal("b", calls.BACKWARD, backward(first)) == Reason.STALE_STAMP
 
-    assert await bench.call("b", calls.FORWARD, first) == await bench.call("b", calls.FORWARD, first)
+    reply = await bench.call("b", calls.FORWARD, first)
+    assert reply == await bench.call("b", calls.FORWARD, first)
+    for field in "replica", "replica_step":
+        other = backward(reply)
+        setattr(other.stamp, field, getattr(other.stamp, field) + 1)
+        assert await bench.refusal("b", calls.BACKWARD, other) == Reason.STALE_STAMP
     assert await bench.refusal("b", calls.FORWARD, forward(leg, fill=0.7)) == Reason.STALE_STAMP
-    assert await bench.call("b", calls.BACKWARD, backward(first)) == await bench.call(
-        "b", calls.BACKWARD, backward(first)
+    assert await bench.call("b", calls.BACKWARD, backward(reply)) == await bench.call(
+        "b", calls.BACKWARD, backward(reply)
     )
     assert await bench.refusal("b", calls.FORWARD, first) == Reason.STALE_STAMP
 
@@ -175,17 +268,19 @@ async def test_only_a_device_certificate_gets_in(bench: Bench):
         )
 
 
-async def test_seats_are_admitted_by_bytes_and_a_silent_device_loses_its_own(bench: Bench):
+async def test_slots_are_admitted_by_bytes_and_a_silent_device_loses_its_own(bench: Bench):
     config, recipe = bench.servers.base.config, bench.servers.recipe
-    fixed = graph_bytes(config, 1, max_positions(recipe.batch, 192)) + start_bytes(config, recipe.version_rank)
-    ten_seats = 10 * seat_bytes(config, 1, recipe.server_rank, 768)
+    positions, rank = max_positions(recipe.batch, 192), recipe.version_rank
+    fixed = graph_bytes(config, 1, positions) + pass_bytes(config, positions) + replica_bytes(config, rank)
+    fixed += versions.KEPT * version_bytes(config, rank)
+    ten_seats = 10 * slot_bytes(config, 768, Codec.EXACT)
     small = await bench.servers.start("split", "small", budget_mb=(fixed + ten_seats) >> 20)
     seated = []
-    with pytest.raises(TryAgain, match="every seat is taken"):
+    with pytest.raises(TryAgain, match="every slot is taken"):
         for index in range(40):
-            seated.append(leg := bench.leg(f"f{index}", split=small, max_positions=768, patience_s=20))
+            seated.append(leg := bench.leg(f"f{index}", split=small, cluster="full", max_positions=768, patience_s=20))
             await asyncio.to_thread(leg.open)
     assert 2 <= len(seated) <= 10
 
     await asyncio.sleep(21)
-    await asyncio.to_thread(bench.leg("g", split=small).open)
+    await asyncio.to_thread(bench.leg("g", split=small, cluster="full").open)

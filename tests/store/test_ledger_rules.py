@@ -17,7 +17,7 @@ from fleettune.wire.refusals import Reason
 
 DEVICES = ("a", "b", "c")
 PLAN = r.Plan(1, 4, 8, 512, 2, "")
-SUMS = r.Arithmetic([], [], [], [], 0, 0)
+SUMS = r.Arithmetic([], 0, [], [], [], 0, 0)
 
 devices = st.sampled_from(DEVICES)
 choices = st.integers(0, 50)
@@ -48,6 +48,8 @@ class Ledgers(RuleBasedStateMachine):
         self.legs = {}
         self.answers = {}
         self.acknowledged = {}
+        self.replicas = {}
+        self.stored = defaultdict(int)
         self.merged = set()
         self.muted = set()
         self.distrusted = set()
@@ -76,6 +78,8 @@ class Ledgers(RuleBasedStateMachine):
             self.observe_leg(verdict)
         elif isinstance(verdict, Answer):
             self.observe_answer(record, verdict)
+        elif isinstance(record, r.ReplicaUpdate):
+            self.observe_replica(record)
         elif isinstance(record, r.Publish):
             self.observe_version(record, before)
         elif isinstance(record, r.Takeover):
@@ -98,7 +102,21 @@ class Ledgers(RuleBasedStateMachine):
                 assert is_distrusted or leg.seating.cluster != record.cluster
             if is_distrusted:
                 self.distrusted.add(number)
+        for number, update in self.replicas.items():
+            if isinstance(record, r.Revoke):
+                is_distrusted = record.device in {each.device for each in update.legs}
+            else:
+                is_distrusted = self.state.clusters[update.cluster].head != before.clusters[update.cluster].head
+            if is_distrusted:
+                self.distrusted.add(number)
         self.muted = (self.distrusted & self.acknowledged.keys()) - self.merged
+
+    def observe_replica(self, record):
+        assert record not in self.replicas.values()
+        assert not any(each.leg in self.distrusted for each in record.legs)
+        self.replicas[self.state.number], self.acknowledged[self.state.number] = record, self.round + (not self.open)
+        for each in record.legs:
+            self.stored[each.leg] += len(each.steps)
 
     def observe_leg(self, leg):
         device = leg.seating.device
@@ -116,6 +134,7 @@ class Ledgers(RuleBasedStateMachine):
             assert answer.why
             return
         assert isinstance(record, r.Update) and record.leg not in self.distrusted
+        assert self.stored[record.leg] == record.work.steps
         seating = self.legs[record.leg].seating
         assert answer.carried == (not self.open or seating.round != self.round)
         examples = set(range(seating.position, seating.position + record.work.examples))
@@ -128,7 +147,7 @@ class Ledgers(RuleBasedStateMachine):
         assert record.weights.rpartition("+")[0] == before.clusters[record.cluster].head.weights
         for leg in record.updates:
             assert leg not in self.merged | self.distrusted and self.acknowledged[leg] <= self.round
-            assert self.legs[leg].seating.cluster == record.cluster
+            assert (self.replicas.get(leg) or self.legs[leg].seating).cluster == record.cluster
         self.merged.update(record.updates)
 
     @initialize()
@@ -154,10 +173,20 @@ class Ledgers(RuleBasedStateMachine):
             self.propose(r.Seating(*where, PLAN, "s", 1, 0.1, 10, 1, 9, f"k{choice % 2}", view.sequence), delayed)
 
     @precondition(lambda self: self.legs)
+    @rule(delayed=rarely, choice=st.integers(0, 3), boot=st.integers(1, 2), shared=st.booleans())
+    def store_a_step(self, delayed, choice, boot, shared):
+        first, index = pick(self.legs.values(), choice), len(self.proposed)
+        where = first.seating.cluster, first.version.lineage
+        group = [leg for leg in self.legs.values() if (leg.seating.cluster, leg.version.lineage) == where]
+        group = [leg for leg in group if leg.seating.round == first.seating.round] if shared else [first]
+        steps = [r.LegSteps(leg.number, leg.seating.device, 2, [index]) for leg in group]
+        self.propose(r.ReplicaUpdate("s", boot, index, 1, *where, "", 2, steps, b""), delayed)
+
+    @precondition(lambda self: self.legs)
     @rule(delayed=rarely, choice=st.integers(0, 3), steps=st.integers(0, 3), refuse=rarely)
     def hand_in(self, delayed, choice, steps, refuse):
         leg = pick(self.legs, choice)
-        update = r.Update(leg, "", "", r.Work(steps, steps * 2, 9, 3, 1.0), 1.0, b"")
+        update = r.Update(leg, "", r.Work(steps, steps * 2, 9, 3, 1.0), 1.0, b"")
         self.propose(r.Refusal(leg, Reason.NOT_FINITE, "NaN") if refuse else update, delayed)
 
     @rule(lag=lags, device=devices, choice=choices)
@@ -165,6 +194,7 @@ class Ledgers(RuleBasedStateMachine):
         """Seating and handing in as one move, so that a run of moves gets as far as merges that collide."""
         self.seat(lag, False, device, choice, "own")
         if self.legs:
+            self.store_a_step(False, 0, 1, False)
             self.hand_in(False, 0, 1, False)
 
     @rule(lag=lags, delayed=rarely, choice=choices, leave=st.integers(0, 1), early=rarely)
@@ -172,7 +202,7 @@ class Ledgers(RuleBasedStateMachine):
         view = self.view(lag)
         if name := pick((name for name, cluster in view.clusters.items() if cluster.pending), choice):
             cluster = view.clusters[name]
-            legs = list(cluster.pending) if early else [saved.leg.number for saved in view.mergeable(cluster)]
+            legs = list(cluster.pending) if early else [saved.number for saved in view.mergeable(cluster)]
             self.propose(self.version(name, cluster, legs[leave:] or legs), delayed)
 
     @rule(device=devices, rival=st.sampled_from(["takeover", "merge", "rollback"]))
@@ -193,7 +223,7 @@ class Ledgers(RuleBasedStateMachine):
     def version(self, name, cluster, legs):
         weights = f"{cluster.head.weights}+{len(self.proposed)}"
         updates = dict.fromkeys(legs, 1.0)
-        return r.Publish(name, cluster.term, cluster.head.generation, weights, 8, updates, self.now, SUMS, 0)
+        return r.Publish(name, cluster.term, cluster.head.generation, weights, 8, updates, SUMS, 0)
 
     @rule(lag=lags, delayed=rarely, choice=choices)
     def take_over(self, lag, delayed, choice):
@@ -251,7 +281,7 @@ class Ledgers(RuleBasedStateMachine):
     def teardown(self):
         """However it got here, every leg gets an answer, and one more round merges all that was acknowledged."""
         for leg in self.legs.keys() - self.answers.keys():
-            self.land(r.Update(leg, "", "", r.Work(1, 2, 9, 3, 1.0), 1.0, b""))
+            self.land(r.Update(leg, "", r.Work(1, 2, 9, 3, 1.0), 1.0, b""))
         if not self.state.round.open:
             self.land(r.OpenRound(self.state.round.number + 1, 100))
         for name, cluster in self.state.clusters.items():

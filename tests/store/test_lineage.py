@@ -21,13 +21,22 @@ def after_an_honest_night() -> tuple[Script, Version]:
 
 
 def muted(script: Script) -> dict[str, str]:
+    """The devices' updates. The replica's update that holds a leg's steps must share its fate."""
     versions = [line for line in script.lines if isinstance(line, lines.Version)]
-    return {
+    why = {
         name: each.why
         for each in versions
         for name, weight in zip(each.updates, each.weights, strict=True)
         if not weight
     }
+    for line in script.lines:
+        if isinstance(line, lines.ReplicaUpdate):
+            assert why.pop(line.update, None) == why.get(f"u{line.legs[0].leg}")
+    return why
+
+
+def waiting(script: Script) -> list[list[str]]:
+    return [saved.devices for saved in script.state.clusters["c1"].pending.values()]
 
 
 @pytest.mark.parametrize("order", [("revoke", "rollback"), ("rollback", "revoke")])
@@ -58,7 +67,7 @@ def test_a_revocation_alone_loses_nothing_of_an_honest_device():
     script.seat("bob", "c1")
     script.propose(r.Revoke("eve"))
     assert list(muted(script)) == [poison.update_id]
-    assert list(script.state.clusters["c1"].pending) == [honest.number]
+    assert waiting(script) == [["ann"]] * 2 and honest.number in script.state.clusters["c1"].pending
     assert script.state.devices["bob"].remaining == 64 and not script.state.legs
 
 
@@ -92,5 +101,9 @@ def test_a_backup_does_not_bring_back_the_update_of_a_device_that_was_revoked_si
     poison, honest = script.leg("eve", "c1", 8), script.leg("ann", "c1", 8)
     script.propose(r.Restored(1, revoked=["eve"]))
     cluster = script.state.clusters["c1"]
-    assert list(muted(script)) == [poison.update_id] and list(cluster.pending) == [honest.number]
+    assert (
+        list(muted(script)) == [poison.update_id]
+        and waiting(script) == [["ann"]] * 2
+        and honest.number in cluster.pending
+    )
     assert cluster.head.lineage > good.lineage

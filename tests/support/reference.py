@@ -1,4 +1,4 @@
-"""The same leg on one machine, by transformers, PEFT and the optimizer in torch: what a split leg must equal."""
+"""The same training on one machine, by transformers, PEFT and the optimizers in torch: what split legs must equal."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -10,9 +10,10 @@ import torch
 from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForCausalLM
 
-from fleettune.model import optimizer
-from fleettune.model.adapter import Adapter
+from fleettune.model import muon, optimizer
+from fleettune.model.adapter import ROW_NORM, Adapter
 from fleettune.model.config import PROJECTIONS, module_name
+from fleettune.model.recipe import step_length
 
 Examples = Sequence[tuple[np.ndarray, int]]
 Products = dict[tuple[int, str], np.ndarray]
@@ -26,7 +27,7 @@ def products(adapter: Adapter) -> Products:
 def distance(ours: Products, theirs: Products) -> float:
     """The worst matrix's error, as a share of its norm."""
     assert ours.keys() == theirs.keys()
-    return max(float(np.linalg.norm(ours[key] - theirs[key]) / np.linalg.norm(theirs[key])) for key in theirs)
+    return max(float(np.linalg.norm(ours[key] - theirs[key]) / (np.linalg.norm(theirs[key]) or 1)) for key in theirs)
 
 
 def padded(examples: Examples) -> dict[str, torch.Tensor]:
@@ -40,52 +41,93 @@ def padded(examples: Examples) -> dict[str, torch.Tensor]:
     return {"input_ids": ids, "attention_mask": mask, "labels": labels}
 
 
+def mean_square(history: list[torch.Tensor], gradient: torch.Tensor, axis: int, decay: float) -> torch.Tensor:
+    """Along that axis, and over the steps so far."""
+    history.append(gradient.square().mean(axis, keepdim=True))
+    weights = [decay**age for age in reversed(range(len(history)))]
+    return sum(weight * square for weight, square in zip(weights, history, strict=True)) / sum(weights)
+
+
+def dense(factors: dict) -> Products:
+    return {key: (b.detach().double() @ a.detach().double()).numpy() for key, (a, b) in factors.items()}
+
+
+class ReferenceReplica:
+    """Every layer but the first, at the version's whole rank, stepped by Muon on the summed losses of its legs."""
+
+    def __init__(self, version: Adapter, rate: float) -> None:
+        self.factors, self.examples, self._rate = {}, 0, rate
+        for key, (a_RI, b_RO) in version.items():
+            if key[0]:
+                a, b = torch.tensor(a_RI), torch.tensor(b_RO)
+                length, strength = a.norm(dim=1, keepdim=True), (a.norm(dim=1) * b.norm(dim=1))[:, None]
+                scale = ((ROW_NORM**2 + (ROW_NORM**4 + 4 * strength**2).sqrt()) / 2).sqrt() / length
+                self.factors[key] = torch.nn.Parameter(a * scale), torch.nn.Parameter((b / scale).T.contiguous())
+        self._start, self._squares, self._momentum = dense(self.factors), defaultdict(list), defaultdict(float)
+
+    def step(self) -> None:
+        rate, self.examples = step_length(self._rate, self.examples), 0
+        for key, (a, b) in self.factors.items():
+            if a.grad is not None:
+                a.data -= muon.A_OVER_B * rate * self._direction((key, "a"), a.grad)
+                b.data -= rate * self._direction((key, "b"), b.grad.T).T
+                a.grad.zero_(), b.grad.zero_()
+
+    def _direction(self, name: object, gradient: torch.Tensor) -> torch.Tensor:
+        columns = mean_square(self._squares[name], gradient, 0, muon.DECAY)
+        scale = (columns / (columns.mean() + 1e-30) + muon.FLOOR) ** -0.25
+        self._momentum[name] = muon.MOMENTUM * self._momentum[name] + gradient
+        x = (gradient + muon.MOMENTUM * self._momentum[name]) * scale
+        x, (first, third, fifth) = x / (x.norm() + 1e-15), muon.NEWTON_SCHULZ
+        for _ in range(muon.ITERATIONS):
+            x = first * x + third * (x @ x.T) @ x + fifth * (x @ x.T) @ (x @ x.T) @ x
+        return x * scale / ((x * scale).square().mean().sqrt() + 1e-20)
+
+    def change(self) -> Products:
+        return {key: trained - self._start[key] for key, trained in dense(self.factors).items()}
+
+
 class ReferenceLeg:
-    """Trains the version's top `device_rank` directions below the cut and its top `server_rank` above."""
+    """A PEFT model that trains the version's top `rank` directions below the cut, with the replica's factors above."""
 
     def __init__(
-        self, folder: Path, version: Adapter, cut: int, device_rank: int, server_rank: int, rate: float
+        self, folder: Path, version: Adapter, cut: int, rank: int, rate: float, replica: ReferenceReplica
     ) -> None:
         model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
         keys = list(product(range(model.config.num_hidden_layers), PROJECTIONS))
-        ranks = {module_name(*key): device_rank if key[0] < cut else server_rank for key in keys}
+        ranks = {module_name(*key): rank if key[0] < cut else len(version[key].a_RI) for key in keys}
         self.model = get_peft_model(
             model, LoraConfig(target_modules=list(ranks), rank_pattern=ranks, alpha_pattern=ranks)
         )
-        self._modules = {key: model.get_submodule(module_name(*key)) for key in keys}
-        with torch.no_grad():
-            for key, module in self._modules.items():
-                rank, (a_RI, b_RO) = ranks[module_name(*key)], map(torch.tensor, version[key])
-                module.base_layer.weight += b_RO[rank:].T @ a_RI[rank:]
-                module.lora_A["default"].weight.copy_(a_RI[:rank])
-                module.lora_B["default"].weight.copy_(b_RO[:rank].T)
-        self._start = self._products()
+        self._own, self._replica = {}, replica
+        for key in keys:
+            module = model.get_submodule(module_name(*key))
+            a, b = module.lora_A["default"], module.lora_B["default"]
+            if key[0] >= cut:
+                a.weight, b.weight = replica.factors[key]
+                continue
+            a_RI, b_RO = map(torch.tensor, version[key])
+            module.base_layer.weight.data += b_RO[rank:].T @ a_RI[rank:]
+            a.weight.data, b.weight.data = a_RI[:rank].clone(), b_RO[:rank].T.clone()
+            self._own[key] = a.weight, b.weight
+        self._start = dense(self._own)
         self._rates = (rate * min(optimizer.FULL_STEPS / step, 1) ** 0.5 for step in count(1))
         self._squares = defaultdict(list)
 
     def step(self, examples: Examples) -> float:
-        loss = self.model(**padded(examples)).loss
-        loss.backward()
+        """Steps its own layers, and adds to the replica's gradient."""
+        loss, answers = self.model(**padded(examples)).loss, sum(answer for _, answer in examples)
+        (loss * answers).backward()
+        self._replica.examples += len(examples)
         rate = next(self._rates)
-        for key, module in self._modules.items():
-            a, b = module.lora_A["default"].weight, module.lora_B["default"].weight
-            for name, factor, gradient in ("a", a.data, a.grad), ("b", b.data.T, b.grad.T):
-                gradient = gradient / (self._mean_square((key, name), gradient, 1).sqrt() + optimizer.EPSILON)
-                factor -= rate * gradient / (self._mean_square((key, name), gradient, 0) + optimizer.FLOOR).sqrt()
-        self.model.zero_grad()
+        for key, (a, b) in self._own.items():
+            for name, factor, gradient in ("a", a.data, a.grad / answers), ("b", b.data.T, b.grad.T / answers):
+                rows = mean_square(self._squares[key, name, 1], gradient, 1, optimizer.DECAY)
+                gradient = gradient / (rows.sqrt() + optimizer.EPSILON)
+                columns = mean_square(self._squares[key, name, 0], gradient, 0, optimizer.DECAY)
+                factor -= rate * gradient / (columns + optimizer.FLOOR).sqrt()
+            a.grad = b.grad = None
         return loss.item()
 
-    def _mean_square(self, factor: object, gradient: torch.Tensor, axis: int) -> torch.Tensor:
-        """Along that axis, and over the steps so far."""
-        history = self._squares[factor, axis]
-        history.append(gradient.square().mean(axis, keepdim=True))
-        weights = [optimizer.DECAY**age for age in reversed(range(len(history)))]
-        return sum(weight * square for weight, square in zip(weights, history, strict=True)) / sum(weights)
-
     def change(self) -> Products:
-        return {key: trained - self._start[key] for key, trained in self._products().items()}
-
-    def _products(self) -> Products:
-        return {
-            key: module.get_delta_weight("default").detach().double().numpy() for key, module in self._modules.items()
-        }
+        return {key: trained - self._start[key] for key, trained in dense(self._own).items()}

@@ -57,7 +57,7 @@ class Rig:
 
     async def store_server_half(self) -> str:
         """One for any number of legs. It is labelled as a leg to come, so that no sweep takes it."""
-        half = made_up_half(range(1, CONFIG.layers), 2 * self.cluster.recipe.server_rank, Codec.INT8, 0.01)
+        half = made_up_half(range(1, CONFIG.layers), 2 * self.cluster.recipe.version_rank, Codec.INT8, 0.01)
         return await self.store.blobs.put(str(Label(HALF, 10**15)), half)
 
     async def trained_leg(self, device: str, server_half: str, cycle_s: float = 1.0) -> pb.HandInRequest:
@@ -65,14 +65,16 @@ class Rig:
         state, plan = self.ledger.state, records.Plan(1, 4, 8, 768, Codec.INT8.value, "by hand")
         position = state.devices[device].position
         seating = records.Seating(
-            device, state.round.number, "c1", position, 0, plan, "nobody", 0, 0.0, cycle_s, 0.0, 15.0, "rig",
-            state.sequence,
+            device, state.round.number, "c1", position, 0, plan, "nobody", 0, 0.0, cycle_s, cycle_s, 15.0, "rig",
+            state.sequence, rate=0.004,
         )  # fmt: skip
         leg = await self.ledger.propose(seating)
-        work = {"steps": 1, "examples": 8, "tokens": 200, "answer_tokens": 32, "seconds": 0.1}
-        receipt = Seal(self.authority.seal_key).sign(
-            pb.Receipt(leg=leg.number, device=device, server_half=server_half, **work)
+        steps, lineage = [records.LegSteps(leg.number, device, 8, [0])], leg.version.lineage
+        await self.ledger.propose(
+            records.ReplicaUpdate("nobody", leg.number, 1, 1, "c1", lineage, server_half, Codec.INT8.value, steps, b"")
         )
+        work = {"steps": 1, "examples": 8, "tokens": 200, "answer_tokens": 32, "seconds": 0.1}
+        receipt = Seal(self.authority.seal_key).sign(pb.Receipt(leg=leg.number, device=device, **work))
         return pb.HandInRequest(receipt=receipt, steps=1, factors=made_up_half(range(1), 8, Codec.INT8, 0.01))
 
     async def until(self, condition: Callable[[], object], timeout_s: float = 300) -> None:

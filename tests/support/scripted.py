@@ -16,7 +16,7 @@ from fleettune.wire import fingerprint
 
 PLAN = r.Plan(cut=1, rank=4, batch=8, max_positions=512, codec=2, why="it fits")
 TOKENS_EACH = 50
-LEVELLED_OFF = 0.5
+MOMENTUM = 0.5
 START = 1_800_000_000.0
 
 
@@ -32,6 +32,7 @@ class Script:
         self.faults: dict[int, list[dict]] = defaultdict(list)
         self.rng = np.random.default_rng(0)
         self._merged: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(64))  # each blob's probe
+        self._velocity: dict[tuple[str, int], np.ndarray] = defaultdict(lambda: np.zeros(64))
         self.propose(r.Enroll(list(devices)))
 
     def propose(self, record: r.AnyRecord) -> list:
@@ -64,7 +65,7 @@ class Script:
     def seat(self, device: str, cluster: str, server: str = "split0") -> Leg:
         state, night = self.state, self.state.round.number
         position = state.devices[device].position
-        seating = r.Seating(device, night, cluster, position, 0, PLAN, server, 1, 0.1, 5, 1, 9, "k", 1 << 60)
+        seating = r.Seating(device, night, cluster, position, 0, PLAN, server, 1, 0.1, 5, 5, 9, "k", 1 << 60)
         if getattr(self.propose(seating)[0], "why", None) == BEHIND.why:
             self.propose(r.Republish(cluster, state.clusters[cluster].head.number))
             self.propose(seating)
@@ -75,12 +76,24 @@ class Script:
     def train(self, leg: Leg, examples: int, loss: float = 1.0, step_ms: float = 20.0) -> r.Update:
         seating, steps, seconds = leg.seating, -(-examples // PLAN.batch), self.now - leg.seated_at
         ended = {"leg": leg.number, "version": leg.version.number, "steps": steps}
+        stamps = [[leg.number, step] for step in range(steps)]
         applied = [[leg.number, leg.version.number, 0, steps]]
-        self.note(seating.device, "trained", **ended, seconds=seconds, applied=applied, step_ms=[step_ms] * steps)
+        self.note(
+            seating.device,
+            "trained",
+            **ended,
+            seconds=seconds,
+            applied=applied,
+            replica_steps=stamps,
+            step_ms=[step_ms] * steps,
+        )
         self.server_log.append({**ended, "device": seating.device, "outcome": "closed"})
         work = r.Work(steps, examples, examples * TOKENS_EACH, examples * 5, seconds)
-        probe = self.rng.standard_normal(64, np.float32).tobytes()
-        return r.Update(leg.number, "device-half", "server-half", work, loss, probe)
+        shared, own = (self.rng.standard_normal(64, np.float32).tobytes() for _ in range(2))
+        stored = [r.LegSteps(leg.number, seating.device, examples, list(range(steps)))]
+        where = seating.server, 1, self.state.sequence, leg.number, seating.cluster, leg.version.lineage
+        self.propose(r.ReplicaUpdate(*where, "server-half", 2, stored, shared))
+        return r.Update(leg.number, "device-half", work, loss, own)
 
     def hand_in(self, leg: Leg, record: r.Update, refusal: r.Refusal | None = None, ms: float = 12.0) -> Answer:
         seating, name = leg.seating, leg.update_id
@@ -103,17 +116,18 @@ class Script:
         cluster = self.state.clusters[name]
         if not (waiting := self.state.mergeable(cluster)):
             return
-        weights = {saved.leg.number: 1 / len(waiting) for saved in waiting}
+        weights = {saved.number: 1 / len(waiting) for saved in waiting}
         total = np.mean([np.frombuffer(saved.update.probe, "<f4") for saved in waiting], axis=0, dtype=np.float64)
-        excess = LEVELLED_OFF * total
-        target = self._merged[cluster.head.weights] + total - excess
+        velocity = self._velocity[name, cluster.head.lineage]
+        velocity[:] = MOMENTUM * velocity + total
+        target = self._merged[cluster.head.weights] + total + MOMENTUM * velocity
         version, residual = (1 - dropped) * target, dropped * target
         blob = f"version.{self.state.number}"
         self._merged[blob] = version
-        probes = (probe.tolist() for probe in (total, excess, residual, version))
-        sums = r.Arithmetic(*probes, 1e-5, 1e-5)
+        probes = (probe.tolist() for probe in (velocity, residual, version))
+        sums = r.Arithmetic(total.tolist(), MOMENTUM, *probes, 1e-5, 1e-5)
         parent = cluster.head.generation
-        self.propose(r.Publish(name, cluster.term, parent, blob, 32, weights, self.now, sums, dropped))
+        self.propose(r.Publish(name, cluster.term, parent, blob, 32, weights, sums, dropped))
 
     def fault(self, role: str, action: str, node: str, for_s: float | None = 5) -> None:
         fault = {"t": self.now, "role": role, "action": action, "nodes": [node], "for_s": for_s}

@@ -5,7 +5,7 @@ from fleettune.store.ledger import rules
 from fleettune.store.ledger.state import Leg, State
 
 PLAN = r.Plan(1, 4, 8, 768, 2, "")
-ARITHMETIC = r.Arithmetic([], [], [], [], 0, 0)
+ARITHMETIC = r.Arithmetic([], 0, [], [], [], 0, 0)
 
 
 class Script:
@@ -26,9 +26,9 @@ class Script:
         self.write(r.Sighting(device, 1, "scanner", total, cluster), at)
 
     def seat(
-        self, device: str, cluster: str = "c1", at: float = 0.0, at_least_s: float = 1.0, duty: float = 0.5, **more
+        self, device: str, cluster: str = "c1", at: float = 0.0, leg_s: float = 10.0, duty: float = 0.5, **more
     ) -> Leg:
-        """In a cycle of 10 s, on server s0."""
+        """In cycles of 10 s."""
         position = self.state.devices[device].position
         seating = r.Seating(
             device,
@@ -37,11 +37,11 @@ class Script:
             position,
             0,
             PLAN,
-            "s0",
+            more.pop("server", "s0"),
             1,
             duty,
             10,
-            at_least_s,
+            leg_s,
             15,
             "k",
             self.state.sequence,
@@ -51,12 +51,24 @@ class Script:
         assert isinstance(leg, Leg)
         return leg
 
-    def hand_in(self, leg: Leg, at: float, examples: int = 8) -> None:
-        keys = f"half.{leg.number}.device", f"half.{leg.number}.server"
-        self.write(r.Update(leg.number, *keys, r.Work(10, examples, 100, 10, 1.0), 1.0, b""), at)
+    def replica_update(self, *legs: Leg, examples: int = 8) -> r.ReplicaUpdate:
+        """One step of each leg, on the first one's server."""
+        seating, index = legs[0].seating, self.state.sequence
+        steps = [r.LegSteps(leg.number, leg.seating.device, examples, [index]) for leg in legs]
+        key, lineage = f"replica-{seating.round}-1.{index}.x", legs[0].version.lineage
+        return r.ReplicaUpdate(seating.server, 1, index, 7, seating.cluster, lineage, key, 2, steps, b"")
 
-    def publish(self, name: str, through: float, at: float) -> None:
+    def update(self, leg: Leg, examples: int = 8) -> r.Update:
+        return r.Update(leg.number, f"half.{leg.number}.x", r.Work(1, examples, 100, 10, 1.0), 1.0, b"")
+
+    def hand_in(self, leg: Leg, at: float, examples: int = 8) -> None:
+        """Stores its steps first, if it is still live."""
+        if leg.number in self.state.legs:
+            self.write(self.replica_update(leg, examples=examples), at)
+        self.write(self.update(leg, examples), at)
+
+    def publish(self, name: str, at: float) -> None:
         cluster = self.state.clusters[name]
         parent, updates = cluster.head.generation, dict.fromkeys(cluster.pending, 1.0)
         weights = f"version-{name}.{parent + 1}.weights"
-        self.write(r.Publish(name, cluster.term, parent, weights, 32, updates, through, ARITHMETIC, 0.0), at)
+        self.write(r.Publish(name, cluster.term, parent, weights, 32, updates, ARITHMETIC, 0.0), at)
