@@ -48,6 +48,12 @@ def test_a_round_that_outgrows_the_quota_is_trimmed_while_it_runs():
     assert compaction.plan_trim(kept, [], extent, rounds=14).through == 500
 
 
+def test_a_few_large_records_are_worth_a_snapshot_unless_it_is_larger_still():
+    state, extent = State(sequence=20_000), Extent(1, 20_000, 40 << 20, 16 << 30)
+    assert compaction.is_snapshot_due(state, [snapshot(1, 1)], extent)
+    assert not compaction.is_snapshot_due(state, [snapshot(1, 1)._replace(size=50 << 20)], extent)
+
+
 @given(st.lists(st.tuples(st.integers(1, 99), st.integers(0, 1)), min_size=1), st.integers(0, 3), st.integers(1, 3000))
 def test_no_trim_leaves_a_reader_without_a_start(steps, rounds, quota):
     kept = [snapshot(0, 0)]

@@ -164,9 +164,9 @@ class Replica:
             await self._worker.compute(self._half.step, self._rate())
             for each in self._summed:
                 ticket = each.slot.ticket
-                so_far = self.unstored.get(each.slot) or LegSteps(ticket.leg, ticket.device, 0, [])
+                so_far = self.unstored.get(each.slot) or LegSteps(ticket.leg, ticket.device, 0, ())
                 examples = so_far.examples + len(each.layout.lengths)
-                self.unstored[each.slot] = LegSteps(ticket.leg, ticket.device, examples, [*so_far.steps, each.step])
+                self.unstored[each.slot] = LegSteps(ticket.leg, ticket.device, examples, (*so_far.steps, each.step))
             self._summed.clear()
 
     async def _adopt(self) -> None:

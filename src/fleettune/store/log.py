@@ -7,7 +7,6 @@ new entries from the leader's echo, which is quick but may drop some, and reads 
 import asyncio
 import json
 import logging
-import math
 import secrets
 from collections import deque
 from collections.abc import AsyncGenerator
@@ -47,9 +46,9 @@ class Extent(NamedTuple):
     quota_bytes: int
 
     @property
-    def capacity(self) -> float:
-        """How many entries of the present mean size the quota holds."""
-        return self.quota_bytes * (self.last - self.first + 1) / self.bytes if self.bytes else math.inf
+    def entry_bytes(self) -> float:
+        """The mean."""
+        return self.bytes / (self.last - self.first + 1) if self.bytes else 1.0
 
 
 @dataclass(eq=False)

@@ -11,8 +11,8 @@ from fleettune.store.log import Extent
 
 log = logging.getLogger(__name__)
 
-SNAPSHOT_EVERY = 100_000
-"""Records, which a starting server replays in a second or two."""
+TAIL_RECORDS, TAIL_BYTES = 100_000, 32 << 20
+"""A starting server replays this much of the log in a few seconds."""
 MOST_OF_QUOTA = 0.7
 """Of the log's. The rest is for what is written before the next snapshot, or while no aggregator runs."""
 
@@ -26,8 +26,9 @@ class Trim(NamedTuple):
 
 def is_snapshot_due(state: State, kept: list[Snapshot], extent: Extent) -> bool:
     """A snapshot's size grows with the fleet, so in a large one they come less often."""
-    every = min(max(SNAPSHOT_EVERY, 2 * len(state.devices)), extent.capacity / 8)
-    return state.sequence - (kept[-1].sequence if kept else 0) >= every
+    sequence, size = (kept[-1].sequence, kept[-1].size) if kept else (0, 0)
+    tail, most_bytes = state.sequence - sequence, min(max(TAIL_BYTES, size), extent.quota_bytes / 8)
+    return tail >= max(TAIL_RECORDS, len(state.devices)) or tail * extent.entry_bytes >= most_bytes
 
 
 def plan_trim(kept: list[Snapshot], unfinished: list[Snapshot], extent: Extent, rounds: int | None) -> Trim:
@@ -41,7 +42,7 @@ def plan_trim(kept: list[Snapshot], unfinished: list[Snapshot], extent: Extent, 
     newest, through = kept[-1], extent.first - 1
     if rounds is not None:
         through = max([through, *(each.sequence for each in kept[:-1] if each.round <= newest.round - rounds)])
-    if (needed := extent.last - MOST_OF_QUOTA * extent.capacity) > through:
+    if (needed := extent.last - MOST_OF_QUOTA * extent.quota_bytes / extent.entry_bytes) > through:
         through = min((each.sequence for each in kept if each.sequence >= needed), default=newest.sequence)
     last_of_each_round = {(each.rules, each.round): each for each in kept}.values()
     usable = [each for each in kept if each.sequence >= through]

@@ -8,7 +8,7 @@ from fleettune.store.ledger.versioning import RULES, OtherRules, version_of, wit
 from fleettune.wire.refusals import Reason
 
 
-class Record(msgspec.Struct, tag=True, frozen=True, array_like=True):
+class Record(msgspec.Struct, tag=True, frozen=True, array_like=True, gc=False):
     """Stored by position: add new fields only at the end, with defaults."""
 
 
@@ -67,7 +67,7 @@ class CloseRound(Record, frozen=True):
     why: str
 
 
-class LineCounts(msgspec.Struct, frozen=True, array_like=True):
+class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a device made of its new lines in a round. `fleet.proto` says what each counts."""
 
     usable: int = 0
@@ -109,7 +109,7 @@ class Regroup(Record, frozen=True):
     why: str
 
 
-class Plan(msgspec.Struct, frozen=True, array_like=True):
+class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cut: int
     rank: int
     batch: int
@@ -150,7 +150,7 @@ class Seating(Record, frozen=True):
     """Beside the fleet's usual device."""
 
 
-class Work(msgspec.Struct, frozen=True, array_like=True):
+class Work(msgspec.Struct, frozen=True, array_like=True, gc=False):
     steps: int
     examples: int
     tokens: int
@@ -170,11 +170,11 @@ class Update(Record, frozen=True):
     bookmark: bytes = b""
 
 
-class LegSteps(msgspec.Struct, frozen=True, array_like=True):
+class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     leg: int
     device: str
     examples: int
-    steps: list[int]
+    steps: tuple[int, ...]
     """The replica's steps that its gradients were added to."""
 
 

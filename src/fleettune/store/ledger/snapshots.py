@@ -1,6 +1,5 @@
 """Copies of the ledger's state, kept as blobs. A reader starts from one, and the log is trimmed behind them."""
 
-import gc
 import logging
 import secrets
 from collections.abc import Callable, Iterable
@@ -88,11 +87,7 @@ async def starting_state(store: Store, prefer: Preference = newest_first) -> Sta
 
 
 def decode(data: bytes) -> State:
-    gc.disable()  # it would walk the growing state again and again, which triples the time
-    try:
-        return msgspec.msgpack.decode(data, type=State)
-    finally:
-        gc.enable()
+    return msgspec.msgpack.decode(data, type=State)
 
 
 async def _rules_of_first_record(store: Store) -> int:

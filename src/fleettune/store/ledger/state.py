@@ -1,4 +1,8 @@
-"""What the ledger adds up to. Only `rules.apply` changes it."""
+"""What the ledger adds up to. Only `rules.apply` changes it.
+
+What there is one of for each device or leg, here and in the records, is hidden from the garbage collector. None is in a
+cycle, and walking them took most of a reader's time.
+"""
 
 from msgspec import Struct, field
 
@@ -51,7 +55,7 @@ class Round(Struct):
         return self.ends_at - min(self.window_s / 20, 60)
 
 
-class Version(Struct, frozen=True):
+class Version(Struct, frozen=True, gc=False):
     number: int
     generation: int
     """Counts changes of the weights. A version that is only renumbered keeps it."""
@@ -62,7 +66,7 @@ class Version(Struct, frozen=True):
     """Inherited from version to version. It rises when work in flight can no longer be trusted: see `lineage.py`."""
 
 
-class Leg(Struct):
+class Leg(Struct, gc=False):
     number: int
     seating: Seating
     version: Version
@@ -77,7 +81,7 @@ class Leg(Struct):
         return f"u{self.number}"
 
 
-class SavedLeg(Struct, frozen=True, tag=True):
+class SavedLeg(Struct, frozen=True, tag=True, gc=False):
     leg: Leg
     update: Update
     round: int
@@ -92,7 +96,7 @@ class SavedLeg(Struct, frozen=True, tag=True):
         return [self.leg.seating.device]
 
 
-class SavedReplica(Struct, frozen=True, tag=True):
+class SavedReplica(Struct, frozen=True, tag=True, gc=False):
     number: int
     update: ReplicaUpdate
     round: int
@@ -107,7 +111,7 @@ Saved = SavedLeg | SavedReplica
 """An update that is in no version yet."""
 
 
-class Answer(Struct, frozen=True, array_like=True):
+class Answer(Struct, frozen=True, array_like=True, gc=False):
     """What became of an update. Without a reason it was acknowledged."""
 
     round: int
@@ -169,7 +173,7 @@ class Cluster(Struct):
         return bool(self.reviews) and self.reviews[-1].outcome in ("held", "unmeasured")
 
 
-class Device(Struct):
+class Device(Struct, gc=False):
     revoked: bool = False
     position: int = 0
     """How many of its examples have ever been acknowledged."""

@@ -1,0 +1,132 @@
+"""The records of a night of Kestrel's, with no training behind them. Each has the size of a real one."""
+
+import math
+import os
+from collections.abc import Iterator, Sequence
+from itertools import count
+
+from fleettune.model.probe import SIZE
+from fleettune.store.ledger import records as r
+from fleettune.store.ledger.state import Leg, State
+
+CLUSTERS = ("c1", "c2", "c3")
+SERVERS, LEGS_A_SERVER = 128, 55
+LEGS_A_DEVICE, EXAMPLES_A_LEG = 4, 750
+CYCLES_A_LEG = 70
+"""Of 1.5 s, which makes a night of 40,000 devices 40 minutes long."""
+
+_PLAN = r.Plan(1, 4, 8, 768, 2, "cut 1 at rank 4: one layer is all that fits in its memory, and it finishes in time")
+_WORK = r.Work(94, EXAMPLES_A_LEG, 36_000, 6_000, 105.0)
+_ARITHMETIC = r.Arithmetic([math.pi] * SIZE, 0.5, *[[math.pi] * SIZE] * 3, 1e-3, 1e-3)
+_PROBE, _HASH = bytes(4 * SIZE), "f" * 64
+_indices = count(1)
+
+Batches = Iterator[list[r.AnyRecord]]
+"""The state must include each before the next is asked for. The records of one may land in any order."""
+
+
+def device_names(devices: int) -> list[str]:
+    return [f"depot-{number:016x}" for number in range(devices)]
+
+
+def enrolment(names: Sequence[str]) -> Batches:
+    """A token for each device, which is the costliest way."""
+    for first in range(0, len(names), 5000):
+        tokens = {name: os.urandom(32).hex() for name in names[first : first + 5000]}
+        yield [r.Invite(token, name, False, 1, 3600) for name, token in tokens.items()]
+        yield [r.Join(token, name, token) for name, token in tokens.items()]
+    yield [r.Regroup(0, {}, [r.Founding(os.urandom(1024), None) for _ in CLUSTERS], [], "made up")]
+
+
+def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) -> Batches:
+    """With fewer cycles there are fewer replicas' updates and versions, and the state at the end is the same size."""
+    number, at_once = state.round.number + 1, SERVERS * LEGS_A_SERVER
+    yield [r.OpenRound(number, 4 * 3600)]
+    waves = [range(first, min(first + at_once, len(names))) for first in range(0, len(names), at_once)]
+    for wave in waves:
+        yield [_report(state, names[index], _cluster_of(index)) for index in wave]
+    for wave in waves * LEGS_A_DEVICE:
+        yield [_seating(state, names[index], index) for index in wave]
+        legs = [state.legs[state.devices[names[index]].leg] for index in wave]
+        yield from _training(state, legs, cycles_a_leg)
+        yield [_update(leg) for leg in legs]
+        yield _versions(state)
+    yield [r.CloseRound(number, "every device is done")]
+
+
+def _cluster_of(index: int) -> str:
+    return CLUSTERS[index % SERVERS % len(CLUSTERS)]
+
+
+def _report(state: State, name: str, cluster: str) -> r.Sighting:
+    total = state.devices[name].position + LEGS_A_DEVICE * EXAMPLES_A_LEG
+    return r.Sighting(
+        device=name, round=state.round.number, kind="scanner", total=total, fingerprint=b"", cluster=cluster
+    )
+
+
+def _seating(state: State, name: str, index: int) -> r.Seating:
+    return r.Seating(
+        device=name,
+        round=state.round.number,
+        cluster=_cluster_of(index),
+        position=state.devices[name].position,
+        floor=0,
+        plan=_PLAN,
+        server=f"machine-{index % SERVERS}-split-1",
+        server_boot=2**62 + index % SERVERS,
+        duty=0.02,
+        cycle_s=1.5,
+        leg_s=105.0,
+        patience_s=15.0,
+        coordinator="machine-1-coordinator-1",
+        seen=state.sequence,
+    )
+
+
+def _training(state: State, legs: list[Leg], cycles: int) -> Batches:
+    by_server: dict[str, list[Leg]] = {}
+    for leg in legs:
+        by_server.setdefault(leg.seating.server, []).append(leg)
+    for cycle in range(cycles):
+        steps, examples = (total * (cycle + 1) // cycles - total * cycle // cycles for total in (94, EXAMPLES_A_LEG))
+        yield [_replica_update(state, each, tuple(range(1000, 1000 + steps)), examples) for each in by_server.values()]
+        yield _versions(state)
+
+
+def _replica_update(state: State, legs: list[Leg], steps: tuple[int, ...], examples: int) -> r.ReplicaUpdate:
+    seating, index = legs[0].seating, next(_indices)
+    return r.ReplicaUpdate(
+        server=seating.server,
+        server_boot=seating.server_boot,
+        index=index,
+        replica=seating.server_boot,
+        cluster=seating.cluster,
+        lineage=state.clusters[seating.cluster].head.lineage,
+        factors=f"replica.{index}.{_HASH}",
+        codec=2,
+        legs=[r.LegSteps(leg.number, leg.seating.device, examples, steps) for leg in legs],
+        probe=_PROBE,
+    )
+
+
+def _update(leg: Leg) -> r.Update:
+    """A device that has a new file each day soon has a bookmark of the largest size."""
+    return r.Update(leg.number, f"half.{leg.number}.{_HASH}", _WORK, 1.0, _PROBE, bookmark=os.urandom(241))
+
+
+def _versions(state: State) -> list[r.AnyRecord]:
+    return [
+        r.Publish(
+            cluster=name,
+            term=cluster.term,
+            parent=cluster.head.generation,
+            weights=f"version-{name}.{cluster.head.generation + 1}.{_HASH}",
+            rank=32,
+            updates=dict.fromkeys(cluster.pending, 0.01),
+            arithmetic=_ARITHMETIC,
+            dropped=0.01,
+        )
+        for name, cluster in state.clusters.items()
+        if cluster.pending
+    ]
