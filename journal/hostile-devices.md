@@ -78,3 +78,11 @@ again in 4 s, as for any other waste. The test is unchanged, and passed 18 times
 
 The fuzzer passed 12 times of 12 with a core or more each. With half a core for all its seven processes, 3 runs of 12 failed: a leg under attack
 lost its seat, as any leg does that far outlasts its ticket. I changed neither the test nor that limit.
+
+Later I looked again. On f504c53, 12 runs of 12 passed with a quarter to a half of a core, and with a ninth of one the fourth round of legs failed
+with `no_seat`. The fuzzer sends 750 bad messages in the middle of a one-step leg. That took 20 to 35 s on half a core, and the server ended every leg at its
+length plus four times its patience, 62 s, however busily its device was calling and though 92 of 96 slots were free. An honest device on a starved
+server would have lost its work in the same way, and retried into the same limit.
+
+The limit protects two things, and now each has its own rule. A leg past it may begin no step but its first, which protects the arithmetic. It keeps
+its slot unless the server is half full, which protects the room. A longer limit would only have moved the failure to a slower machine. The test is unchanged.

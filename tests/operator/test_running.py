@@ -84,6 +84,7 @@ def test_a_restart_stops_nothing_if_a_server_could_not_start_on_the_changed_file
         for role, old, new, complaint in (
             ((), "version_rank = 32", "version_rank = 64", "version_rank is 64 and the cluster's is 32"),
             ((), "token_limit = 192", 'model = "missing"', "missing"),
+            ((), "# budget_mb =", "budget_mb = 1", "holds no slot"),
             ((), 'keys = "keys"', 'keys = "elsewhere"', "has no keys"),
             (("store-1",), "store = 3", "store = 6", "old order and number"),
             (("split",), f"port = {port}", f"port = {taken.getsockname()[1] - 60}", "cannot listen"),

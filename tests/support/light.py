@@ -243,7 +243,10 @@ class Leg:
         await self.ask(calls.OPEN, self.opening)
         for _ in range(steps):
             await self.step(hidden, gradient)
-        return (await self.ask(calls.CLOSE, pb.CloseRequest(stamp=self.stamp))).receipt
+        reply = await self.ask(calls.CLOSE, pb.CloseRequest(stamp=self.stamp))
+        if reply.hang_up:
+            self.device.hang_up("split")
+        return reply.receipt
 
     async def hand_in(self, request: pb.HandInRequest) -> pb.HandInReply:
         return await self.device.insist(self.aggregators, calls.HAND_IN, request)

@@ -98,6 +98,8 @@ class Leg:
         started = time.monotonic()
         reply = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp), STORE_PATIENCE_S + 3 * self.ticket.cycle_s)
         self._round_trip_s = time.monotonic() - started - reply.server_s
+        if reply.hang_up:
+            self._link.hang_up(calls.CLOSE.role)
         factors = pack(half.change(), update_codec(self._codec))
         return pb.HandInRequest(receipt=reply.receipt, steps=len(self.losses), factors=factors, loss=fmean(self.losses))
 

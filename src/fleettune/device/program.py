@@ -196,6 +196,7 @@ class Device:
                 self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
             self._record_steps(leg)
             self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
+            self._link.hang_up("split")
             self._servers.back_off(self._failed_legs)
             self._failed_legs, self._failed_server = self._failed_legs + 1, ticket.server
             return

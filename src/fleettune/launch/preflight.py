@@ -7,6 +7,7 @@ from fleettune.errors import UserError
 from fleettune.launch.cluster import Cluster, Server
 from fleettune.launch.keys import lacking_keys
 from fleettune.launch.serve import Wiring, context_of, store_node_of
+from fleettune.split.server import pool_for
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
 from fleettune.store.ledger.replica import Ledger
@@ -35,6 +36,8 @@ async def _check_against_ledger(cluster: Cluster, servers: Sequence[Server]) -> 
         raise UserError(f"The store does not answer at {nodes}: mend the store, or its addresses.") from None
     try:
         contexts = [context_of(cluster, server, server.port, store) for server in servers]
+        if any(server.role == "split" for server in servers):
+            pool_for(contexts[0], cluster.split)
         terms = await asyncio.to_thread(lambda: contexts[0].terms)
         async with Ledger.following(store) as ledger:
             check_terms(terms, ledger.state.terms or terms)

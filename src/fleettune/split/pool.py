@@ -110,6 +110,7 @@ class SlotPool:
             log.info("a leg ended", extra=facts | {"outcome": outcome})
 
     def tidy(self, now: float, ledger_time: float) -> None:
-        for slot in [slot for slot in self.slots.values() if slot.is_abandoned(now)]:
+        is_half_full = 2 * len(self.slots) > self.capacity or 2 * self.used_bytes > self.budget_bytes
+        for slot in [slot for slot in self.slots.values() if slot.is_abandoned(now, is_wanted=is_half_full)]:
             self.release(slot, "abandoned")
         self.ended = {device: ended for device, ended in self.ended.items() if ended.forget_at > ledger_time}

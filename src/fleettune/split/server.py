@@ -6,7 +6,7 @@ It keeps nothing durable and never logs a tensor. If it dies, its legs are void 
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import asynccontextmanager
 from typing import Any, NoReturn, TypeVar
 
@@ -17,6 +17,7 @@ from fleettune.model.codec import Codec, decode, encoded_size
 from fleettune.model.footprint import server_flops
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.server_half import is_possible_gradient, longest_row
+from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
 from fleettune.split.group import ReplicaGroup
 from fleettune.split.pool import GroupKey, SlotPool, group_of
 from fleettune.split.replica import Replica
@@ -40,8 +41,6 @@ T = TypeVar("T")
 DRAIN_S = 300
 HAND_IN_S = 2.0
 """How long a device is given to hand in. Then its leg counts as load again, so slow aggregators slow the fleet."""
-SPARE_CONNECTIONS = 256
-"""For devices whose leg has ended, and which have not hung up yet."""
 
 
 async def run(context: Context, settings: Settings) -> None:
@@ -58,7 +57,7 @@ async def run(context: Context, settings: Settings) -> None:
         await asyncio.sleep(0.05)
     check_terms(terms, agreed[0])
     largest = encoded_size((server.max_positions, context.base.config.width), Codec.EXACT) + 1024
-    limits = Limits(largest, read_s=600, connections=4 * server.pool.capacity + SPARE_CONNECTIONS, idle_s=10)
+    limits = Limits(largest, read_s=600, connections=server.pool.capacity + SPARE_CONNECTIONS, idle_s=IDLE_S)
     handlers: Handlers = {
         calls.OPEN: server.open,
         calls.FORWARD: server.forward,
@@ -74,6 +73,13 @@ async def run(context: Context, settings: Settings) -> None:
         await server.drain()
 
 
+def pool_for(context: Context, settings: Settings, on_release: Callable[[Slot], None] = lambda slot: None) -> SlotPool:
+    positions = max_positions(context.recipe.batch, context.token_limit)
+    if (pool := SlotPool(context.base.config, context.recipe, settings, positions, on_release)).capacity < 1:
+        raise UserError(f"A budget of {settings.budget_mb} MB holds no slot for this model: raise split.budget_mb.")
+    return pool
+
+
 class SplitServer:
     def __init__(self, context: Context, settings: Settings, coordinators: Roster, longest_head_row: float) -> None:
         self._context = context
@@ -81,7 +87,7 @@ class SplitServer:
         self._coordinators = coordinators
         self._longest_head_row = longest_head_row
         self.max_positions = max_positions(context.recipe.batch, context.token_limit)
-        self.pool = SlotPool(self._config, context.recipe, settings, self.max_positions, self._forget)
+        self.pool = pool_for(context, settings, self._forget)
         self._worker = Worker(lambda: len(self.pool.slots))
         self._versions = VersionCache(context)
         self._writer = UpdateWriter(context, self._worker, coordinators)
@@ -90,9 +96,8 @@ class SplitServer:
         self._replicas: dict[Slot, Replica] = {}
         """Where each slot's latest batch went forward."""
         self._stopped_at: dict[int, float] = {}
+        self._idle = IdleConnections()
         self._flops = 0.0
-        if self.pool.capacity < 1:
-            raise UserError(f"A budget of {settings.budget_mb} MB holds no slot for this model: raise split.budget_mb.")
 
     @asynccontextmanager
     async def admit(self, device: str, call: calls.Call) -> AsyncIterator[None]:
@@ -110,6 +115,7 @@ class SplitServer:
         if now > ticket.expires_at:
             raise Refused(Reason.EXPIRED, "this ticket has expired")
         slot = self.pool.admit(ticket)
+        self._idle.resume(device)
 
         def accept() -> Coroutine[Any, Any, pb.OpenReply]:
             if slot.begun:
@@ -141,7 +147,7 @@ class SplitServer:
         if ended and ended.receipt and ended.leg == request.stamp.leg:
             if pb.Receipt.FromString(ended.receipt.body).steps != request.stamp.step:
                 raise Refused(Reason.STALE_STAMP, "this leg closed at another step")
-            return pb.CloseReply(receipt=ended.receipt)
+            return pb.CloseReply(receipt=ended.receipt, hang_up=True)
         slot = self._begun_slot_of(device)
 
         def accept() -> Coroutine[Any, Any, pb.CloseReply]:
@@ -241,7 +247,8 @@ class SplitServer:
         self._stopped_at[slot.ticket.leg] = time.monotonic()
         receipt = self._context.seal.sign(slot.receipt)
         self.pool.release(slot, "closed", receipt)
-        return pb.CloseReply(receipt=receipt, server_s=time.monotonic() - started)
+        hang_up = not self._idle.keep(slot.ticket.device, time.monotonic())
+        return pb.CloseReply(receipt=receipt, server_s=time.monotonic() - started, hang_up=hang_up)
 
     async def _ending_on_a_lie(self, slot: Slot, work: Awaitable[T]) -> T:
         try:

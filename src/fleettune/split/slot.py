@@ -65,16 +65,18 @@ class Slot:
     def is_overdue(self, now: float) -> bool:
         return now > self.opened_at + self.ticket.seconds + 1 + self.ticket.cycle_s
 
-    def is_abandoned(self, now: float) -> bool:
-        ticket = self.ticket
-        silent = now > self._heard_at + ticket.patience_s
-        return not self.working and (silent or now > self.opened_at + ticket.seconds + 4 * ticket.patience_s)
+    def is_abandoned(self, now: float, is_wanted: bool) -> bool:
+        """A device that is far over its time but still calls may finish, unless its slot is wanted for another."""
+        silent = now > self._heard_at + self.ticket.patience_s
+        return not self.working and (silent or (is_wanted and self._is_out_of_time(now)))
 
     def check_forward(self, request: pb.ForwardRequest, token_limit: int) -> Layout:
         ticket = self.ticket
         check_stamp(request.stamp, self.stamp)
         if self._in_flight and not self._was_late:
             raise Refused(Reason.STALE_STAMP, f"step {self.receipt.steps} has gone forward with other activations")
+        if (self.receipt.steps or self._was_late) and self._is_out_of_time(time.monotonic()):
+            raise Refused(Reason.OVER_TICKET, "this leg is far over its time, and may only close")
         if len(request.lengths) > min(ticket.batch, ticket.max_examples - self.receipt.examples):
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
         if not request.lengths or len(request.lengths) != len(request.answers):
@@ -127,6 +129,9 @@ class Slot:
         while self._stored_steps < self.receipt.steps:
             self._stored.clear()
             await self._stored.wait()
+
+    def _is_out_of_time(self, now: float) -> bool:
+        return now > self.opened_at + self.ticket.seconds + 4 * self.ticket.patience_s
 
     def _answered(self, asked: Message | None, before: asyncio.Task[Any] | None, reply: asyncio.Task[Any]) -> None:
         """A request that fails leaves the slot as it was. After a late gradient the same activations are new again."""

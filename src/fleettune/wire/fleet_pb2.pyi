@@ -945,7 +945,10 @@ class CloseReply(_message.Message):
 
     RECEIPT_FIELD_NUMBER: _builtins.int
     SERVER_S_FIELD_NUMBER: _builtins.int
+    HANG_UP_FIELD_NUMBER: _builtins.int
     server_s: _builtins.float
+    hang_up: _builtins.bool
+    """The server has no room for this device's idle connection."""
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
     def __init__(
@@ -953,10 +956,11 @@ class CloseReply(_message.Message):
         *,
         receipt: Global___Sealed | None = ...,
         server_s: _builtins.float = ...,
+        hang_up: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "server_s", b"server_s"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["hang_up", b"hang_up", "receipt", b"receipt", "server_s", b"server_s"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -19,8 +19,8 @@ class Link(Protocol):
     def call(self, address: str, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
         """The reply; or raises `Refused` or `TryAgain`."""
 
-    def hang_up(self) -> None:
-        """Closes every connection. The next call dials again."""
+    def hang_up(self, role: str | None = None) -> None:
+        """Closes the connection to that role, or else every one. The next call dials again."""
 
 
 class GrpcLink:
@@ -40,12 +40,13 @@ class GrpcLink:
             failure, trouble = Crowded if response.status == _RESOURCE_EXHAUSTED else TryAgain, response.details
         except (OSError, DecodeError) as error:
             failure, trouble = TryAgain, str(error)
-        self._close(call.role)
+        self.hang_up(call.role)
         raise failure(f"{call.role} at {address}: {trouble}")
 
-    def hang_up(self) -> None:
-        for role in list(self._connections):
-            self._close(role)
+    def hang_up(self, role: str | None = None) -> None:
+        for each in [role] if role else list(self._connections):
+            if connection := self._connections.pop(each, None):
+                connection.close()
 
     def _exchange(self, address: str, call: Call, message: bytes, deadline: float) -> Response:
         kept = self._connections.get(call.role)
@@ -54,16 +55,12 @@ class GrpcLink:
                 return kept.call(call.path, message, deadline)
             except (ConnectionError, ssl.SSLError):
                 pass  # servers close idle connections, and every call is safe to repeat
-        self._close(call.role)
+        self.hang_up(call.role)
         try:
             fresh = self._connections[call.role] = Connection(address, dns_name(call.role), self._tls, deadline)
         except (ConnectionResetError, BrokenPipeError, ssl.SSLEOFError):
             raise Crowded(f"{call.role} at {address}: it closed the connection before the handshake") from None
         return fresh.call(call.path, message, deadline)
-
-    def _close(self, role: str) -> None:
-        if connection := self._connections.pop(role, None):
-            connection.close()
 
 
 def _tls_context(credentials: Credentials) -> ssl.SSLContext:

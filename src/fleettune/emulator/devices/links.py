@@ -54,8 +54,8 @@ class Wrapper:
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
         raise NotImplementedError
 
-    def hang_up(self) -> None:
-        self.inner.hang_up()
+    def hang_up(self, role: str | None = None) -> None:
+        self.inner.hang_up(role)
 
     def first_time_tonight(self) -> bool:
         earlier, self._acted_on = self._acted_on, self.setting.night
@@ -110,9 +110,9 @@ class Slow(Wrapper):
         time.sleep(self.spec.slowdown * self._transfer_s(reply))
         return reply
 
-    def hang_up(self) -> None:
-        self._connected.clear()
-        super().hang_up()
+    def hang_up(self, role: str | None = None) -> None:
+        self._connected = {each: address for each, address in self._connected.items() if role not in (each, None)}
+        super().hang_up(role)
 
     def _transfer_s(self, message: Any) -> float:
         return message.ByteSize() * 8 / (self.spec.mbit_s * 1e6) if self.spec.mbit_s else 0.0
