@@ -10,7 +10,7 @@ from fleettune.store.ledger import records as r
 from fleettune.store.ledger.state import Leg, State
 
 CLUSTERS = ("c1", "c2", "c3")
-SERVERS, LEGS_A_SERVER = 128, 55
+DEVICES_A_SERVER, LEGS_A_SERVER = 312, 55
 LEGS_A_DEVICE, EXAMPLES_A_LEG = 4, 750
 CYCLES_A_LEG = 70
 """Of 1.5 s, which makes a night of 40,000 devices 40 minutes long."""
@@ -35,18 +35,19 @@ def enrolment(names: Sequence[str]) -> Batches:
         tokens = {name: os.urandom(32).hex() for name in names[first : first + 5000]}
         yield [r.Invite(token, name, False, 1, 3600) for name, token in tokens.items()]
         yield [r.Join(token, name, token) for name, token in tokens.items()]
-    yield [r.Regroup(0, {}, [r.Founding(os.urandom(1024), None) for _ in CLUSTERS], [], "made up")]
+    yield [r.Regroup(0, {}, [r.Founding([], None) for _ in CLUSTERS], [], "made up")]
 
 
 def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) -> Batches:
     """With fewer cycles there are fewer replicas' updates and versions, and the state at the end is the same size."""
-    number, at_once = state.round.number + 1, SERVERS * LEGS_A_SERVER
+    number, servers = state.round.number + 1, max(1, len(names) // DEVICES_A_SERVER)
+    at_once = servers * LEGS_A_SERVER
     yield [r.OpenRound(number, 4 * 3600)]
     waves = [range(first, min(first + at_once, len(names))) for first in range(0, len(names), at_once)]
     for wave in waves:
-        yield [_report(state, names[index], _cluster_of(index)) for index in wave]
+        yield [_report(state, names[index], _cluster_of(index % servers)) for index in wave]
     for wave in waves * LEGS_A_DEVICE:
-        yield [_seating(state, names[index], index) for index in wave]
+        yield [_seating(state, names[index], index % servers) for index in wave]
         legs = [state.legs[state.devices[names[index]].leg] for index in wave]
         yield from _training(state, legs, cycles_a_leg)
         yield [_update(leg) for leg in legs]
@@ -54,27 +55,25 @@ def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) 
     yield [r.CloseRound(number, "every device is done")]
 
 
-def _cluster_of(index: int) -> str:
-    return CLUSTERS[index % SERVERS % len(CLUSTERS)]
+def _cluster_of(server: int) -> str:
+    return CLUSTERS[server % len(CLUSTERS)]
 
 
 def _report(state: State, name: str, cluster: str) -> r.Sighting:
     total = state.devices[name].position + LEGS_A_DEVICE * EXAMPLES_A_LEG
-    return r.Sighting(
-        device=name, round=state.round.number, kind="scanner", total=total, fingerprint=b"", cluster=cluster
-    )
+    return r.Sighting(device=name, round=state.round.number, kind="scanner", total=total, cluster=cluster)
 
 
-def _seating(state: State, name: str, index: int) -> r.Seating:
+def _seating(state: State, name: str, server: int) -> r.Seating:
     return r.Seating(
         device=name,
         round=state.round.number,
-        cluster=_cluster_of(index),
+        cluster=_cluster_of(server),
         position=state.devices[name].position,
         floor=0,
         plan=_PLAN,
-        server=f"machine-{index % SERVERS}-split-1",
-        server_boot=2**62 + index % SERVERS,
+        server=f"machine-{server}-split-1",
+        server_boot=2**62 + server,
         duty=0.02,
         cycle_s=1.5,
         leg_s=105.0,
