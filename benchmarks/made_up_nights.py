@@ -5,9 +5,11 @@ import os
 from collections.abc import Iterator, Sequence
 from itertools import count
 
+from fleettune.coordinator.clustering import regroup
 from fleettune.model.probe import SIZE
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger.state import Leg, State
+from tests.support.light import fingerprint_of
 
 CLUSTERS = ("c1", "c2", "c3")
 DEVICES_A_SERVER, LEGS_A_SERVER = 312, 55
@@ -35,7 +37,8 @@ def enrolment(names: Sequence[str]) -> Batches:
         tokens = {name: os.urandom(32).hex() for name in names[first : first + 5000]}
         yield [r.Invite(token, name, False, 1, 3600) for name, token in tokens.items()]
         yield [r.Join(token, name, token) for name, token in tokens.items()]
-    yield [r.Regroup(0, {}, [r.Founding([], None) for _ in CLUSTERS], [], "made up")]
+    founding = regroup([fingerprint_of(seed) for seed in range(64)], {}).founded[0]
+    yield [r.Regroup(0, {}, [founding] * len(CLUSTERS), [], "made up")]
 
 
 def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) -> Batches:
