@@ -21,11 +21,12 @@ class Fleet(Script):
     def __init__(self, devices: int = 3) -> None:
         super().__init__({f"d{number}": "box" if number else "scanner" for number in range(devices)})
         self.labels: dict[int, str] = {}
+        self.home = "c1"
         self.knows: dict[str, str] = {}
 
     @property
     def cluster(self):
-        return self.state.clusters["c1"]
+        return self.state.clusters[self.home]
 
     def work(self, labels: str) -> None:
         self.open()
@@ -34,13 +35,13 @@ class Fleet(Script):
             self.found()
         self.started_from = self.cluster.head.weights
         for name in self.kinds:
-            self.sight(name, 8, "c1", measures=True)
-            self.leg(name, "c1", 8)
-        self.publish("c1"), self.close()
+            self.sight(name, 8, self.home, measures=True)
+            self.leg(name, self.home, 8)
+        self.publish(self.home), self.close()
         self.knows[self.cluster.head.weights] = labels
 
     def measure(self, name: str) -> list:
-        nights = [self.state.round.number, *judging.trusted_nights(self.cluster.reviews)[:3]] * 8
+        nights = [self.state.round.number, *judging.trusted_nights(judging.history(self.state, self.home))][:4] * 8
 
         def losses(weights: str) -> list[float]:
             return [
@@ -48,12 +49,12 @@ class Fleet(Script):
             ]
 
         head, released = self.cluster.head.weights, self.cluster.released.weights
-        about = ("c1", self.state.round.number, head, name, self.kinds[name], name == "d1")
+        about = (self.home, self.state.round.number, head, name, self.kinds[name], name == "d1")
         return self.propose(r.Measurement(*about, nights, losses(head), losses(released)))
 
     def review(self, held_back: int = 8) -> r.Review:
         reports = [report for _, report in self.cluster.measuring.reports]
-        review = judging.review("c1", self.cluster, self.state.round.number, reports, Settings(held_back=held_back))
+        review = judging.review(self.state, self.home, reports, Settings(held_back=held_back))
         assert isinstance(self.propose(r.Reviewed(review))[0], lines.Review)
         return review
 
@@ -84,6 +85,18 @@ def test_a_task_that_really_changes_is_released_on_its_fourth_night_and_guarded_
     fleet = Fleet()
     outcomes = [fleet.night(labels) for labels in ("old", "old", "new", "new", "new", "new", "new", "old")]
     assert outcomes == ["released", "released", "held", "held", "held", "changed", "released", "held"]
+
+
+def test_wrong_labels_do_not_escape_by_founding_a_cluster_of_their_own(tmp_path):
+    fleet = Fleet()
+    fleet.night("old")
+    good, outcomes = fleet.cluster.released, []
+    for _ in range(4):
+        fleet.home = fleet.found(fleet.home)
+        assert fleet.cluster.released == good
+        outcomes.append(fleet.night("new"))
+    assert outcomes == ["held", "held", "held", "changed"]
+    assert not [breach for verdict in audit_run(fleet.write(tmp_path, nights=5)) for breach in verdict.breaches]
 
 
 @pytest.mark.parametrize("too_late", [False, True], ids=["in the morning", "once the next night has begun"])
@@ -135,7 +148,7 @@ def test_each_device_is_heard_once_and_only_about_the_last_version():
     fleet = Fleet()
     fleet.work("right")
     assert [len(fleet.measure("d0")) for _ in range(2)] == [0, 1]
-    review = judging.review("c1", fleet.cluster, 1, [], Settings())
+    review = judging.review(fleet.state, "c1", [], Settings())
     fleet.open()
     assert isinstance(fleet.propose(r.Reviewed(review))[0], lines.Rejected)
 

@@ -63,6 +63,7 @@ def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path)
         assert refused.returncode and NOTICE in refused.stderr
 
         old.stop("up")
+        new.edit("held_back = 8", "held_back = 0")
         new.up()
         assert new.cluster.coordinator.idle_call_s == 0.3
         assert [row["version"] for row in new.json("versions")] == [row["version"] for row in versions]

@@ -51,7 +51,7 @@ class Servers:
 
     async def start_all(self, **coordinator_settings) -> None:
         await asyncio.gather(
-            self.start("coordinator", "coordinator", **{"idle_call_s": 0.2} | coordinator_settings),
+            self.start("coordinator", "coordinator", **{"idle_call_s": 0.2, "held_back": 0} | coordinator_settings),
             self.start("split", "split"),
             self.start("aggregator", "aggregator"),
         )

@@ -110,10 +110,11 @@ class Site:
 
 @contextmanager
 def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE) -> Iterator[Site]:
-    """With one split server, whatever the machine."""
+    """With one split server, whatever the machine. Devices train every example, unless the settings say otherwise."""
     site = Site(folder, command)
     with free_ports() as port:
-        assignments = [f"--set={each}" for each in ("coordinator.idle_call_s=0.3", *settings)]
+        usual = ["coordinator.idle_call_s=0.3", *(["coordinator.held_back=0"] if command is FLEETTUNE else [])]
+        assignments = [f"--set={each}" for each in (*usual, *settings)]
         site.run("init", "--port", port, *assignments)
         site.edit(f"\nsplit = {read_toml(folder / 'cluster.toml')['machines'][0]['split']}\n", "\nsplit = 1\n")
         try:

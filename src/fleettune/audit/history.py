@@ -23,6 +23,7 @@ class Event(msgspec.Struct, omit_defaults=True, gc=False):
     broken: int = 0
     skipped: int = 0
     trimmed: int = 0
+    held_back: int = 0
     examples: int = 0
     steps: int = 0
     seconds: float = 0.0

@@ -17,6 +17,7 @@ class DeviceNight:
     usable: int = 0
     merged: int = 0
     unusable: int = 0
+    held_back: int = 0
     finished_at: float | None = None
     excuse: str | None = None
     setback: str | None = None
@@ -64,6 +65,7 @@ class DeviceNights:
             night = self[device, event.night]
             if event.event == "read":
                 totals[event.night] = (event.position or 0) + event.usable
+                night.held_back = max(night.held_back, event.held_back)
                 night.unusable = event.broken + event.skipped
             elif event.event == "refused":
                 night.setback = f"refused: {event.reason}"

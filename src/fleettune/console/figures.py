@@ -118,6 +118,7 @@ def _device(night: DeviceNight, opened_at: float) -> Figures:
         "rank": night.last_leg and night.last_leg.rank,
         "examples_usable": night.usable,
         "examples_merged": night.merged,
+        "examples_held_back": night.held_back,
         "finished_s": night.finished_at and round(night.finished_at - opened_at, 3),
         "outcome": night.outcome,
     }

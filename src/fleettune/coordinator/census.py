@@ -22,6 +22,8 @@ class Census:
     """Each cluster's examples in this round, trained or not."""
     outage: str | None = None
     """Why, if no device were heard from now on, that would be an outage and not the end of the night."""
+    sizes: Counter[str | None] = field(default_factory=Counter)
+    """Each cluster's devices that have called in this round."""
 
     @classmethod
     def of(cls, state: State) -> "Census":
@@ -40,7 +42,8 @@ class Census:
         # Devices that are not in a cluster yet are taken to divide as the others do.
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
-        return cls(state.round.number, len(devices), len(sighted), unfinished, examples, outage(state))
+        sizes = Counter(device.cluster for device in sighted)
+        return cls(state.round.number, len(devices), len(sighted), unfinished, examples, outage(state), sizes)
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)

@@ -58,6 +58,7 @@ class Desk:
             call_again_s=again_s + random.uniform(0, min(again_s, rounds.SPREAD_S)),
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
+            held_back=self._settings.held_back,
         )
 
     async def check_in(self, name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
@@ -207,7 +208,9 @@ class Desk:
         if not self._allowance.take(name, self._ledger.now()):
             return False
         lines = _line_counts(self._ledger.state.devices[name], request)
-        sighting = Sighting(name, request.round, request.kind, request.backlog.total, cluster, excuse, lines)
+        sighting = Sighting(
+            name, request.round, request.kind, request.backlog.total, cluster, excuse, lines, request.measures
+        )
         try:
             await self._ledger.propose(sighting)
         except StoreUnavailable as error:

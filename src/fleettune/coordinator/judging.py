@@ -7,7 +7,8 @@ import numpy as np
 
 from fleettune.coordinator.settings import Settings
 from fleettune.store.ledger.records import Loss, Measurement, Outcome, Review
-from fleettune.store.ledger.state import Cluster, Measuring
+from fleettune.store.ledger.releases import KEPT_REVIEWS
+from fleettune.store.ledger.state import Cluster, Measuring, State
 
 LEAST_RISE = 0.01
 STANDARD_ERRORS = 2
@@ -41,23 +42,35 @@ def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_
     return now >= began_at + LEAST_WAIT_S + SLOWEST_TIMES * max(0.0, measuring.reports[half][0] - began_at)
 
 
-def trusted_nights(reviews: Sequence[Review]) -> list[int]:
-    """Those whose examples a new version must not have got worse on: the released ones, since the task last changed."""
-    nights = []
+def history(state: State, name: str) -> list[Review]:
+    """A new cluster's goes on from its parent's, or wrong labels could escape by founding a cluster of their own."""
+    cluster = state.clusters[name]
+    first = cluster.reviews[0].round if cluster.reviews else state.round.number
+    before = [each for each in history(state, cluster.parent) if each.round < first] if cluster.parent else []
+    return (before + cluster.reviews)[-KEPT_REVIEWS:]
+
+
+def trusted_nights(reviews: Sequence[Review]) -> dict[int, str]:
+    """Those whose examples a new version must not have got worse on, the latest first, each with its cluster.
+
+    They are the nights that were released, since the task last changed.
+    """
+    nights = {}
     for review in reversed(reviews):
         if review.outcome in ("released", "changed", "overruled"):
-            nights.append(review.round)
+            nights[review.round] = review.cluster
         if review.outcome in ("changed", "overruled"):
             break
     return nights
 
 
-def review(name: str, cluster: Cluster, night: int, reports: Sequence[Measurement], settings: Settings) -> Review:
+def review(state: State, name: str, reports: Sequence[Measurement], settings: Settings) -> Review:
+    cluster, night, earlier = state.clusters[name], state.round.number, history(state, name)
     losses_E = np.array([loss for report in reports for loss in report.losses])
     released_E = np.array([loss for report in reports for loss in report.released_losses])
     nights_E = np.array([each for report in reports for each in report.nights])
     kinds_E = np.array([report.kind for report in reports for _ in report.nights])
-    tonight_E, earlier_E = nights_E == night, np.isin(nights_E, trusted_nights(cluster.reviews))
+    tonight_E, earlier_E = nights_E == night, np.isin(nights_E, list(trusted_nights(earlier)))
     counted_E = tonight_E | earlier_E
     groups = {"all": counted_E, "tonight": tonight_E, "earlier": earlier_E}
     groups["slow"] = counted_E & np.array([report.is_slow for report in reports for _ in report.nights], bool)
@@ -69,11 +82,13 @@ def review(name: str, cluster: Cluster, night: int, reports: Sequence[Measuremen
         if chosen_E.any()
     }
     worse = [group for group in ("tonight", "earlier") if is_worse(losses_E[groups[group]], released_E[groups[group]])]
-    outcome, why = _decide(cluster, losses, worse, settings)
+    outcome, why = _decide(cluster, earlier, losses, worse, settings)
     return Review(name, night, cluster.head.number, cluster.head.weights, outcome, why, len(reports), losses)
 
 
-def _decide(cluster: Cluster, losses: dict[str, Loss], worse: list[str], settings: Settings) -> tuple[Outcome, str]:
+def _decide(
+    cluster: Cluster, earlier: list[Review], losses: dict[str, Loss], worse: list[str], settings: Settings
+) -> tuple[Outcome, str]:
     if not losses:
         if not settings.held_back:
             return "released", "nothing measured it, since coordinator.held_back is 0"
@@ -82,7 +97,7 @@ def _decide(cluster: Cluster, losses: dict[str, Loss], worse: list[str], setting
         return "unmeasured", "no device measured it"
     # A changed task and a night of wrong labels look alike, except that the change lasts.
     patience = settings.changed_after_nights - 1
-    latest = [review.outcome for review in cluster.reviews if review.outcome != "unmeasured"][-patience:]
+    latest = [review.outcome for review in earlier if review.outcome != "unmeasured"][-patience:]
     if latest == ["held"] * patience and "tonight" in losses and worse == ["earlier"]:
         return "changed", f"the task has changed, since {patience + 1} nights in a row have contradicted earlier ones"
     group = worse[0] if worse else "all"

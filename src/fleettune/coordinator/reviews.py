@@ -24,11 +24,10 @@ async def review_nights(ledger: Ledger, settings: Settings, leads: Callable[[], 
         now, night = ledger.now(), state.round.number
         began_at = {(name, night): began_at.get((name, night), now) for name in ready}
         for name in ready if leads() else ():
-            cluster = state.clusters[name]
-            if (measuring := cluster.measuring) and judging.has_heard_enough(
+            if (measuring := state.clusters[name].measuring) and judging.has_heard_enough(
                 measuring, began_at[name, night], now, settings.measure_s
             ):
-                review = judging.review(name, cluster, night, [report for _, report in measuring.reports], settings)
+                review = judging.review(state, name, [report for _, report in measuring.reports], settings)
                 log.info("version %d of %s is %s: %s", review.version, name, review.outcome, review.why)
                 with suppress(StoreUnavailable):
                     await ledger.propose(Reviewed(review))

@@ -8,6 +8,7 @@ from fleettune.coordinator.door import Door
 from fleettune.coordinator.lead import Lead
 from fleettune.coordinator.library import Library
 from fleettune.coordinator.lobby import Lobby
+from fleettune.coordinator.measurements import Measurements
 from fleettune.coordinator.planning import Planner
 from fleettune.coordinator.regrouping import keep_clusters
 from fleettune.coordinator.reviews import review_nights
@@ -49,6 +50,7 @@ async def run(context: Context, settings: Settings) -> None:
             calls.CHECK_IN: desk.check_in,
             calls.CATALOGUE: library.catalogue,
             calls.FETCH: library.fetch,
+            calls.MEASURE: Measurements(context, view, desk.enrolled).measure,
             calls.ADAPTER: AdapterDownloads(store, ledger, desk.enrolled).fetch,
         }
         async with (

@@ -21,7 +21,7 @@ class Settings:
     """The longest that a round stays open."""
     idle_call_s: float = 10.0
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
-    held_back: int = 0
+    held_back: int = 8
     """The most of a night's examples that a device keeps back to measure with. With 0, every version is released."""
     changed_after_nights: int = 4
     """A task counts as changed, and is released, when this many nights in a row have contradicted earlier ones."""

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.device.examples import Examples
+from fleettune.device.held_back import how_many
 from fleettune.device.inventory import Inventory
 from fleettune.device.lines import Lines, Status, digest_of, is_saved, is_settled, new_lines
 from fleettune.device.sources import Source, warn_unreadable
@@ -35,17 +36,21 @@ class _Scan(NamedTuple):
 
 
 class Backlog:
-    def __init__(self, inventory: Inventory, sources: Sequence[Source], encoder: Encoder) -> None:
+    def __init__(self, inventory: Inventory, sources: Sequence[Source], encoder: Encoder, hold_back: int = 0) -> None:
+        """Up to `hold_back` of the newest examples are set aside, since they are of the task that the night ends on."""
         self._inventory = inventory
         self.first = self.total = inventory.position
         """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
-        self.examples = Examples()
+        self.examples, self.held_back = Examples(), Examples()
         scans = [scan for source in sources if (scan := _scan(source))]
         self._names = [scan.source.name for scan in scans]
         self.counts = Counter(repeated=inventory.reread([scan.lines for scan in scans]), broken=0, skipped=0, trimmed=0)
+        new = inventory.count(Status.NEW)
+        self._to_queue = new - how_many(new, hold_back)
         for file, scan in enumerate(scans):
             self._queue(file, scan, encoder)
         self.counts.update(usable=self.total - self.first, unsure=inventory.count(Status.UNSURE))
+        self.counts.update(held_back=len(self.held_back))
 
     @property
     def is_spent(self) -> bool:
@@ -53,25 +58,31 @@ class Backlog:
         return self.first + len(self.examples) <= self._inventory.position < self.total
 
     def progress(self) -> dict[str, Progress]:
+        left_out = Status.SKIPPED, Status.HELD_BACK
         return {
-            name: Progress(int(is_saved(lines).sum()), int((lines["status"] != Status.SKIPPED).sum()))
+            name: Progress(int(is_saved(lines).sum()), int((~np.isin(lines["status"], left_out)).sum()))
             for name, lines in zip(self._names, self._inventory.files, strict=True)
         }
 
     def _queue(self, file: int, scan: _Scan, encoder: Encoder) -> None:
-        lines, rows, why = self._inventory.files[file], [], ""
+        lines, rows, why = self._inventory.files[file], list[int](), ""
+        # Bad lines that lie before a trained one were counted on an earlier night.
+        passed = 1 + int(np.flatnonzero(is_settled(lines)).max(initial=-1))
         for row, example in _new_examples(scan.source, lines):
+            self._to_queue -= 1
             try:
                 encoded = encoder.encode_or_explain(example)
             except Unusable as unusable:
                 lines["status"][row], why = Status.SKIPPED, str(unusable)
                 continue
+            if self._to_queue < 0 and self.total + len(rows) > self.first:
+                self._inventory.hold_back(file, row)
+                self.held_back.add(encoded)
+                continue
             rows.append(row)
             self.counts["trimmed"] += encoded.trimmed
             if self.examples.tokens < HELD_TOKENS:
                 self.examples.add(encoded)
-        # Bad lines that lie before a trained one were counted on an earlier night.
-        passed = 1 + int(np.flatnonzero(is_settled(lines)).max(initial=-1))
         broken = sum(before >= passed for before in scan.broken)
         skipped = int((lines["status"][passed:] == Status.SKIPPED).sum())
         if broken:

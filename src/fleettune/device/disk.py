@@ -11,6 +11,7 @@ from typing import Any
 
 from google.protobuf.message import DecodeError
 
+from fleettune.device.held_back import HeldBack
 from fleettune.device.inventory import Inventory
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
@@ -54,6 +55,7 @@ class Disk:
             self.notes = Notes()
         self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
         self.inventory = self._load_inventory()
+        self.held_back = HeldBack(folder / "held-back.json")
 
     def save_inventory(self) -> None:
         data = self.inventory.to_bytes()

@@ -36,6 +36,7 @@ class Inventory:
     def reread(self, files: list[Lines]) -> int:
         """Takes the files as they are now. Returns how many lines are taken for honest repeats of gone ones."""
         self._unqueue(Status.QUEUED, Status.SKIPPED)
+        self._undo_holding_back()
         self.files, gone, repeated = match(files, self.files, self.gone)
         gone.sort(key=lambda lines: -int(lines["position"].max()))
         newer = np.cumsum([0, *map(len, gone)])
@@ -48,6 +49,10 @@ class Inventory:
         """These lines will be trained in this order, from the position `first` on."""
         lines = self.files[file]
         lines["status"][rows], lines["position"][rows] = Status.QUEUED, first + np.arange(len(rows))
+
+    def hold_back(self, file: int, row: int) -> None:
+        lines = self.files[file]
+        lines["status"][row], lines["position"][row] = Status.HELD_BACK, self.position
 
     def is_next(self, position: int, examples: int) -> bool:
         """Whether an update can be of the front of this queue. One that outlived its inventory is not."""
@@ -71,6 +76,7 @@ class Inventory:
         The ledger is ahead of a disk that is empty, old or cloned, and behind one after a backup was restored.
         """
         self._unqueue(Status.QUEUED)
+        self._undo_holding_back()
         gap, found = position - self.position, self.count(Status.FOUND)
         if gap > 0 and bookmark:
             bookmark.find(self.files, self.position)
@@ -80,7 +86,7 @@ class Inventory:
         for lines in (*self.files, *self.gone):
             is_undone = lines["position"] >= position
             lines["status"][is_undone & (lines["status"] == Status.SAVED)] = Status.NEW
-            is_undone &= lines["status"] >= Status.FOUND
+            is_undone &= np.isin(lines["status"], (Status.FOUND, Status.UNSURE))
             lines["status"][is_undone] = Status.UNSURE if position else Status.NEW
             lines["position"][is_undone] = max(0, position - 1)
         self.position = position
@@ -108,6 +114,11 @@ class Inventory:
     def _unqueue(self, *statuses: Status) -> None:
         for lines in self.files:
             lines["status"][np.isin(lines["status"], statuses)] = Status.NEW
+
+    def _undo_holding_back(self) -> None:
+        """Until an update confirms the position, lines that look new may have been trained on another disk."""
+        for lines in self.files:
+            lines["status"][(lines["status"] == Status.HELD_BACK) & (lines["position"] >= self.position)] = Status.NEW
 
     def _doubt_the_first(self, count: int, position: int) -> None:
         for lines in self.files:

@@ -19,6 +19,8 @@ class Status(IntEnum):
     """Saved, as the bookmark shows. Its position is an upper bound."""
     UNSURE = 5
     """It may or may not have been saved, so it is neither trained nor called saved."""
+    HELD_BACK = 6
+    """Kept to measure with. Its position is the device's when it was chosen, and the choice stands once that moves."""
 
 
 LINE = np.dtype([("digest", "<u8"), ("position", "<u4"), ("status", "u1")])

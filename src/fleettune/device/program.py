@@ -17,6 +17,7 @@ from fleettune.device.from_version_1 import PositionsByFile
 from fleettune.device.gradient import Sketcher
 from fleettune.device.inventory import Finder
 from fleettune.device.leg import Leg
+from fleettune.device.measuring import measure
 from fleettune.device.servers import Servers
 from fleettune.device.sources import Source
 from fleettune.model.base import BaseModel
@@ -45,10 +46,12 @@ class Device:
         memory_bytes: int,
         kind: str,
         link: Link,
+        measures: bool = True,
     ) -> None:
         """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
 
-        Without a `base`, the device downloads the layers that it needs.
+        Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
+        back, and its night may last until the round has closed.
         """
         self._servers = Servers(link, coordinators, credentials.name)
         self._disk = Disk(folder)
@@ -59,7 +62,8 @@ class Device:
         self._memory_bytes = memory_bytes
         self._kind = kind
         self._link = link
-        self._night = self._token_limit = 0
+        self._measures = measures
+        self._night = self._token_limit = self._most_held_back = 0
         self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
         self.progress: dict[str, Progress] | None = None
@@ -73,6 +77,7 @@ class Device:
         try:
             hello = self._wait_for_round(after)
             self._night, self._token_limit = hello.round, hello.token_limit
+            self._most_held_back = hello.held_back if self._measures else 0
             why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
@@ -83,7 +88,16 @@ class Device:
         finally:
             self._link.hang_up()
         self._disk.record(self._night, "finished", why=why)
+        if self._will_measure:
+            try:
+                measure(self._servers, self._link, self._base, self._disk, self._night, self._token_limit)
+            finally:
+                self._link.hang_up()
         return self._night
+
+    @property
+    def _will_measure(self) -> bool:
+        return bool(self._most_held_back and self._disk.held_back.nights)
 
     def _wait_for_round(self, after: int) -> pb.HelloReply:
         """After a restore any round counts as later, and what the device had finished may have been lost."""
@@ -107,8 +121,12 @@ class Device:
             map_large_blocks()
 
     def _read(self) -> Backlog:
-        backlog = Backlog(self._inventory, self._sources(self._night), encoder(self._base.folder, self._token_limit))
+        held, sources = self._disk.held_back, self._sources(self._night)
+        held.drop_unconfirmed(self._inventory.position)
+        most = 0 if held.has(self._night) else self._most_held_back
+        backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most)
         return_freed_memory()
+        held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
         self._disk.save_inventory()
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
         return backlog
@@ -124,6 +142,7 @@ class Device:
                 self._report(backlog, reply.finished)
                 return reply.finished
             if reply.HasField("position"):
+                self._disk.held_back.drop_unconfirmed(self._inventory.position)
                 self._missing += self._inventory.catch_up(reply.position, self._bookmark_in(reply, backlog))
             elif reply.HasField("token_limit"):
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
@@ -152,7 +171,8 @@ class Device:
                 unsure,
             )
         left = backlog.total - self._inventory.position + unsure
-        log.info("Round %d: %d examples saved and %d left; %s.", self._night, self._saved, left, why)
+        held = f", {count} held back to measure with," if (count := backlog.counts["held_back"]) else ""
+        log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
     def _describe(self, backlog: Backlog, fingerprints: Fingerprints) -> pb.CheckInRequest:
         examples, position = backlog.examples, self._inventory.position
@@ -164,6 +184,7 @@ class Device:
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
             layers=self._download.layers,
+            measures=self._will_measure,
             backlog=pb.Backlog(
                 position=position,
                 total=backlog.total,

@@ -41,6 +41,9 @@ class Servers:
     def fetch(self, request: pb.FetchRequest) -> pb.FetchReply:
         return self._ask_coordinator(calls.FETCH, request, TIMEOUT_S)
 
+    def measure(self, request: pb.MeasureRequest) -> pb.MeasureReply:
+        return self._ask_coordinator(calls.MEASURE, request, 0.0)
+
     def adapter(self, request: pb.AdapterRequest) -> pb.AdapterReply:
         return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)
 

@@ -60,16 +60,21 @@ class Trainer:
     def name(self) -> str:
         return self._credentials.name
 
-    def train(self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, Any]]) -> Progress:
+    def train(
+        self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, Any]], measure: bool = False
+    ) -> Progress:
         """Waits for an open round, and trains until all is acknowledged or the round is over.
 
         Examples are known by their content, so any that were saved by an earlier call are not trained again. `name`
         is only for messages.
+
+        With `measure`, a few examples are held back, and the call may last until the round has closed, to measure its
+        last version on them. Some of a cluster's devices must do so, or its versions are not released.
         """
         records = examples if isinstance(examples, Sequence) else list(examples)
         source, after = Source(name, lambda: records), 0
         while True:
-            after, device = self._take_part(lambda _: [source], after)
+            after, device = self._take_part(lambda _: [source], after, measure)
             if device.progress is not None:
                 break
         return device.progress[name]
@@ -89,7 +94,7 @@ class Trainer:
         night, said = 0, ""
         while nights != 0:
             try:
-                night, device = self._take_part(lambda _: folder_sources(Path(data)), night)
+                night, device = self._take_part(lambda _: folder_sources(Path(data)), night, measures=True)
             except _Setback as setback:
                 if str(setback) != said:
                     log.error("%s", said := str(setback))
@@ -99,12 +104,13 @@ class Trainer:
             if nights is not None and device.progress is not None:
                 nights -= 1
 
-    def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int) -> tuple[int, Device]:
+    def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool) -> tuple[int, Device]:
         try:
             link = GrpcLink(self._credentials)
             device = Device(
-                self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind, link
-            )
+                self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
+                link, measures,
+            )  # fmt: skip
             return device.night(after), device
         except OSError as error:
             raise _Setback(self._disk_trouble(error)) from None
@@ -116,7 +122,7 @@ class Trainer:
         # A restored backup may be older than this device's enrolment.
         token, self._token = self._token, None
         self._credentials = join(token, self._folder / "keys")
-        return self._take_part(sources, after)
+        return self._take_part(sources, after, measures)
 
     def _identify(self) -> Credentials:
         """A device that has joined keeps its name, and takes from a later token only the coordinators' addresses."""

@@ -70,6 +70,8 @@ class Conductor:
             await self._wait_for(lambda: not state.round.open, workload.window_s, "has not closed", "coordinator")
             await self._crew.tell(stage=Stage(night, Phase.CLOSED))
             await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
+            measure_s = self._share.cluster.coordinator.measure_s
+            await self._wait_for(lambda: state.reviewed, measure_s, "has not been reviewed", "coordinator")
         await self._crew.bring_to(Stage(night, Phase.SETTLED))
 
     async def _merge_what_was_carried(self, number: int) -> None:

@@ -180,9 +180,11 @@ class Cluster(_Section):
 
     @model_validator(mode="after")
     def _is_in_range(self) -> Self:
-        """A setting whose default is a positive count or amount must be positive too."""
+        """A setting whose default is a positive count or amount must be positive too, unless 0 turns it off."""
         for section in ("coordinator", "aggregator", "split"):
             for name, value in vars(settings := getattr(self, section)).items():
+                if name == "held_back":
+                    continue
                 if type(value) in (int, float) and value <= 0 < (getattr(type(settings), name, None) or 0):
                     raise ValueError(f"{section}.{name} is {value}: make it greater than 0")
         for name, value in vars(self.recipe).items():

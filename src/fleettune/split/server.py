@@ -18,6 +18,7 @@ from fleettune.model.footprint import server_flops
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.server_half import is_possible_gradient, longest_row
 from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
+from fleettune.split.evaluation import Evaluator
 from fleettune.split.group import ReplicaGroup
 from fleettune.split.pool import GroupKey, SlotPool, group_of
 from fleettune.split.replica import Replica
@@ -63,6 +64,8 @@ async def run(context: Context, settings: Settings) -> None:
         calls.FORWARD: server.forward,
         calls.BACKWARD: server.backward,
         calls.CLOSE: server.close,
+        calls.EVALUATE: server.evaluator.evaluate,
+        calls.PREDICT: server.evaluator.predict,
     }
     async with (
         serving(context.listen, context.credentials, handlers, limits, server.admit),
@@ -97,6 +100,7 @@ class SplitServer:
         """Where each slot's latest batch went forward."""
         self._stopped_at: dict[int, float] = {}
         self._idle = IdleConnections()
+        self.evaluator = Evaluator(context, self._worker, self._versions, self.pool, coordinators)
         self._flops = 0.0
 
     @asynccontextmanager
@@ -104,6 +108,8 @@ class SplitServer:
         """A tensor is read only from a device whose slot has already paid for it."""
         if call in (calls.FORWARD, calls.BACKWARD):
             self._slot_of(device)
+        elif call is calls.PREDICT:
+            self.evaluator.session_of(device)
         yield
 
     async def open(self, device: str, request: pb.OpenRequest) -> pb.OpenReply:
@@ -183,6 +189,7 @@ class SplitServer:
             await asyncio.sleep(0.5)
             self.pool.tidy(now := time.monotonic(), self._writer.now())
             self._stopped_at = {leg: at for leg, at in self._stopped_at.items() if now < at + HAND_IN_S}
+            self.evaluator.tidy(now)
 
     async def drain(self) -> None:
         """Tells the coordinators to send nobody more, and serves those who were already on their way."""

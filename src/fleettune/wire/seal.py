@@ -7,14 +7,14 @@ from typing import TypeVar
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 
-Document = TypeVar("Document", pb.Ticket, pb.Receipt)
+Document = TypeVar("Document", pb.Ticket, pb.Receipt, pb.EvaluationTicket)
 
 
 @dataclass(frozen=True)
 class Seal:
     key: bytes
 
-    def sign(self, document: pb.Ticket | pb.Receipt) -> pb.Sealed:
+    def sign(self, document: pb.Ticket | pb.Receipt | pb.EvaluationTicket) -> pb.Sealed:
         body = document.SerializeToString()
         return pb.Sealed(body=body, signature=self._signature(type(document), body))
 

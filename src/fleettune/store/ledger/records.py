@@ -77,6 +77,7 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unsure: int = 0
     repeated: int = 0
     missing: int = 0
+    held_back: int = 0
 
 
 class Sighting(Record, frozen=True):

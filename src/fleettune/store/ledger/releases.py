@@ -4,8 +4,8 @@ The verdict itself is a coordinator's (`coordinator/judging.py`). These rules se
 that it is given once, and that no night builds on a held version.
 """
 
-import heapq
-import zlib
+import hashlib
+from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
@@ -14,26 +14,27 @@ from fleettune.store.ledger.records import Measurement, NameCluster, Release, Re
 from fleettune.store.ledger.state import Cluster, Measuring, State
 
 MEASURERS = 256
-"""For each cluster. More would cost a large fleet time, and tell it nothing new."""
+"""About so many of each cluster are drawn. More would cost a large fleet time, and tell it nothing new."""
 KEPT_REVIEWS = 30
 
 
-def draw(night: int, device: str) -> float:
-    """A device's lot, between 0 and 1. In each cluster the lowest measure that night's version."""
-    return zlib.crc32(f"{device} {night}".encode()) * 2654435761 % 2**32 / 2**32
+def is_drawn(night: int, device: str, cluster_size: float) -> bool:
+    lot = int.from_bytes(hashlib.blake2b(f"{night} {device}".encode(), digest_size=4).digest()) / 2**32
+    return lot * cluster_size < MEASURERS
 
 
 def begin_measuring(state: State) -> None:
     """As a round closes. A device that went silent in it is not waited for."""
     night, ran_out = state.round.number, state.time >= state.round.last_call
-    willing: dict[str | None, list[str]] = {}
+    sizes = Counter(device.cluster for device in state.devices.values() if device.sighting)
+    drawn = defaultdict(list)
     for name, device in state.devices.items():
-        if device.sighting and device.sighting.measures and not (device.revoked or device.excuse):
-            willing.setdefault(device.cluster, []).extend([name] if device.done or ran_out else [])
+        is_willing = device.sighting and device.sighting.measures and not (device.revoked or device.excuse)
+        if is_willing and (device.done or ran_out) and is_drawn(night, name, sizes[device.cluster]):
+            drawn[device.cluster].append(name)
     for name, cluster in state.clusters.items():
         if not cluster.ended and (state.mergeable(cluster) or cluster.head.weights != cluster.released.weights):
-            drawn = heapq.nsmallest(MEASURERS, willing.get(name, []), key=lambda device: draw(night, device))
-            cluster.measuring = Measuring(drawn)
+            cluster.measuring = Measuring(drawn[name])
 
 
 def set_held_aside(state: State) -> None:

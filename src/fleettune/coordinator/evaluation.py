@@ -1,0 +1,30 @@
+"""Tickets for forward passes under fixed versions. They take no slot and no record, since they move nothing."""
+
+import random
+from collections.abc import Sequence
+
+from fleettune.coordinator.view import View
+from fleettune.model.codec import Codec
+from fleettune.store.context import Context
+from fleettune.store.ledger.state import Version
+from fleettune.wire import fleet_pb2 as pb
+
+LIFETIME_S = 900.0
+
+
+def evaluation_ticket(context: Context, view: View, device: str, versions: Sequence[Version]) -> pb.Sealed | None:
+    """None while there is no split server."""
+    if not view.servers:
+        return None
+    server, rank = random.choice(view.servers), context.recipe.version_rank
+    ticket = pb.EvaluationTicket(
+        device=device,
+        versions=[
+            pb.FixedVersion(number=each.number, weights=each.weights, rank=each.rank or rank) for each in versions
+        ],
+        server=server.name,
+        server_address=server.address,
+        codec=int(Codec.INT8),
+        expires_at=view.ledger.now() + LIFETIME_S,
+    )
+    return context.seal.sign(ticket)

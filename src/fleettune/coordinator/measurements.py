@@ -1,0 +1,80 @@
+"""Answers devices that offer to measure a night's last version: wait, here is a ticket, or there is no need."""
+
+import math
+from collections.abc import Awaitable, Callable
+
+from fleettune.coordinator.evaluation import evaluation_ticket
+from fleettune.coordinator.judging import history, trusted_nights
+from fleettune.coordinator.view import View
+from fleettune.store.context import Context
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import Measurement
+from fleettune.store.ledger.releases import is_drawn
+from fleettune.store.ledger.state import Device
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+
+MOST_EXAMPLES = 128
+HIGHEST_LOSS = 30.0
+LONGEST_WAIT_S = 20.0
+
+
+class Measurements:
+    def __init__(self, context: Context, view: View, enrolled: Callable[[str], Awaitable[Device]]) -> None:
+        self._context = context
+        self._view = view
+        self._ledger = view.ledger
+        self._enrolled = enrolled
+        self._recording: set[str] = set()
+
+    async def measure(self, name: str, request: pb.MeasureRequest) -> pb.MeasureReply:
+        _check(request)
+        device, state = await self._enrolled(name), self._ledger.state
+        this, home = state.round, device.cluster or ""
+        if request.round != this.number or (cluster := state.clusters.get(home)) is None:
+            return pb.MeasureReply()
+        reply = pb.MeasureReply(cluster=home, trusted_nights=trusted_nights(history(state, home)))
+        wait_s = min(LONGEST_WAIT_S, 0.25 + (self._ledger.now() - this.opened_at) / 50)
+        if this.open:
+            # The cluster may yet shrink to half, and the draw is made from its size at the close.
+            if is_drawn(this.number, name, self._view.census.sizes[home] / 2):
+                reply.call_again_s = wait_s
+        elif cluster.measuring and name in cluster.measuring.awaited:
+            if state.mergeable(cluster):
+                reply.call_again_s = min(wait_s, 1.0)
+            elif request.version == cluster.head.number:
+                await self._record(name, device, request, home, cluster.head.weights)
+            elif ticket := evaluation_ticket(self._context, self._view, name, [cluster.head, cluster.released]):
+                reply.ticket.CopyFrom(ticket)
+            else:
+                reply.call_again_s = wait_s
+        return reply
+
+    async def _record(self, name: str, device: Device, request: pb.MeasureRequest, cluster: str, weights: str) -> None:
+        if name in self._recording:
+            raise TryAgain("this device's measurement is being recorded")
+        kind = device.sighting.kind if device.sighting else ""
+        new, released = ([min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request))
+        self._recording.add(name)
+        try:
+            await self._ledger.propose(
+                Measurement(
+                    cluster, request.round, weights, name, kind, device.is_slow, [*request.nights], new, released
+                )
+            )
+        except StoreUnavailable as error:
+            raise TryAgain(f"the store is unavailable: {error}") from None
+        finally:
+            self._recording.remove(name)
+
+
+def _losses(request: pb.MeasureRequest) -> tuple[list[float], list[float]]:
+    return list(request.losses), list(request.released_losses)
+
+
+def _check(request: pb.MeasureRequest) -> None:
+    new, released = _losses(request)
+    if not len(request.nights) == len(new) == len(released) <= MOST_EXAMPLES:
+        raise Refused(Reason.MALFORMED, f"a measurement has a night and two losses for up to {MOST_EXAMPLES} examples")
+    if not all(map(math.isfinite, new + released)):
+        raise Refused(Reason.NOT_FINITE, "a loss is not finite")

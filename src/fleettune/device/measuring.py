@@ -1,0 +1,44 @@
+"""A device's part in the morning: if it is drawn, it waits for the night's last version and reports its losses."""
+
+import logging
+from statistics import fmean
+
+from fleettune.device.disk import Disk
+from fleettune.device.evaluation import losses_under
+from fleettune.device.servers import Servers
+from fleettune.model.base import BaseModel
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import Refused, TryAgain
+
+log = logging.getLogger(__name__)
+
+
+def measure(servers: Servers, link: Link, base: BaseModel, disk: Disk, night: int, token_limit: int) -> None:
+    request, failures = pb.MeasureRequest(round=night), 0
+    while True:
+        reply, request = servers.measure(request), pb.MeasureRequest(round=night)
+        if reply.cluster:
+            disk.held_back.keep_for(night, reply.cluster, reply.trusted_nights)
+        if reply.HasField("call_again_s"):
+            servers.rest(reply.call_again_s)
+            continue
+        if not reply.HasField("ticket"):
+            return
+        held = disk.held_back.within(token_limit)
+        request.version = pb.EvaluationTicket.FromString(reply.ticket.body).versions[0].number
+        if not held:
+            continue  # to say so, since it is awaited
+        try:
+            new, released = losses_under(link, base, reply.ticket, [example for _, example in held])
+        except (Refused, TryAgain) as failure:
+            log.debug("could not measure version %d: %s", request.version, failure)
+            servers.back_off(failures)
+            request.version, failures = 0, failures + 1
+            continue
+        request.MergeFrom(pb.MeasureRequest(nights=[n for n, _ in held], losses=new, released_losses=released))
+        losses = {"loss": fmean(new), "released_loss": fmean(released)}
+        disk.record(night, "measured", version=request.version, examples=len(held), **losses)
+        log.info(
+            "Round %d: loss %.3f on %d held-back examples; it was %.3f.", night, fmean(new), len(held), fmean(released)
+        )

@@ -1,0 +1,125 @@
+"""Forward passes under a fixed version, for devices that measure their loss. Nothing here is ever trained."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from fleettune.model import footprint
+from fleettune.model.adapter import VERSION_CODEC, packed_size, unpack
+from fleettune.model.batch import Layout
+from fleettune.model.codec import Codec, decode
+from fleettune.model.prediction import encode_prediction
+from fleettune.model.server_half import ServerHalf
+from fleettune.split.pool import SlotPool
+from fleettune.split.versions import VersionCache
+from fleettune.split.worker import Worker
+from fleettune.store.context import Context
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.presence import Roster
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
+from fleettune.wire.tensors import refusing_bad_tensors
+
+MOST_SESSIONS = 64
+MOST_EXAMPLES = 256
+PATIENCE_S = 60.0
+KEEP_VERSION_S = 5.0
+
+
+class Loaded(NamedTuple):
+    first_layer: bytes
+    half: ServerHalf
+
+
+@dataclass
+class Session:
+    version: pb.FixedVersion
+    codec: Codec
+    examples_left: int
+    heard_at: float
+
+
+class Evaluator:
+    def __init__(
+        self, context: Context, worker: Worker, versions: VersionCache, pool: SlotPool, coordinators: Roster
+    ) -> None:
+        self._context = context
+        self._config = context.base.config
+        self._worker = worker
+        self._versions = versions
+        self._pool = pool
+        self._coordinators = coordinators
+        self._sessions: dict[str, Session] = {}
+        self._loading: dict[str, asyncio.Task[Loaded]] = {}
+        self._used_at: dict[str, float] = {}
+
+    def session_of(self, device: str) -> Session:
+        if (session := self._sessions.get(device)) is None:
+            raise Refused(Reason.NO_SEAT, "this device is evaluating no version here")
+        return session
+
+    async def evaluate(self, device: str, request: pb.EvaluateRequest) -> pb.EvaluateReply:
+        ticket = self._context.seal.verify(request.ticket, pb.EvaluationTicket, device)
+        if (now := self._coordinators.ledger_time()) is None:
+            raise TryAgain("no coordinator has been heard yet")
+        if ticket.server != self._context.name or now > ticket.expires_at:
+            raise Refused(Reason.EXPIRED, "this ticket has expired, or is for another server")
+        version = next((each for each in ticket.versions if each.number == request.version), None)
+        if version is None or not 1 <= request.examples <= MOST_EXAMPLES:
+            raise Refused(Reason.OVER_TICKET, "the ticket does not allow that version, or so many examples")
+        self._sessions.pop(device, None)
+        if len(self._sessions) >= MOST_SESSIONS or not self._has_room_for(version):
+            raise Crowded("too many devices are evaluating")
+        self._sessions[device] = Session(version, Codec(ticket.codec), request.examples, time.monotonic())
+        return pb.EvaluateReply(adapter=(await self._loaded(version)).first_layer)
+
+    async def predict(self, device: str, request: pb.PredictRequest) -> pb.PredictReply:
+        session = self.session_of(device)
+        if request.version != (version := session.version).number:
+            raise Refused(Reason.STALE_STAMP, f"got activations of version {request.version}, not {version.number}")
+        if not 1 <= request.answer <= request.length < self._context.token_limit:
+            raise Refused(Reason.MALFORMED, "the example is over the token limit, or its answer does not fit in it")
+        with refusing_bad_tensors():
+            hidden_TD = decode(request.hidden, (request.length, self._config.width), session.codec)
+        session.examples_left, session.heard_at = session.examples_left - 1, time.monotonic()
+        if not session.examples_left:
+            del self._sessions[device]
+        half, layout = (await self._loaded(version)).half, Layout((request.length,), (request.answer,))
+        prediction, _ = await self._worker.compute(half.forward, hidden_TD, layout, 1, False)
+        return pb.PredictReply(version=version.number, **encode_prediction(prediction, Codec.EXACT)._asdict())
+
+    def tidy(self, now: float) -> None:
+        self._sessions = {name: each for name, each in self._sessions.items() if now < each.heard_at + PATIENCE_S}
+        self._used_at |= {each.version.weights: now for each in self._sessions.values()}
+        self._used_at = {weights: at for weights, at in self._used_at.items() if now < at + KEEP_VERSION_S}
+        self._loading = {weights: task for weights, task in self._loading.items() if weights in self._used_at}
+
+    def _has_room_for(self, version: pb.FixedVersion) -> bool:
+        """Versions share what the legs leave of the budget, which is all of it once a round has closed."""
+        in_use = {each.version.weights for each in self._sessions.values()} | {version.weights}
+        spare_bytes = self._pool.budget_bytes - self._pool.used_bytes
+        most = max(1, spare_bytes // footprint.replica_bytes(self._config, version.rank))
+        if len(in_use) > most:
+            return False
+        if len(in_use | self._loading.keys()) > most:
+            self._loading = {weights: task for weights, task in self._loading.items() if weights in in_use}
+        return True
+
+    async def _loaded(self, version: pb.FixedVersion) -> Loaded:
+        self._used_at[version.weights] = time.monotonic()
+        if version.weights not in self._loading:
+            self._loading[version.weights] = asyncio.create_task(self._load(version))
+        try:
+            return await asyncio.shield(self._loading[version.weights])
+        except StoreUnavailable as error:
+            self._loading.pop(version.weights, None)
+            raise TryAgain(f"the version cannot be read: {error}") from None
+
+    async def _load(self, version: pb.FixedVersion) -> Loaded:
+        return await self._worker.compute(self._prepare, await self._versions.get(version.weights), version.rank)
+
+    def _prepare(self, packed: bytes, rank: int) -> Loaded:
+        config = self._config
+        half = ServerHalf(self._context.base, unpack(packed, config, range(config.layers), rank, VERSION_CODEC), False)
+        return Loaded(packed[: packed_size(config, range(1), rank, VERSION_CODEC)], half)

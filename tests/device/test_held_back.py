@@ -1,0 +1,45 @@
+"""What a device holds back is never trained, whatever happens to its files and notes, and the rest is trained once."""
+
+import asyncio
+import shutil
+
+import numpy as np
+
+from fleettune.device.held_back import HeldBack
+from fleettune.model.tokens import Encoder
+from tests.support.servers import running_servers, sums
+
+
+async def test_the_newest_few_are_kept_out_of_training_through_nights_and_a_wiped_disk(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        state, pairs = servers.ledger.state, []
+
+        async def night(new: int) -> tuple[int, int]:
+            """How many were trained, and how many measured with."""
+            pairs.extend(sums(new, seed=len(pairs)))
+            await servers.open_round(["a"])
+            before, device = state.devices["a"].position, servers.device("a", pairs)
+            await asyncio.to_thread(device.night)
+            await servers.until(lambda: state.reviewed)
+            ((acknowledged, usable),) = device.progress.values()
+            assert acknowledged == usable  # so the application may delete them
+            return state.devices["a"].position - before, state.clusters["c1"].reviews[-1].losses["all"].examples
+
+        assert await night(200) == (196, 4)
+        (held,) = HeldBack(tmp_path / "a" / "held-back.json").nights
+        encoder = Encoder(servers.base.folder)
+        assert [ids for ids, *_ in held.examples] == [list(encoder.encode(*pair).ids) for pair in pairs[-4:]]
+        assert await night(40) == (38, 6)
+        shutil.rmtree(tmp_path / "a")
+        assert await night(60) == (57, 3)
+
+
+def test_it_keeps_tonights_and_the_last_three_trusted_nights(tmp_path):
+    held = HeldBack(tmp_path / "held")
+    trusted = {1: "c1", 2: "c1", 3: "c1", 5: "c2", 6: "c1"}
+    for night in range(1, 8):
+        held.add(night, night, [(np.arange(night + 1), 1)])
+        held.keep_for(night, "c1", {earlier: cluster for earlier, cluster in trusted.items() if earlier < night})
+    assert [night for night, _ in HeldBack(tmp_path / "held").within(token_limit=99)] == [2, 3, 6, 7]
+    assert [night for night, _ in held.within(token_limit=4)] == [2, 3]
