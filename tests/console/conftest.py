@@ -4,6 +4,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from fleettune.console.tonight import Tonight
 from fleettune.console.watch import Watch
 from fleettune.launch.cluster import Cluster
 from fleettune.store.presence import Member, Roster
@@ -34,7 +35,7 @@ def watch_of():
         members = [msgspec.structs.replace(each, **room) if each.role == "split" else each for each in members]
         roles = ("coordinator", "aggregator", "split")
         rosters = {role: StillRoster(script, [each for each in members if each.role == role]) for role in roles}
-        watch = Watch(cluster, script.state, rosters)
+        watch = Watch(cluster, script.state, rosters, Tonight())
         watch.store_nodes_up = {server.address for server in up if server.role == "store"}
         watch.store_answered_at = float("inf")
         for line in script.lines:

@@ -1,3 +1,5 @@
+import json
+
 import aiohttp
 import pytest
 
@@ -48,6 +50,30 @@ async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, wa
         await page.keyboard.press("Enter")
         await page.get_by_text("was refused (not_finite): a NaN").wait_for()
     await page.get_by_text("This page is out of date").wait_for()
+
+
+async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, watch_of, tmp_path):
+    script = busy_night(devices=30, cycles=4)
+    script.propose(r.NameCluster("c1", "damage"))
+    assert await Dashboard(watch_of(script), None).write_report(tmp_path) is None  # not reviewed yet
+    for name, cluster in script.state.clusters.items():
+        outcome, losses = "held" if name == "c1" else "released", {"all": r.Loss(8, 3, 1), "slow": r.Loss(2, 4, 1)}
+        script.propose(r.Reviewed(r.Review(name, 1, cluster.head.number, cluster.head.weights, outcome, "", 1, losses)))
+    dashboard = Dashboard(watch_of(script), None)
+    folder = await dashboard.write_report(tmp_path)
+    assert await dashboard.write_report(tmp_path) is None
+
+    (real,) = json.loads((folder / "report.json").read_text())["nights"]
+    (emulated,) = write_report(script.write(tmp_path / "run", nights=1))["nights"]
+    assert real.keys() == emulated.keys()
+    for figure in ("seconds", "examples_merged", "tokens_merged", "versions", "reviews", "devices"):
+        assert real[figure] == emulated[figure]
+    async with dashboard.serving("127.0.0.1", 0) as port:
+        await page.goto(f"http://127.0.0.1:{port}/")
+        assert "of damage is held" in await page.locator("main .banner.down").inner_text()
+        assert await card(page, "Held-out loss by night").locator("circle").count() == 3
+        await page.get_by_role("link", name="report").click()
+        assert {"damage", "held", "slow"} <= set((await card(page, "Released or held").inner_text()).split())
 
 
 @pytest.mark.parametrize(

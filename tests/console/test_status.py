@@ -52,7 +52,7 @@ def test_it_says_when_the_round_will_end(script, watch_of):
     script.now += 20
     assert "4 of 6 devices are unfinished. That looks like an outage" in overview(watch_of(script)).outlook
     script.propose(r.Revoke("unheard")), script.propose(r.Revoke("waiting"))
-    assert overview(watch_of(script)).outlook == "Round 1 will end within 14 s unless another device calls."
+    assert overview(watch_of(script)).outlook == "Round 1 will end within 15 s unless another device calls."
     assert overview(watch_of(script, waiting=1)).ends_in_s == 60
     script.close()
     assert explain_round(watch_of(script)).sentences[0] == "Round 1 closed 0 s ago: every device is done."

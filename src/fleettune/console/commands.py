@@ -41,8 +41,9 @@ def status(cluster_file: Path, device: str | None, update: str | None, as_json: 
 @click.option("--host", default="127.0.0.1", help="The address to listen on. Any but loopback needs a token.")
 @click.option("--port", type=click.IntRange(0, 65535), default=7399)
 @click.option("--token", envvar="FLEETTUNE_DASHBOARD_TOKEN", show_envvar=True, help="Made up if needed and not given.")
-def dashboard(cluster_file: Path, host: str, port: int, token: str | None) -> None:
-    """Serve a live, read-only page of the night, until interrupted.
+@click.option("--reports", type=PATH, default="reports", help="The folder in which it writes each night's report.")
+def dashboard(cluster_file: Path, host: str, port: int, token: str | None, reports: Path) -> None:
+    """Serve a live, read-only page of the night, until interrupted, and write each night's report.
 
     It speaks plain HTTP. To reach it across a network that you do not trust, use an SSH tunnel or a TLS proxy.
     """
@@ -52,6 +53,7 @@ def dashboard(cluster_file: Path, host: str, port: int, token: str | None) -> No
     from urllib.parse import quote
 
     from fleettune.console.dashboard import Dashboard, is_loopback
+    from fleettune.console.tonight import Tonight
     from fleettune.console.watch import watching
     from fleettune.launch.cluster import Cluster
     from fleettune.operator.session import run
@@ -59,9 +61,18 @@ def dashboard(cluster_file: Path, host: str, port: int, token: str | None) -> No
     token = token or (None if is_loopback(host) else secrets.token_urlsafe(24))
 
     async def serve() -> None:
-        async with watching(Cluster.load(cluster_file)) as watch, Dashboard(watch, token).serving(host, port) as bound:
+        async with (
+            watching(Cluster.load(cluster_file), Tonight()) as watch,
+            (page := Dashboard(watch, token)).serving(host, port) as bound,
+        ):
             click.echo(f"The dashboard is at http://{host}:{bound}/" + (f"?token={quote(token)}" if token else ""))
-            await asyncio.Event().wait()
+            while True:
+                try:
+                    if folder := await page.write_report(reports):
+                        click.echo(f"The night's report is in {folder}.")
+                except OSError as error:
+                    click.echo(f"Cannot write to {reports} ({error.strerror}): give another --reports.", err=True)
+                await asyncio.sleep(0.2)
 
     with suppress(KeyboardInterrupt):
         run(serve())

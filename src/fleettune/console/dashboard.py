@@ -8,6 +8,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -16,6 +17,7 @@ from fleettune.console import charts
 from fleettune.console.explain import explain_device, explain_update
 from fleettune.console.overview import Overview, overview
 from fleettune.console.pages import render
+from fleettune.console.report import write_report
 from fleettune.console.trends import Trend
 from fleettune.console.watch import Watch
 from fleettune.errors import UserError
@@ -47,12 +49,27 @@ class Dashboard:
         self._panels = ""
         self._dots: list[charts.Dot] = []
         self._drawn_at = self._mapped_at = -math.inf
+        self._reported = 0
+        self._report: Path | None = None
+
+    async def write_report(self, reports: Path) -> Path | None:
+        """Once for each night, when it has been reviewed. Returns the folder if it wrote one."""
+        watch, state = self._watch, self._watch.state
+        if not (state.reviewed and watch.tonight and watch.tonight.is_whole) or self._reported == state.round.number:
+            return None
+        self._reported, folder = state.round.number, reports / f"night-{state.round.number}"
+        read = watch.tonight.as_run(state)
+        folder.mkdir(parents=True, exist_ok=True)
+        await asyncio.to_thread(lambda: write_report(folder, read()))
+        self._report = folder / "report.html"
+        return folder
 
     @asynccontextmanager
     async def serving(self, host: str, port: int) -> AsyncIterator[int]:
         """Yields the port, for when 0 was asked for."""
         app = web.Application(middlewares=[self._guard])
         routes = {"/": self._page, "/panels": self._live, "/explain": self._explain, "/live.js": self._script}
+        routes["/report"] = self._last_report
         app.add_routes(web.get(path, handler) for path, handler in routes.items())
         await (runner := web.AppRunner(app, access_log=None)).setup()
         try:
@@ -88,6 +105,11 @@ class Dashboard:
 
     async def _live(self, request: web.Request) -> web.Response:
         return web.Response(text=await self._draw(), content_type="text/html")
+
+    async def _last_report(self, request: web.Request) -> web.Response:
+        if self._report is None or not self._report.exists():
+            raise web.HTTPNotFound(text="There is no report yet: one is written when a night has ended.")
+        return web.Response(body=self._report.read_bytes(), content_type="text/html")
 
     async def _script(self, request: web.Request) -> web.Response:
         return web.Response(text=render("live.js"), content_type="text/javascript")

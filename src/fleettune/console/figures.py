@@ -1,14 +1,14 @@
 """The figures of `report.json`, from the ledger, the devices' histories and the emulator's measurements."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 from fleettune.audit import lines
 from fleettune.audit.emulation import Emulation, Fault, Night
-from fleettune.audit.history import histories
+from fleettune.audit.history import Event, histories
 from fleettune.audit.truth import read_days
 from fleettune.console.devices import DeviceNight, DeviceNights
 from fleettune.console.timings import AFTERMATH_S, Timings, longest_gap
@@ -22,22 +22,27 @@ ENOUGH_TO_CLUSTER = 20
 
 
 class Run:
-    """Everything that a run's folder says, read once."""
+    """Everything that is known of some nights, read once."""
 
-    def __init__(self, folder: Path) -> None:
-        self.emulation = Emulation.read(folder)
-        self.ledger = lines.Transcript.read(folder / "ledger.jsonl")
+    def __init__(
+        self,
+        emulation: Emulation,
+        ledger: lines.Transcript,
+        histories: Iterable[tuple[str, Sequence[Event]]],
+        title: Callable[[str], str] = str,
+    ) -> None:
+        self.emulation, self.ledger, self.title = emulation, ledger, title
         self.updates = {line.update: line for line in self.ledger.of(lines.Update)}
         self.takeovers = self.ledger.of(lines.Takeover)
-        self.tasks = _true_tasks(Path(self.emulation.workload))
+        self.tasks = _true_tasks(Path(emulation.workload)) if emulation.workload else {}
         self.devices = DeviceNights(self.ledger)
-        self.trends = Trends()
+        self.trends = Trends(title)
         for line in self.ledger.lines:
             self.trends.hear(line)
         self.timings: dict[int, Timings] = defaultdict(Timings)
         self.refusals: dict[int, Counter[str]] = defaultdict(Counter)
         self.lines_read: dict[int, Counter[str]] = defaultdict(Counter)
-        for device, history in histories(folder):
+        for device, history in histories:
             self.devices.hear(device, history)
             for event in history:
                 self.timings[event.night].hear(event, self.emulation.devices[device].normal)
@@ -45,6 +50,10 @@ class Run:
                     self.refusals[event.night][event.reason] += 1
             for read in {event.night: event for event in reversed(history) if event.event == "read"}.values():
                 self.lines_read[read.night].update(broken=read.broken, skipped=read.skipped, trimmed=read.trimmed)
+
+    @classmethod
+    def read(cls, folder: Path) -> Self:
+        return cls(Emulation.read(folder), lines.Transcript.read(folder / "ledger.jsonl"), histories(folder))
 
     def night(self, number: int) -> lines.Transcript:
         return lines.Transcript(line for line in self.ledger.lines if line.night == number)
@@ -98,6 +107,7 @@ def _night(run: Run, measured: Night) -> Figures:
         "devices_moved": len({move.device for move in run.trends.nights[number].moves}),
         "refusals": dict(run.refusals[number].most_common()),
         "lines": dict(run.lines_read[number]),
+        "reviews": [_review(review) for review in ledger.of(lines.Review)],
         "faults": [_fault(fault, run, ledger, timings) for fault in measured.faults],
         "devices": {device: _device(night, opened_at) for device, night in fleet.items()},
     }
@@ -122,6 +132,10 @@ def _device(night: DeviceNight, opened_at: float) -> Figures:
         "finished_s": night.finished_at and round(night.finished_at - opened_at, 3),
         "outcome": night.outcome,
     }
+
+
+def _review(line: lines.Review) -> Figures:
+    return {name: getattr(line, name) for name in ("cluster", "version", "outcome", "why", "devices", "losses")}
 
 
 def _work(updates: Iterable[lines.Update]) -> dict[str, int]:

@@ -103,7 +103,7 @@ def overview(watch: Watch) -> Overview:
     tally = Counter((watch.kinds.get(name), stage_of(state, device, now)) for name, device in devices.items())
     stages = {stage: sum(number for (_, at), number in tally.items() if at == stage) for stage in STAGES}
     elapsed_s = (now if this.open else this.closed_at) - this.opened_at
-    left, pace = sum(device.remaining for device in devices.values()), _pace(trend, elapsed_s)
+    left, pace = sum(device.remaining for device in devices.values()), pace_of(trend, elapsed_s)
     ends_in_s, outlook = _forecast(watch, now, stages, pace)
     servers = _servers(watch)
     excuses = Counter(str(device.excuse) for device in devices.values() if device.excuse and not device.strikes)
@@ -129,7 +129,7 @@ def overview(watch: Watch) -> Overview:
     )
 
 
-def _pace(trend: Trend, elapsed_s: float) -> float:
+def pace_of(trend: Trend, elapsed_s: float) -> float:
     """Examples merged a second, lately."""
     since_s, before = max(point for point in trend.merged if point[0] <= max(elapsed_s - PACE_OVER_S, elapsed_s / 2, 0))
     return (trend.merged[-1][1] - before) / max(elapsed_s - since_s, 1e-3)

@@ -8,12 +8,14 @@ from fleettune.console.figures import Figures, Run, figures
 from fleettune.console.pages import render
 
 
-def write_report(folder: Path) -> Figures:
-    run = Run(folder)
+def write_report(folder: Path, run: Run | None = None) -> Figures:
+    """Of the run in that folder, unless another is given."""
+    run = run or Run.read(folder)
     report = figures(run)
     (folder / "report.json").write_text(json.dumps(report, indent=1) + "\n")
     nights = [_drawn(run, night) for night in report["nights"]]
-    (folder / "report.html").write_text(render("report.html", report=report, nights=nights), encoding="utf-8")
+    page = render("report.html", run.title, report=report, nights=nights)
+    (folder / "report.html").write_text(page, encoding="utf-8")
     return report
 
 

@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from fleettune.audit import lines
 from fleettune.audit.export import transcribe
+from fleettune.console.tonight import Tonight
 from fleettune.console.trends import Trends
 from fleettune.launch.cluster import Cluster
 from fleettune.launch.health import reported_troubles
@@ -26,11 +27,14 @@ NIGHTS_REMEMBERED = 2
 
 
 class Watch:
-    def __init__(self, cluster: Cluster, state: State, rosters: dict[str, Roster]) -> None:
+    def __init__(
+        self, cluster: Cluster, state: State, rosters: dict[str, Roster], tonight: Tonight | None = None
+    ) -> None:
         self.cluster = cluster
         self.state = state
         self.rosters = rosters
         self.trends = Trends(self.title)
+        self.tonight = tonight
         self.kinds: dict[str, str] = {}
         self.fates: dict[int, dict[str, tuple[str, int]]] = {}
         """By night, for each update that was merged: the cluster and the version."""
@@ -52,6 +56,8 @@ class Watch:
 
     def hear(self, line: lines.AnyLine) -> None:
         self.trends.hear(line)
+        if self.tonight is not None:
+            self.tonight.hear(line)
         if isinstance(line, lines.Sighting):
             self.kinds[line.device] = line.device_kind
         elif isinstance(line, lines.Version):
@@ -88,12 +94,12 @@ class Watch:
 
 
 @asynccontextmanager
-async def watching(cluster: Cluster) -> AsyncIterator[Watch]:
+async def watching(cluster: Cluster, tonight: Tonight | None = None) -> AsyncIterator[Watch]:
     """A view that has caught up, and has had time to hear every server."""
     async with store_of(cluster) as store:
         rosters = {role: await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")}
         all_heard_at = time.monotonic() + 1.5 * BEAT_S
-        watch = Watch(cluster, await starting_state(store, _before_the_latest_round), rosters)
+        watch = Watch(cluster, await starting_state(store, _before_the_latest_round), rosters, tonight)
         end = await store.log.last_sequence()
         async with running(watch.follow(store), watch.poll(store), watch.poll_store_health()):
             await watch.read_store_health()

@@ -12,8 +12,6 @@ from fleettune.store.ledger.state import Cluster, Measuring, State
 
 LEAST_RISE = 0.01
 STANDARD_ERRORS = 2
-MOST_NOISE = 0.25
-"""However few the examples, a larger rise than this is not put down to chance."""
 OUTLYING = 0.02
 """This share of the rises at each end is drawn in, so that a few lying devices cannot decide."""
 LEAST_WAIT_S = 30.0
@@ -28,7 +26,8 @@ def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
     rise_E = rise_E.clip(
         np.quantile(rise_E, OUTLYING, method="lower"), np.quantile(rise_E, 1 - OUTLYING, method="higher")
     )
-    noise = min(STANDARD_ERRORS * rise_E.std() / np.sqrt(len(rise_E)), MOST_NOISE)
+    most_noise = min(0.25, 0.05 + old_E.mean() / 4)  # however few the examples, more is not put down to chance
+    noise = min(STANDARD_ERRORS * rise_E.std() / np.sqrt(len(rise_E)), most_noise)
     return bool(rise_E.mean() > max(LEAST_RISE, noise))
 
 

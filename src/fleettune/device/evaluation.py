@@ -43,4 +43,7 @@ def losses_under(
         with refusing_bad_tensors():
             return half.loss(decode_prediction(prediction, (answer, base.config.width), Codec.EXACT))[0]
 
-    return [under(version) for version in ticket.versions]
+    try:
+        return [under(version) for version in ticket.versions]
+    finally:
+        link.hang_up("split")  # it holds no slot, so a connection that it kept would be one of a few spare ones

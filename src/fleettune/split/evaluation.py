@@ -21,7 +21,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
-MOST_SESSIONS = 64
+MOST_SESSIONS = 32
 MOST_EXAMPLES = 256
 PATIENCE_S = 60.0
 KEEP_VERSION_S = 5.0
