@@ -66,7 +66,7 @@ def run_and_check(trial: Trial, folder: Path) -> tuple[Record | None, list[str]]
 def summarise(records: list[Record]) -> None:
     faults = [fault for record in records for fault in record.faults]
     injected = [line for record in records for line in record.events("injected")]
-    updates = [line for record in records for line in record.lines("update")]
+    updates = [line for record in records for line in record.updates()]
     regroupings = [line for record in records for line in record.lines("regrouped")]
     print(f"\n{len(faults)} faults fired")
     for role in sorted({fault["role"] for fault in faults}):

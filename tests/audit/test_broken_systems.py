@@ -1,4 +1,4 @@
-"""The audit can fail: whole nights of real processes, each with one part broken on purpose."""
+"""The audit and the checker can fail: whole nights of real processes, each with one part broken on purpose."""
 
 import json
 import os
@@ -8,6 +8,8 @@ import pytest
 from click.testing import CliRunner
 
 from fleettune.cli import main
+from tests.promises import checker
+from tests.promises.record import Record
 from tests.support.emulation import calm_workload, start, succeed, trouble_devices
 
 FEW_SERVERS = ["--split-servers", 1, "--aggregators", 1, "--coordinators", 1, "--set", "coordinator.grace_s=3"]
@@ -21,12 +23,27 @@ SABOTAGES = [
     ("drop_late_updates", {1, 4}, "said to be carried, and was dropped"),
     ("send_token_ids_and_log_them", {5}, "as 16-bit token ids, in a call to Forward"),
 ]
+OF_REPLICAS = [  # with the audit's words, and the checker's
+    ("apply_late_gradients", {3}, "to other weights than had produced it", "to other weights than had produced it"),
+    ("lose_a_replicas_update", {1}, "was saved, and is in 0 versions", "is in 0 versions"),
+    ("leave_a_replicas_update_out_of_the_sum", {1}, "its sum is not that of", "is not the weighted sum"),
+    ("save_a_replicas_update_twice", {1}, "is in more than one update of a replica", "an earlier update of its replica"),
+    ("acknowledge_before_the_replicas_update", {1}, "steps were in replicas' updates", "steps of the server half were"),
+]
 
 
 @pytest.fixture(scope="module")
 def workload(tmp_path_factory):
     folder = calm_workload(tmp_path_factory.mktemp("broken") / "workload", devices=4, examples=48, nights=1)
     trouble_devices(folder, [{"behaviour": behaviour} for behaviour in ("late", "duplicate", "replay", "replay")])
+    return folder
+
+
+@pytest.fixture(scope="module")
+def hesitant(tmp_path_factory):
+    """Devices that fall silent in mid-step for longer than the others' step will wait."""
+    folder = calm_workload(tmp_path_factory.mktemp("hesitant") / "workload", devices=6, examples=96, nights=1)
+    trouble_devices(folder, [{"silent_at": 0.1, "silent_for_s": seconds} for seconds in (2, 3, 4, 5)])
     return folder
 
 
@@ -42,13 +59,35 @@ def test_the_sound_system_passes_every_check(workload, tmp_path):
     assert all(count > 0 for verdict in verdicts for count in verdict["checked"].values()), verdicts
 
 
+def test_the_sound_system_refuses_late_gradients_and_passes_both(hesitant, tmp_path):
+    status, verdicts = audited(hesitant, tmp_path / "run")
+    record = Record(hesitant, tmp_path / "run")
+    assert (status, [verdict["outcome"] for verdict in verdicts]) == (0, ["held"] * 5), verdicts
+    assert checker.breaches(record) == []
+    assert sum(line["late"] for line in record.events("trained"))
+
+
 @pytest.mark.parametrize(("sabotage", "promises", "words"), SABOTAGES, ids=[name for name, *_ in SABOTAGES])
 def test_a_broken_system_is_caught(workload, tmp_path, monkeypatch, sabotage, promises, words):
+    breaches = caught(workload, tmp_path / "run", monkeypatch, sabotage, promises)
+    assert any(words in what for what in breaches), breaches
+    assert 5 not in promises or any("server.log holds" in what for what in breaches), breaches
+
+
+@pytest.mark.parametrize("case", OF_REPLICAS, ids=lambda case: case[0])
+def test_a_broken_replica_is_caught_by_both(hesitant, tmp_path, monkeypatch, case):
+    sabotage, promises, audit_words, checker_words = case
+    breaches = caught(hesitant, tmp_path / "run", monkeypatch, sabotage, promises)
+    assert any(audit_words in what for what in breaches), breaches
+    breaches = checker.breaches(Record(hesitant, tmp_path / "run"))
+    assert any(checker_words in what for what in breaches), breaches
+
+
+def caught(workload, run, monkeypatch, sabotage, promises):
     monkeypatch.setenv("SABOTAGE", sabotage)
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).with_name("sabotage")), prepend=os.pathsep)
-    status, verdicts = audited(workload, tmp_path / "run")
+    status, verdicts = audited(workload, run)
     breaches = [breach["what"] for verdict in verdicts for breach in verdict["breaches"]]
     assert status == 1
     assert {verdict["promise"] for verdict in verdicts if verdict["breaches"]} == promises, breaches
-    assert any(words in what for what in breaches), breaches
-    assert 5 not in promises or any("server.log holds" in what for what in breaches), breaches
+    return breaches

@@ -1,15 +1,20 @@
 """Holds a run to every promise in PROMISES.md."""
 
-from tests.promises import liveness, safety
+from tests.promises import liveness, merges, safety
 from tests.promises.record import Record
 
 CHECKS = (
     safety.updates_once,
     safety.examples_once,
     safety.nothing_spoilt_is_saved,
-    safety.sums_add_up,
+    safety.server_halves_first,
+    safety.retraining_is_bounded,
+    merges.sums_add_up,
+    merges.replicas_are_averaged,
+    merges.versions_follow_their_updates,
     safety.versions_forward,
     safety.stamps,
+    safety.gradients_meet_their_weights,
     safety.answers,
     safety.no_raw_text,
     liveness.coverage,

@@ -24,7 +24,7 @@ class Wait(NamedTuple):
 def merged_by_night(record: Record) -> Counter[tuple[str, str, int]]:
     """Examples saved, by device, file and the night for which they were trained."""
     merged = Counter[tuple[str, str, int]]()
-    for line in record.lines("update"):
+    for line in record.updates():
         merged[line["device"], file_of(line), line["trained_for"]] += line["examples"]
     return merged
 
@@ -48,7 +48,7 @@ def true_report(record: Record) -> Breaches:
     yield from (f"{device} ended for good" for device in record.ended)
     for night in record.report["nights"]:
         number = night["night"]
-        updates = [line for line in record.lines("update") if line["trained_for"] == number and not line["carried"]]
+        updates = [line for line in record.updates() if line["trained_for"] == number and not line["carried"]]
         for figure in ("examples", "tokens"):
             if night[f"{figure}_merged"] != sum(line[figure] for line in updates):
                 yield f"the report's {figure}_merged for night {number} is not the ledger's"
@@ -120,7 +120,7 @@ def waits(record: Record) -> Iterator[Wait]:
             yield Wait(line["t"], version["t"] - line["t"], f"{line['update']} waited to be merged")
     for opened in record.lines("opened"):
         ours = [ack["t"] for ack in normal_acks if ack["night"] == opened["night"] and not ack["carried"]]
-        saves = [line["t"] for line in record.lines("update") if opened["t"] < line["t"] <= max(ours, default=0)]
+        saves = [line["t"] for line in record.updates() if opened["t"] < line["t"] <= max(ours, default=0)]
         for before, after in pairwise(sorted([opened["t"], *saves])):
             yield Wait(before, after - before, f"the fleet saved nothing in night {opened['night']}")
 

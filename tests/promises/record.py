@@ -44,6 +44,21 @@ class Record:
     def lines(self, kind: str) -> list[Line]:
         return [line for line in self.ledger if line["kind"] == kind]
 
+    def updates(self) -> list[Line]:
+        """Of devices' own layers."""
+        return [line for line in self.lines("update") if line["device"]]
+
+    def replica_updates(self) -> list[Line]:
+        return [line for line in self.lines("update") if not line["device"]]
+
+    def stored_steps(self) -> dict[int, list[tuple[Line, Line]]]:
+        """For each leg, the replicas' updates that name it, and what each says of it."""
+        stored = defaultdict(list)
+        for update in self.replica_updates():
+            for part in update["legs"]:
+                stored[part["leg"]].append((update, part))
+        return stored
+
     def events(self, *events: str) -> list[Line]:
         """Device by device, each in the order in which it wrote them."""
         return [line for history in self.histories.values() for line in history if line["event"] in events]

@@ -1,6 +1,5 @@
 """The five promises. Each check yields a sentence for each breach; the letters are those of PROMISES.md."""
 
-from base64 import b64decode
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
@@ -12,7 +11,7 @@ from tests.promises.record import Line, Record, file_of
 
 Breaches = Iterator[str]
 CLOCKS_AGREE_S = 1.0
-ROUNDING = 1e-4  # of all that a merge summed
+MOST_UNSAVED_LEGS = 9  # eight in a row end a device's night, and the next may have been given out by then
 TEXT_BYTES, TEXT_TOKENS = 24, 10  # enough of an example not to be there by chance
 
 
@@ -35,7 +34,8 @@ def updates_once(record: Record) -> Breaches:
             yield f"{update} is in {len(homes[update])} versions"
         elif homes[update][0]["cluster"] != line["cluster"]:
             yield f"{update} was merged into another cluster than its own"
-        fields = ("device", "cluster", "position", "examples", "tokens", "steps")
+    for line in record.updates():
+        update, fields = line["update"], ("device", "cluster", "position", "examples", "tokens", "steps")
         if update in sent and any(sent[update][field] != line[field] for field in fields):
             yield f"{update} was not saved as it was sent"
         if update not in sent and (line["device"], line["trained_for"]) not in record.cut_short:
@@ -44,16 +44,48 @@ def updates_once(record: Record) -> Breaches:
         weights = version["weights"]
         if len(weights) != len(version["updates"]) or not all(weight and weight > 0 for weight in weights):
             yield f"version {version['version']} names an update and gives it no weight"
-        if sums := version["arithmetic"]:
-            total, excess = (np.array(sums[name], float) for name in ("sum", "excess"))
-            if not (total - excess) @ total > 0:
-                yield f"version {version['version']} does not move the way that its updates point"
+
+
+def server_halves_first(record: Record) -> Breaches:
+    """1f: what a saved leg did to the server half was saved before it, all of it and once."""
+    stored, legs = record.stored_steps(), record.by("leg", "leg")
+    for line in record.updates():
+        earlier = [part for update, part in stored[line["leg"]] if update["sequence"] < line["sequence"]]
+        steps, examples = sum(len(part["steps"]) for part in earlier), sum(part["examples"] for part in earlier)
+        if (steps, examples) != (line["steps"], line["examples"]) or len(earlier) < len(stored[line["leg"]]):
+            yield f"{line['update']} was saved when {steps} of its {line['steps']} steps of the server half were"
+    for leg, parts in stored.items():
+        seated = [legs.get(leg, {}).get(field) for field in ("device", "cluster", "server")]
+        for update, part in parts:
+            if seated != [part["device"], update["cluster"], update["server"]]:
+                yield f"{update['update']} names leg {leg}, which is of another device, cluster or server"
+    reached: dict[int, int] = {}
+    for update in record.replica_updates():
+        taken = [step for part in update["legs"] for step in part["steps"]]
+        if min(taken) <= reached.get(update["replica"], -1):
+            yield f"{update['update']} holds a step that an earlier update of its replica had covered"
+        reached[update["replica"]] = max(taken)
+
+
+def retraining_is_bounded(record: Record) -> Breaches:
+    """1g: a leg that moved the server half and was not saved is trained again, but not for ever."""
+    stored, saved = record.stored_steps(), {line["leg"] for line in record.updates()}
+    struck = {node for fault in record.faults for node in fault["nodes"]}
+    in_a_row = Counter[tuple[str, int]]()
+    for leg in record.lines("leg"):
+        key = leg["device"], leg["night"]
+        if leg["leg"] in saved:
+            in_a_row[key] = 0
+        elif stored[leg["leg"]] and leg["server"] not in struck:
+            in_a_row[key] += 1
+            if in_a_row[key] == MOST_UNSAVED_LEGS + 1:
+                yield f"{leg['device']} moved the server half with the same examples again and again"
 
 
 def examples_once(record: Record) -> Breaches:
     """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file."""
     positions, reached = Counter[str](), Counter[tuple[str, str]]()
-    for line in record.lines("update"):
+    for line in record.updates():
         device = line["device"]
         if line["position"] != positions[device]:
             yield f"{line['update']} starts at example {line['position']} of {device}, not at {positions[device]}"
@@ -67,20 +99,13 @@ def examples_once(record: Record) -> Breaches:
 
 def nothing_spoilt_is_saved(record: Record) -> Breaches:
     """1d."""
-    for line in record.lines("update"):
-        if record.devices[line["device"]].get("behaviour") == "nan":
+    behaviours = {device: row.get("behaviour") for device, row in record.devices.items()}
+    for line in record.updates():
+        if behaviours[line["device"]] in ("nan", "nan_activations", "nan_gradients"):
             yield f"{line['update']} held NaN, and was saved"
-
-
-def sums_add_up(record: Record) -> Breaches:
-    """1e, with a tolerance that is not the aggregator's own."""
-    probes = {line["update"]: np.frombuffer(b64decode(line["probe"]), "<f4") for line in record.lines("update")}
-    for version in record.lines("version"):
-        weights = dict(zip(version["updates"], version["weights"], strict=False))
-        if terms := [(weight or 0) * probes[update] for update, weight in weights.items() if update in probes]:
-            error = np.linalg.norm(np.array(version["arithmetic"]["sum"], float) - sum(terms))
-            if not error <= ROUNDING * sum(map(np.linalg.norm, terms)):
-                yield f"version {version['version']} is not the weighted sum of the updates that it names"
+    for line in record.replica_updates():
+        if any(behaviours[part["device"]] in ("nan_activations", "nan_gradients") for part in line["legs"]):
+            yield f"{line['update']} holds a step on NaN, and was saved"
 
 
 def versions_forward(record: Record) -> Breaches:
@@ -118,13 +143,24 @@ def stamps(record: Record) -> Breaches:
         if line["applied"] != due:
             yield f"{line['device']} applied gradients stamped {line['applied']} where {due} were due"
     served = {line["leg"]: line for log in record.logs.values() for line in log if "outcome" in line}
-    for line in record.lines("update"):
+    for line in record.updates():
         for witness in (trained.get(line["leg"]), served.get(line["leg"])):
             if witness and (witness["version"], witness["steps"]) != (legs[line["leg"]]["version"], line["steps"]):
                 yield f"the two halves of {line['update']} differ in version or steps"
     for line in record.events("injected"):
         if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_seat", "unanswered"):
             yield f"{line['device']} sent old tensors again, and the answer was {line['answer']}"
+
+
+def gradients_meet_their_weights(record: Record) -> Breaches:
+    """3d: the steps that a leg's gradients were added to are those whose predictions its device heard."""
+    stored, saved = record.stored_steps(), {line["leg"] for line in record.updates()}
+    for line in record.events("trained"):
+        added_to = Counter((update["replica"], step) for update, part in stored[line["leg"]] for step in part["steps"])
+        heard = Counter(map(tuple, line["replica_steps"]))
+        unheard = 0 if line["leg"] in saved else 1  # it may have been given up for want of that very reply
+        if len(line["replica_steps"]) != line["steps"] or (added_to - heard).total() > unheard:
+            yield f"a gradient of leg {line['leg']} was added to other weights than had produced it"
 
 
 def answers(record: Record) -> Breaches:
@@ -151,7 +187,7 @@ def answers(record: Record) -> Breaches:
             if line["event"] == "sent" and line["update"] not in heard and not (excused or _forgot(history[place:])):
                 yield f"{line['update']} of {device} was never answered"
     for update, line in saved.items():
-        night = legs[line["leg"]]["night"]
+        night = legs[line["leg"]]["night"] if line["device"] else line["night"]
         late = night in closes and line["sequence"] > closes[night]["sequence"]
         if line["carried"] != late:
             yield f"{update} came {'after' if late else 'before'} its round's close, and was called {_answer(line)}"

@@ -60,8 +60,69 @@ def weigh_an_update_at_nothing(record):
 
 
 def step_against_the_updates(record):
+    """Recompression is blamed, so that the sums still add up."""
     sums = merges(record)[0]["arithmetic"]
-    sums["excess"] = [2 * value for value in sums["sum"]]
+    version = np.array(sums["version"])
+    sums["version"], sums["residual"] = -version, sums["residual"] + 2 * version
+
+
+def take_half_a_step(record):
+    sums = merges(record)[0]["arithmetic"]
+    sums["version"] = np.array(sums["version"]) / 2
+
+
+def make_up_a_velocity(record):
+    sums = merges(record)[0]["arithmetic"]
+    sums["velocity"] = 2 * np.array(sums["velocity"])
+
+
+def lose_the_server_half_of_a_saved_leg(record):
+    record.ledger.remove(record.stored_steps()[record.updates()[0]["leg"]][0][0])
+
+
+def save_a_leg_before_its_server_half(record):
+    update = record.updates()[0]
+    record.stored_steps()[update["leg"]][-1][0]["sequence"] = update["sequence"] + 1
+
+
+def save_a_replicas_update_under_two_names(record):
+    record.ledger.append(record.replica_updates()[0] | {"update": "u0"})
+
+
+def store_a_leg_in_another_cluster(record):
+    record.replica_updates()[0]["cluster"] = "c0"
+
+
+def weigh_a_replica(record, factor):
+    name = record.replica_updates()[0]["update"]
+    [version] = record.homes()[name]
+    version["weights"][version["updates"].index(name)] = factor
+
+
+def weigh_a_replica_at_next_to_nothing(record):
+    weigh_a_replica(record, 1e-9)
+
+
+def weigh_a_replica_double(record):
+    weigh_a_replica(record, 2.0)
+
+
+def train_the_same_examples_for_ever(record):
+    update = record.replica_updates()[0]
+    leg = record.by("leg", "leg")[update["legs"][0]["leg"]]
+    for number in range(-10, 0):
+        record.ledger.append(leg | {"leg": number})
+        update["legs"].append(update["legs"][0] | {"leg": number})
+    record.faults.clear()
+
+
+def add_a_gradient_to_a_later_step(record):
+    _, part = record.stored_steps()[record.updates()[0]["leg"]][-1]
+    part["steps"][-1] += 1
+
+
+def step_on_nan(record):
+    record.devices[record.replica_updates()[0]["legs"][0]["device"]]["behaviour"] = "nan_gradients"
 
 
 def sum_an_update_twice(record):
@@ -73,15 +134,15 @@ def acknowledge_before_saving(record):
 
 
 def train_examples_twice(record):
-    next(line for line in record.lines("update") if line["position"])["position"] -= 1
+    next(line for line in record.updates() if line["position"])["position"] -= 1
 
 
 def inflate_the_tokens(record):
-    record.lines("update")[0]["tokens"] += 1
+    record.updates()[0]["tokens"] += 1
 
 
 def save_nan(record):
-    record.devices[record.lines("update")[0]["device"]]["behaviour"] = "nan"
+    record.devices[record.updates()[0]["device"]]["behaviour"] = "nan"
 
 
 def hand_out_an_older_version(record):
@@ -113,7 +174,7 @@ def never_answer(record):
 
 
 def save_a_late_update_into_a_closed_round(record):
-    record.lines("closed")[0]["sequence"] = record.lines("update")[0]["sequence"] - 1
+    record.lines("closed")[0]["sequence"] = record.updates()[0]["sequence"] - 1
 
 
 def store_text(record):
@@ -127,7 +188,7 @@ def store_token_ids(record):
 
 
 def skip_a_device_with_no_fault(record):
-    record.ledger.remove(normal(record, record.lines("update"))[-1])
+    record.ledger.remove(normal(record, record.updates())[-1])
 
 
 def flatter_the_report(record):
@@ -160,6 +221,17 @@ FALSEHOODS = {
     merge_an_update_twice: "is in 2 versions",
     weigh_an_update_at_nothing: "gives it no weight",
     step_against_the_updates: "the way that its updates point",
+    take_half_a_step: "is not its parent plus its updates",
+    make_up_a_velocity: "no earlier updates explain",
+    lose_the_server_half_of_a_saved_leg: "steps of the server half were",
+    save_a_leg_before_its_server_half: "steps of the server half were",
+    save_a_replicas_update_under_two_names: "an earlier update of its replica had covered",
+    store_a_leg_in_another_cluster: "of another device, cluster or server",
+    weigh_a_replica_at_next_to_nothing: "less than a replica's share",
+    weigh_a_replica_double: "counts more than once",
+    train_the_same_examples_for_ever: "again and again",
+    add_a_gradient_to_a_later_step: "other weights than had produced it",
+    step_on_nan: "a step on NaN",
     sum_an_update_twice: "is not the weighted sum",
     acknowledge_before_saving: "before it was saved",
     train_examples_twice: "starts at example",

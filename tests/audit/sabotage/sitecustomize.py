@@ -1,9 +1,9 @@
 """Breaks Fleettune on purpose, in every process that starts with this folder on its path and SABOTAGE set."""
 
+import asyncio
 import logging
 import os
 from copy import deepcopy
-from dataclasses import replace
 from types import SimpleNamespace
 
 from msgspec import structs
@@ -46,8 +46,92 @@ def sum_an_update_twice():
 
     @wraps(Merge, "finish")
     def _(sound, merge, *arguments):
-        merge.has_doubled, merged = False, sound(merge, *arguments)
-        return replace(merged, weights=merged.weights[1:])
+        merge.has_doubled = False
+        return sound(merge, *arguments)
+
+
+def apply_late_gradients():
+    from fleettune.split.replica import Replica
+
+    missed = {}
+
+    @wraps(Replica, "_close_step")
+    def _(sound, replica):
+        missed.update(replica._awaited)
+        return sound(replica)
+
+    @wraps(Replica, "backward")
+    def _(sound, replica, slot, step, gradient):
+        if slot in missed:
+            replica._awaited[slot] = missed.pop(slot)
+            replica._awaited[slot].step = replica.step
+        return sound(replica, slot, replica.step, gradient)
+
+
+def lose_a_replicas_update():
+    """The first. Its steps are counted, so its legs are acknowledged."""
+    from fleettune.store.ledger import rules
+
+    @wraps(rules, "_save_replica")
+    def _(sound, state, record):
+        if (verdict := sound(state, record)) is None and record.index == 1:
+            del state.clusters[record.cluster].pending[state.number]
+        return verdict
+
+
+def leave_a_replicas_update_out_of_the_sum():
+    """Its version names it, so only the probes can tell."""
+    from fleettune.aggregator.merge import Merge
+
+    @wraps(Merge, "add")
+    def _(sound, merge, change, weight):
+        is_of_a_replica = (0, "q") not in change
+        if is_of_a_replica and not hasattr(merge, "has_skipped"):
+            merge.has_skipped = True
+        else:
+            sound(merge, change, weight)
+
+
+def save_a_replicas_update_twice():
+    """The server sends each record again, as it would after a lost reply, and the ledger takes that for a new one."""
+    from fleettune.split.updates import UpdateWriter
+    from fleettune.store.ledger import rules
+    from fleettune.store.ledger.state import SavedReplica
+
+    @wraps(UpdateWriter, "_append")
+    async def _(sound, writer, record):
+        await sound(writer, record)
+        return await sound(writer, record)
+
+    @wraps(rules, "_save_replica")
+    def _(sound, state, record):
+        if (verdict := sound(state, record)) != rules.Rejected("it has been saved already"):
+            return verdict
+        again = SavedReplica(state.number, record, state.round.merging_in, state.time)
+        state.clusters[record.cluster].pending[state.number] = again
+        return None
+
+
+def acknowledge_before_the_replicas_update():
+    """The server gives its receipt before a slow store has the steps, and the ledger takes the receipt's word."""
+    from fleettune.split.slot import Slot
+    from fleettune.split.updates import UpdateWriter
+    from fleettune.store.ledger import rules
+
+    @wraps(Slot, "all_stored")
+    async def _(sound, slot):
+        slot.is_closing = True
+
+    @wraps(UpdateWriter, "write")
+    async def _(sound, *arguments):
+        await asyncio.sleep(3)
+        return await sound(*arguments)
+
+    @wraps(rules, "_first_answer")
+    def _(sound, state, record):
+        if (leg := state.legs.get(record.leg)) and hasattr(record, "work"):
+            leg.stored_steps, leg.stored_examples = record.work.steps, record.work.examples
+        return sound(state, record)
 
 
 def number_versions_within_a_cluster():
@@ -76,17 +160,17 @@ def apply_another_versions_gradients():
 
 def accept_stale_activations():
     """Just once: the first that only its stamp would have stopped."""
-    from fleettune.split.seat import Seat
+    from fleettune.split.slot import Slot
 
     let_in = []
 
-    @wraps(Seat, "check_forward")
-    def _(sound, seat, request, token_limit):
-        if request.stamp == seat.stamp or let_in:
-            return sound(seat, request, token_limit)
+    @wraps(Slot, "check_forward")
+    def _(sound, slot, request, token_limit):
+        if request.stamp == slot.stamp or let_in:
+            return sound(slot, request, token_limit)
         restamped = deepcopy(request)
-        restamped.stamp.CopyFrom(seat.stamp)
-        let_in.append(layout := sound(seat, restamped, token_limit))
+        restamped.stamp.CopyFrom(slot.stamp)
+        let_in.append(layout := sound(slot, restamped, token_limit))
         return layout
 
 
