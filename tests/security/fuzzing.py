@@ -1,4 +1,4 @@
-"""Malformed messages for every call, from devices that hold what the call needs: a token, a seat or a receipt.
+"""Malformed messages for every call, from devices that hold what the call needs: a token, a slot or a receipt.
 
 What is sound is stated here afresh, from the protocol's page and not from the servers' code.
 """
@@ -10,11 +10,14 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
+import numpy as np
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
 from fleettune.model.adapter import unpack
+from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.codec import BadTensor, Codec, decode
 from fleettune.store.ledger import records
 from fleettune.wire import calls, fingerprint
@@ -23,13 +26,15 @@ from fleettune.wire.calls import Call
 from fleettune.wire.enrolment import digest
 from fleettune.wire.identity import new_key
 from tests.security.spoiling import spoiled
-from tests.support.light import CONFIG, REFUSED, TOO_LARGE, Light, check_in
+from tests.support.light import CONFIG, REFUSED, TOO_LARGE, Leg, Light, check_in
 from tests.support.rig import Rig
 
 LANES = 4
-FOR_EACH_SEAT = 250
+FOR_EACH_SLOT = 250
 FOR_EACH_RECEIPT = 25
 """Only the first is looked into, since the first answer to a leg is final."""
+LIES = ("not_finite", "impossible_gradient")
+LONGEST_HEAD_ROW = max(np.linalg.norm(tile, axis=1).max() for _, tile in BaseModel(SMALL_MODEL).head.tiles())
 
 
 class Fuzzer:
@@ -41,7 +46,7 @@ class Fuzzer:
         self._numbers = itertools.count()
 
     async def run(self, each: int) -> None:
-        """That many messages, a multiple of `FOR_EACH_SEAT`, for each call."""
+        """That many messages, a multiple of `FOR_EACH_SLOT`, for each call."""
         await asyncio.gather(self._coordinator(each), self._door(each), self._split(each), self._aggregator(each))
 
     async def _enrolled(self) -> Light:
@@ -50,10 +55,14 @@ class Fuzzer:
 
     async def _send(self, device: Light, address: str, call: Call, good, is_sound: Callable, count: int) -> None:
         for message in itertools.islice(spoiled(good, is_sound, self._dice), count):
-            status, details, _ = await device.send(address, call, message)
-            outcome = details.partition(":")[0] if status == REFUSED else f"status {status}: {details}"
-            self.outcomes[call.name]["malformed" if status == TOO_LARGE else outcome] += 1
+            await self._send_one(device, address, call, message)
         device.hang_up()
+
+    async def _send_one(self, device: Light, address: str, call: Call, message: bytes) -> str:
+        status, details, _ = await device.send(address, call, message)
+        outcome = details.partition(":")[0] if status == REFUSED else f"status {status}: {details}"
+        self.outcomes[call.name]["malformed" if status == TOO_LARGE else outcome] += 1
+        return outcome
 
     async def _coordinator(self, each: int) -> None:
         device = await self._enrolled()
@@ -82,47 +91,47 @@ class Fuzzer:
         assert (await stranger.insist([door], calls.JOIN, good)).name.startswith("depot-")
 
     async def _split(self, each: int) -> None:
-        for _ in range(each // FOR_EACH_SEAT):
-            await self._seat(await self._enrolled())
+        for _ in range(each // FOR_EACH_SLOT):
+            await self._slot()
 
-    async def _seat(self, device: Light) -> None:
+    async def _slot(self) -> None:
         """A step or a close is attacked just when it is due, and the leg must come through unharmed."""
-        leg = await device.get_ticket(check_in())
-        ticket, leg.examples = leg.ticket, 2
-
-        def is_due(request) -> bool:
-            return all(getattr(request.stamp, part) == getattr(leg.stamp, part) for part in ("leg", "version", "step"))
+        leg = await self._attack_step(await self._opened(), calls.FORWARD)
+        await leg.predict()
+        leg = await self._attack_step(leg, calls.BACKWARD)
+        await leg.step()
+        device, address, closing = leg.device, leg.ticket.server_address, pb.CloseRequest(stamp=leg.stamp)
+        await self._send(device, address, calls.CLOSE, closing, lambda r: _is_due(r, leg.stamp), FOR_EACH_SLOT)
+        reply = await leg.ask(calls.CLOSE, closing)
+        assert pb.Receipt.FromString(reply.receipt.body).examples == leg.examples
+        await leg.hand_in(leg.update(reply.receipt))
 
         def is_opening(request: pb.OpenRequest) -> bool:
             return _is_same_seal(request.ticket, leg.opening.ticket)
 
-        def is_forward(request: pb.ForwardRequest) -> bool:
-            lengths, answers = request.lengths, request.answers
-            return (
-                is_due(request)
-                and 0 < len(lengths) == len(answers) <= ticket.batch
-                and all(0 < answer <= length < 192 for answer, length in zip(answers, lengths, strict=True))
-                and _decodes(decode, request.hidden, (sum(lengths), CONFIG.width), Codec(ticket.codec))
-            )
-
-        def is_backward(request: pb.BackwardRequest) -> bool:
-            shape = (sum(leg.forward().answers), CONFIG.width)
-            return is_due(request) and _decodes(decode, request.gradient, shape, Codec(ticket.codec))
-
-        await leg.ask(calls.OPEN, leg.opening)
-        for call, due, is_sound in (
-            (calls.FORWARD, leg.forward, is_forward),
-            (calls.BACKWARD, leg.backward, is_backward),
-            (calls.CLOSE, lambda: pb.CloseRequest(stamp=leg.stamp), is_due),
-        ):
-            await self._send(device, ticket.server_address, call, due(), is_sound, FOR_EACH_SEAT)
-            reply = await leg.ask(call, due())
-            leg.stamp.step += call == calls.BACKWARD
-        assert pb.Receipt.FromString(reply.receipt.body).examples == leg.examples
-        await leg.hand_in(leg.update(reply.receipt))
         # Last, or the ticket might expire meanwhile. Its seal is checked before anything else.
-        await self._send(device, ticket.server_address, calls.OPEN, leg.opening, is_opening, FOR_EACH_SEAT)
-        device.hang_up()
+        await self._send(device, address, calls.OPEN, leg.opening, is_opening, FOR_EACH_SLOT)
+
+    async def _opened(self) -> Leg:
+        leg = await (await self._enrolled()).get_ticket(check_in())
+        leg.examples = 2
+        await leg.ask(calls.OPEN, leg.opening)
+        return leg
+
+    async def _attack_step(self, leg: Leg, call: Call) -> Leg:
+        """A tensor that cannot be true must end its leg. The attack then goes on from a new one, which is returned."""
+        due, is_sound = (Leg.forward, _is_forward) if call == calls.FORWARD else (Leg.backward, _is_backward)
+        messages = spoiled(due(leg), partial(is_sound, leg), self._dice)
+        for _ in range(FOR_EACH_SLOT):
+            if await self._send_one(leg.device, leg.ticket.server_address, call, next(messages)) in LIES:
+                response = await leg.device.send(leg.ticket.server_address, call, due(leg).SerializeToString())
+                assert response.details.startswith("no_seat"), response
+                leg.device.hang_up()
+                leg = await self._opened()
+                if call == calls.BACKWARD:
+                    await leg.predict()
+                messages = spoiled(due(leg), partial(is_sound, leg), self._dice)
+        return leg
 
     async def _aggregator(self, each: int) -> None:
         half = await self._rig.store_server_half()
@@ -141,6 +150,31 @@ class Fuzzer:
             )
 
         await self._send(device, self._rig.address("aggregator-1"), calls.HAND_IN, good, is_sound, FOR_EACH_RECEIPT)
+
+
+def _is_due(request, due: pb.Stamp) -> bool:
+    return all(getattr(request.stamp, field.name) == getattr(due, field.name) for field in due.DESCRIPTOR.fields)
+
+
+def _is_forward(leg: Leg, request: pb.ForwardRequest) -> bool:
+    lengths, answers = request.lengths, request.answers
+    return (
+        _is_due(request, leg.stamp)
+        and 0 < len(lengths) == len(answers) <= leg.ticket.batch
+        and all(0 < answer <= length < 192 for answer, length in zip(answers, lengths, strict=True))
+        and _decodes(decode, request.hidden, (sum(lengths), CONFIG.width), Codec(leg.ticket.codec))
+    )
+
+
+def _is_backward(leg: Leg, request: pb.BackwardRequest) -> bool:
+    """A true row is at most twice the head's longest, over the number of rows. Up to thrice may pass for rounding."""
+    rows = leg.examples * leg.answer
+    tensor = request.gradient, (rows, CONFIG.width), Codec(leg.ticket.codec)
+    return (
+        _is_due(request, leg.predicted)
+        and _decodes(decode, *tensor)
+        and rows * np.linalg.norm(decode(*tensor).astype(float), axis=1).max() < 3 * LONGEST_HEAD_ROW
+    )
 
 
 def _is_check_in(request: pb.CheckInRequest) -> bool:

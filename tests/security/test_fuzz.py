@@ -10,7 +10,7 @@ REASONS = {
     "Join": {"malformed", "bad_token"},
     "Open": {"malformed", "forged"},
     "Forward": {"malformed", "stale_stamp", "over_ticket", "not_finite"},
-    "Backward": {"malformed", "stale_stamp", "not_finite"},
+    "Backward": {"malformed", "stale_stamp", "not_finite", "impossible_gradient"},
     "Close": {"malformed", "stale_stamp"},
     "HandIn": {"malformed", "forged", "step_mismatch", "not_finite"},
 }

@@ -3,9 +3,6 @@
 import asyncio
 from collections import Counter
 
-import pytest
-
-from fleettune.aggregator.clipping import MOST_OVER_PEERS
 from fleettune.store.labels import HALF, Label
 from fleettune.store.ledger import records
 from fleettune.wire import calls
@@ -16,9 +13,9 @@ from tests.support.light import OK, check_in, framed
 
 
 @with_rig
-async def test_padded_answers_weigh_no_more_than_a_few_devices(rig):
+async def test_padded_answers_weigh_no_more_than_honest_ones(rig):
     updates = {}
-    for name in ["eve", *NAMES[2:11]]:
+    for name in [*NAMES[2:11], "eve"]:
         leg = await rig.light(name).get_ticket(check_in(total=10**5))
         if name == "eve":
             leg.positions = leg.answer = leg.ticket.max_positions // leg.examples
@@ -32,8 +29,8 @@ async def test_padded_answers_weigh_no_more_than_a_few_devices(rig):
     async for entry in rig.store.log.follow(0):
         if isinstance(version := records.decode(entry.data).record, records.Publish):
             break
-    padded, *honest = (version.updates[leg.ticket.leg] for leg, _ in updates.values())
-    assert padded == pytest.approx(MOST_OVER_PEERS * min(honest))
+    *honest, padded = (version.updates[leg.ticket.leg] for leg, _ in updates.values())
+    assert 0 < padded <= min(honest)
 
 
 @with_rig

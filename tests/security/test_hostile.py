@@ -19,7 +19,7 @@ from fleettune.wire.refusals import Refused
 from fleettune.wire.serving import CALLS_AT_ONCE
 from tests.security.scene import NAMES, with_rig
 from tests.security.spoiling import spoil_field, spoiled
-from tests.support.light import CONFIG, OK, REFUSED, TOO_LARGE, UNAVAILABLE, check_in, fingerprint_of, framed
+from tests.support.light import CONFIG, GRADIENT, OK, REFUSED, TOO_LARGE, UNAVAILABLE, check_in, fingerprint_of, framed
 from tests.support.rig import store_answers
 
 USUAL = pb.Pace(flops_per_s=2e10, round_trip_s=0.002, bytes_per_s=1e7)
@@ -186,17 +186,18 @@ async def test_a_device_whose_backlog_keeps_changing_is_told_to_wait(rig):
 async def test_extreme_tensors_leave_the_cluster_a_sound_version(rig):
     sizes = (0.0, 1e-40, 1.0, 1e5, 1e18, 1e37)
     dice, outcomes = random.Random(0), set()
-    for name in NAMES[2:62]:
+    # Most of those sizes are refused for a gradient, so as many legs again send ones that are just possible.
+    for name, gradients in zip(NAMES[2:122], [sizes] * 60 + [(1e-30, 1e-20, GRADIENT)] * 60, strict=True):
         leg = await rig.light(name).get_ticket(check_in())
         try:
-            receipt = await leg.train(2, dice.choice(sizes), dice.choice(sizes))
+            receipt = await leg.train(2, dice.choice(sizes), dice.choice(gradients))
             update = leg.update(receipt, dice.choice(sizes[:5]))
             update.loss = dice.choice((math.nan, math.inf, -3e38))
             await leg.hand_in(update)
             outcomes.add("saved")
         except Refused as refusal:
             outcomes.add(refusal.reason)
-    assert outcomes == {"saved", "not_finite"}
+    assert outcomes == {"saved", "not_finite", "impossible_gradient"}
     await rig.ledger.propose(records.CloseRound(1, "by hand"))
     await rig.until(lambda: rig.ledger.state.settled)
     head = rig.ledger.state.clusters["c1"].head

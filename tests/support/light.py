@@ -33,12 +33,14 @@ from fleettune.wire.calls import Call
 from fleettune.wire.connection import Response
 from fleettune.wire.identity import Credentials, dns_name
 from fleettune.wire.link import _tls_context
-from fleettune.wire.refusals import Crowded, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import update_codec
 from tests.support.servers import sums
 
 CONFIG = ModelConfig.load(SMALL_MODEL)
 POSITIONS, ANSWER = 24, 4
+GRADIENT = 0.3
+"""Over the number of rows, values of up to this size make a gradient that a label could have given."""
 OK, TOO_LARGE, REFUSED, UNAVAILABLE = 0, 8, 9, 14
 CROWDED = "the server closed the connection before the handshake"
 
@@ -214,6 +216,8 @@ class Leg:
         self.aggregators = list(reply.aggregators)
         self.opening = pb.OpenRequest(ticket=reply.ticket)
         self.stamp = pb.Stamp(leg=ticket.leg, version=ticket.version)
+        self.predicted = pb.Stamp()
+        """The stamp on the last prediction."""
         self.examples = min(ticket.batch, ticket.max_examples)
         self.positions, self.answer = POSITIONS, ANSWER
 
@@ -222,10 +226,9 @@ class Leg:
         lengths, answers = [self.positions] * self.examples, [self.answer] * self.examples
         return pb.ForwardRequest(stamp=self.stamp, lengths=lengths, answers=answers, hidden=hidden)
 
-    def backward(self, size: float = 0.01) -> pb.BackwardRequest:
-        return pb.BackwardRequest(
-            stamp=self.stamp, gradient=noise(self.examples * self.answer, self.ticket.codec, size)
-        )
+    def backward(self, size: float = GRADIENT) -> pb.BackwardRequest:
+        rows = self.examples * self.answer
+        return pb.BackwardRequest(stamp=self.predicted, gradient=noise(rows, self.ticket.codec, size / rows))
 
     def update(self, receipt: pb.Sealed, size: float = 0.01) -> pb.HandInRequest:
         factors = made_up_half(range(self.ticket.cut), 2 * self.ticket.rank, update_codec(self.ticket.codec), size)
@@ -234,12 +237,22 @@ class Leg:
     async def ask(self, call: Call, request):
         return await self.device.insist([self.ticket.server_address], call, request)
 
-    async def step(self, hidden: float = 1.0, gradient: float = 0.01) -> None:
-        await self.ask(calls.FORWARD, self.forward(hidden))
-        await self.ask(calls.BACKWARD, self.backward(gradient))
+    async def predict(self, hidden: float = 1.0) -> None:
+        self.predicted = (await self.ask(calls.FORWARD, self.forward(hidden))).stamp
+
+    async def step(self, hidden: float = 1.0, gradient: float = GRADIENT) -> None:
+        """If it has gone forward already, the server repeats its reply."""
+        while True:
+            await self.predict(hidden)
+            try:
+                await self.ask(calls.BACKWARD, self.backward(gradient))
+                break
+            except Refused as refusal:
+                if refusal.reason != Reason.LATE_GRADIENT:
+                    raise
         self.stamp.step += 1
 
-    async def train(self, steps: int = 1, hidden: float = 1.0, gradient: float = 0.01) -> pb.Sealed:
+    async def train(self, steps: int = 1, hidden: float = 1.0, gradient: float = GRADIENT) -> pb.Sealed:
         await self.ask(calls.OPEN, self.opening)
         for _ in range(steps):
             await self.step(hidden, gradient)
