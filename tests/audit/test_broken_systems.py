@@ -27,7 +27,12 @@ OF_REPLICAS = [  # with the audit's words, and the checker's
     ("apply_late_gradients", {3}, "to other weights than had produced it", "to other weights than had produced it"),
     ("lose_a_replicas_update", {1}, "was saved, and is in 0 versions", "is in 0 versions"),
     ("leave_a_replicas_update_out_of_the_sum", {1}, "its sum is not that of", "is not the weighted sum"),
-    ("save_a_replicas_update_twice", {1}, "is in more than one update of a replica", "an earlier update of its replica"),
+    (
+        "save_a_replicas_update_twice",
+        {1},
+        "is in more than one update of a replica",
+        "an earlier update of its replica",
+    ),
     ("acknowledge_before_the_replicas_update", {1}, "steps were in replicas' updates", "steps of the server half were"),
 ]
 

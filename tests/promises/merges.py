@@ -29,7 +29,7 @@ def replicas_are_averaged(record: Record) -> Breaches:
     replicas, servers = {line["update"] for line in record.replica_updates()}, record.by("leg", "server")
     for version in record.lines("version"):
         for update, weight in zip(version["updates"], version["weights"], strict=False):
-            if update in replicas and not version["why"] and not 1 - ROUNDING <= (weight or 0) * len(servers):
+            if update in replicas and not version["why"] and not (weight or 0) * len(servers) >= 1 - ROUNDING:
                 yield f"{update} has less than a replica's share of version {version['version']}"
             elif update in replicas and weight > 1 + ROUNDING:
                 yield f"{update} counts more than once in version {version['version']}"
