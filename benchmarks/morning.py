@@ -1,4 +1,4 @@
-"""Honest nights with examples held back: how many are held all the same, what measuring costs, and the forecast's error.
+"""Honest nights with examples held back: the false holds, what measuring costs, and the forecast's error.
 
     python -m benchmarks.morning FOLDER [the options of `fleettune workload`]
 

@@ -3,6 +3,8 @@
 import logging
 from statistics import fmean
 
+import numpy as np
+
 from fleettune.device.disk import Disk
 from fleettune.device.evaluation import losses_under
 from fleettune.device.servers import Servers
@@ -30,12 +32,13 @@ def measure(servers: Servers, link: Link, base: BaseModel, disk: Disk, night: in
         if not held:
             continue  # to say so, since it is awaited
         try:
-            new, released = losses_under(link, base, reply.ticket, [example for _, example in held])
+            measured = losses_under(link, base, reply.ticket, [example for _, example in held])
         except (Refused, TryAgain) as failure:
             log.debug("could not measure version %d: %s", request.version, failure)
             servers.back_off(failures)
             request.version, failures = 0, failures + 1
             continue
+        new, released = np.nan_to_num(np.array(measured, np.float32), nan=np.finfo(np.float32).max).tolist()
         request.MergeFrom(pb.MeasureRequest(nights=[n for n, _ in held], losses=new, released_losses=released))
         losses = {"loss": fmean(new), "released_loss": fmean(released)}
         disk.record(night, "measured", version=request.version, examples=len(held), **losses)

@@ -1,0 +1,55 @@
+"""Who is asked to measure a night's last version, and what is taken from them."""
+
+import math
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from fleettune.coordinator.census import Census
+from fleettune.coordinator.measurements import HIGHEST_LOSS, Measurements
+from fleettune.store.ledger.releases import MEASURERS
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Refused
+from fleettune.wire.seal import Seal
+from tests.coordinator.test_releases import Fleet
+
+
+def service(fleet: Fleet) -> Measurements:
+    ledger = Mock(state=fleet.state, now=lambda: fleet.now, propose=AsyncMock(side_effect=fleet.propose))
+    view = Mock(ledger=ledger, census=Census.of(fleet.state), servers=[Mock(address="there")])
+    view.servers[0].name = "split-1"
+    context = Mock(seal=Seal(b"key"), recipe=Mock(version_rank=32))
+    return Measurements(context, view, AsyncMock(side_effect=fleet.state.devices.get))
+
+
+async def test_a_large_fleet_keeps_only_some_devices_waiting_and_those_include_all_that_are_drawn():
+    fleet = Fleet(devices=8 * MEASURERS)
+    fleet.close, close = lambda: None, fleet.close
+    fleet.work("right")
+    measurements = service(fleet)
+    waiting = {
+        name for name in fleet.kinds if (await measurements.measure(name, pb.MeasureRequest(round=1))).call_again_s
+    }
+    close()
+    drawn = set(fleet.cluster.measuring.awaited)
+    assert len(drawn) == pytest.approx(MEASURERS, rel=0.25) and len(waiting) < 3 * MEASURERS
+    assert drawn <= waiting
+
+
+async def test_only_a_sound_measurement_of_the_last_version_is_recorded_and_only_once():
+    fleet = Fleet()
+    fleet.work("right")
+    measurements, head, reports = service(fleet), fleet.cluster.head.number, fleet.cluster.measuring.reports
+
+    async def report(version: int = head, losses: tuple[float, ...] = (1e30, -5.0)) -> pb.MeasureReply:
+        request = pb.MeasureRequest(round=1, version=version, nights=[1, 1], losses=losses, released_losses=[1, 1])
+        return await measurements.measure("d0", request)
+
+    ticket = pb.EvaluationTicket.FromString((await report(version=head - 1)).ticket.body)
+    assert [version.number for version in ticket.versions] == [head, 0]
+    for losses in ((1.0,), (1.0, math.nan)):
+        with pytest.raises(Refused):
+            await report(losses=losses)
+    assert not reports
+    assert [(await report()).WhichOneof("answer") for _ in range(2)] == [None, None]
+    assert [measurement.losses for _, measurement in reports] == [[HIGHEST_LOSS, 0.0]]
