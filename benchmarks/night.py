@@ -57,7 +57,7 @@ def useful_flops(workload: Path, run: Path) -> float:
         layout = Batch.of(examples).layout
         share = layout.answer_positions / layout.positions
         flops += layout.positions * footprint.server_flops(
-            config, cuts[update["leg"]], cluster.recipe.server_rank, share
+            config, cuts[update["leg"]], cluster.recipe.version_rank, share
         )
     return flops
 

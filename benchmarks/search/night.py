@@ -34,7 +34,8 @@ class Options:
     cores: int = 1
     pooled: int = 0  # one optimizer on all layers, with no merge
     replicas: int = 1
-    devices: int = 8  # in a step; twice as many hold a slot
+    devices: int = 8  # in a step
+    turns: int = 2  # a device is in one step of this many
     steps: int = 10  # of a replica in a cycle
     overlap: int = 3  # steps before the next version arrives
     leg: int = 16
@@ -182,11 +183,11 @@ class Replica:
         self.stack = whole_stack(gauged(version), 1)
         self.inner = Inner(self.stack, base.config.layers - 1)
         self.start = self.stored = self.stack.parameters.copy()
-        self.legs, self.finished = [None] * (2 * o.devices), []
+        self.legs, self.finished = [None] * (o.turns * o.devices), []
 
     def step(self):
         share, total = schedule(self.count / night_steps) ** (1 - o.outer_decay), 0
-        for slot in range(self.count % 2, len(self.legs), 2):
+        for slot in range(self.count % o.turns, len(self.legs), o.turns):
             if self.legs[slot] is None:
                 cut, rank = PLANS[0 if o.cut1 else self.rng.integers(20)]
                 half = DeviceHalf(base, self.version, cut, rank, o.device_rate * share, False)
@@ -255,7 +256,7 @@ def fleet():
         share = schedule(cycle / cycles) ** o.outer_decay
         for key, factors in version.items():
             mean = sum(shared[key] for shared, _ in sums) / o.replicas
-            own = sum(own[key] for _, own in sums) * (o.stride / (2 * o.devices * o.replicas))
+            own = sum(own[key] for _, own in sums) * (o.stride / (o.turns * o.devices * o.replicas))
             if o.device_mu:
                 mean, own = mean + own, 0
             velocity[key] = o.mu * velocity[key] + mean
