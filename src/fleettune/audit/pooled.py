@@ -24,6 +24,7 @@ from fleettune.model.heap import keep_freed_memory
 from fleettune.orphans import die_with
 
 FEWEST_TOKENS_A_CORE = 200
+VALUES_IN_CACHE = 1 << 15
 _FORK = multiprocessing.get_context("fork")
 
 
@@ -55,11 +56,13 @@ class AdamW:
     def step(self, gradient: Floats, rate: float) -> None:
         self._steps += 1
         first, second = self._method.betas
-        self._mean += (1 - first) * (gradient - self._mean)
-        self._square += (1 - second) * (gradient * gradient - self._square)
-        size = np.sqrt(self._square / (1 - second**self._steps)) + 1e-8
-        self._parameters *= 1 - rate * self._method.weight_decay
-        self._parameters -= rate / (1 - first**self._steps) * self._mean / size
+        arrays = self._parameters, gradient, self._mean, self._square
+        for start in range(0, len(gradient), VALUES_IN_CACHE):
+            values, slope, mean, square = (array[start : start + VALUES_IN_CACHE] for array in arrays)
+            mean += (1 - first) * (slope - mean)
+            square += (1 - second) * (slope * slope - square)
+            values *= 1 - rate * self._method.weight_decay
+            values -= rate / (1 - first**self._steps) * mean / (np.sqrt(square / (1 - second**self._steps)) + 1e-8)
 
 
 class Muon:

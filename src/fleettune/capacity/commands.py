@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from fleettune.capacity.estimate import Estimate
 
 _COUNT, _POSITIVE, _PATH = click.IntRange(min=0), click.FloatRange(min=0, min_open=True), click.Path(path_type=Path)
-_CORE_GFLOPS = 80.0
+_SMALL_MODEL_GFLOPS, _CORE_GFLOPS = 100.0, 400.0
 _GPU_GFLOPS = 200_000.0
 
 
@@ -23,9 +23,7 @@ _GPU_GFLOPS = 200_000.0
 @click.option("--boxes", type=_COUNT, default=2_000, help="Devices of 24 GB.")
 @click.option("--slow", type=click.FloatRange(0, 1), default=0.15, help="The share of scanners ten times slower.")
 @click.option("--examples", type=click.IntRange(min=1), default=3000, help="A device's, on an average night.")
-@click.option(
-    "--tokens", type=(click.IntRange(1, 160), click.IntRange(1, 31)), default=(64, 16), metavar="PROMPT COMPLETION"
-)
+@click.option("--tokens", type=(click.IntRange(min=1),) * 2, default=(64, 16), metavar="PROMPT COMPLETION")
 @click.option(
     "--link",
     "links",
@@ -37,15 +35,19 @@ _GPU_GFLOPS = 200_000.0
 @click.option("--device-gflops", type=_POSITIVE, default=10.0, help="What a normal device computes.")
 @click.option("--window", "window_s", type=_POSITIVE, default=4 * 3600.0, help="In seconds.")
 @click.option("--workload", type=_PATH, help="Take the fleet and the window from here, as the emulator runs them.")
-@click.option("--model", type=_PATH, help="A folder with a config.json.  [default: the small model, and 1B beside it]")
+@click.option("--model", type=_PATH, help="A folder with a config.json.  [default: the small model; on GPUs, 1B]")
 @click.option("--servers", type=click.IntRange(min=1), help="Split servers.  [default: as many as the window needs]")
 @click.option("--shared-cores", is_flag=True, help="--servers counts cores that the devices run on too.")
-@click.option("--server-gflops", type=_POSITIVE, default=_CORE_GFLOPS, help="One split server's useful arithmetic.")
-@click.option("--like", type=_PATH, help="Take that rate from the report.json of a night on such cores and examples.")
-@click.option("--seats", type=click.IntRange(min=1), default=96, help="On one split server.")
-@click.option("--gpu-gb", type=_POSITIVE, default=100.0, help="A GPU's memory for seats, in the 1B projection.")
+@click.option("--server-gflops", type=_POSITIVE, help="A core's useful rate.  [default: 400; 100 for the small model]")
+@click.option(
+    "--like", type=_PATH, help="Take that rate from the report.json of a night on such cores, model and examples."
+)
+@click.option("--slots", type=click.IntRange(min=1), default=128, help="Legs at once on one split server.")
+@click.option("--gpus", type=click.IntRange(min=1), help="[default: as many as the window needs]")
+@click.option("--gpu-gb", type=_POSITIVE, default=80.0, help="A GPU's memory.")
 @click.option("--gpu-gflops", type=_POSITIVE, default=_GPU_GFLOPS, help="A GPU's useful rate: assumed, not measured.")
-@click.option("--store-mb-s", type=_POSITIVE, default=50.0, help="What updates may write to the store.")
+@click.option("--store-mb-s", type=_POSITIVE, default=40.0, help="What updates may write to the store.")
+@click.option("--device-mb", type=_POSITIVE, help="Warn if a device would move more than this in a night.")
 @click.option("--json", "as_json", is_flag=True)
 def plan(
     scanners: int,
@@ -61,17 +63,23 @@ def plan(
     model: Path | None,
     servers: int | None,
     shared_cores: bool,
-    server_gflops: float,
+    server_gflops: float | None,
     like: Path | None,
-    seats: int,
+    slots: int,
+    gpus: int | None,
     gpu_gb: float,
     gpu_gflops: float,
     store_mb_s: float,
+    device_mb: float | None,
     as_json: bool,
 ) -> None:
-    """Project the servers, bandwidth and storage that a fleet needs, and the share of it that finishes."""
-    from fleettune.capacity import fleets
-    from fleettune.capacity.estimate import LLAMA_1B, Site, estimate
+    """Project the servers, bandwidth and storage that a fleet needs, and the share of it that finishes.
+
+    It projects for CPU cores and for GPUs; with --workload, for GPUs only if --gpus is given.
+    """
+    from fleettune.capacity import fleets, limits
+    from fleettune.capacity.estimate import estimate
+    from fleettune.capacity.hardware import LLAMA_1B, Site, on_gpu
     from fleettune.coordinator.planning import Planner
     from fleettune.device.memory import SHARE
     from fleettune.emulator.devices.nursery import bytes_per_mb
@@ -79,40 +87,41 @@ def plan(
     from fleettune.model.base import SMALL_MODEL
     from fleettune.model.codec import Codec
     from fleettune.model.config import ModelConfig
-    from fleettune.model.footprint import graph_bytes
     from fleettune.model.recipe import Recipe
     from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
-    from fleettune.wire.tensors import max_positions
+    from fleettune.split.settings import Settings
 
-    folder = model or SMALL_MODEL
-    config = ModelConfig.load(folder)
-    scale = bytes_per_mb(config, Recipe(), DEFAULT_LIMIT) if workload or shared_cores else SHARE * 2**20
+    folder, name = model or SMALL_MODEL, str(model or "the small model")
+    config, token_limit = ModelConfig.load(folder), max(DEFAULT_LIMIT, sum(tokens))
+    planner = Planner(config, Recipe(), token_limit, Codec.INT8)
+    scale = bytes_per_mb(config, Recipe(), token_limit) if workload or shared_cores else SHARE * 2**20
     if workload:
         emulated = Workload.read(workload)
-        fleet, window_s = list(fleets.of_workload(emulated, Encoder(folder), device_gflops)), emulated.window_s
+        fleet = list(fleets.of_workload(emulated, Encoder(folder, token_limit), device_gflops))
+        window_s = emulated.window_s
     else:
         counts = {"scanner": scanners, "tablet": tablets, "box": boxes}
         named = {kind: (rtt, rate) for kind, rtt, rate in links}
-        fleet = list(fleets.described(counts, slow, examples, tokens, device_gflops, named))
-    site = Site(window_s, server_gflops * 1e9, seats, store_mb_s, scale, servers, shared_cores)
+        if not (fleet := list(fleets.described(counts, slow, examples, tokens, device_gflops, named))):
+            raise UserError("The fleet has no devices: give --scanners, --tablets or --boxes.")
+    core_gflops = server_gflops or (_SMALL_MODEL_GFLOPS if config.is_small else _CORE_GFLOPS)
+    cores = Site(window_s, core_gflops * 1e9, Settings(slots), store_mb_s, scale, servers, shared_cores)
     if like:
-        a_token = estimate(fleet, Planner(config, Recipe(), DEFAULT_LIMIT, Codec.INT8), site).server_flops_a_token
-        site = replace(site, server_flops_per_s=a_token * _tokens_a_split_second(like))
-    cases = {str(model or "the small model"): (config, site)}
-    if not (model or workload):
-        seat = graph_bytes(LLAMA_1B, 1, max_positions(Recipe().batch, DEFAULT_LIMIT)) // 50
-        gpu_seats = max(1, int(gpu_gb * 1e9 / seat))
-        cases["a 1B model, on GPUs"] = LLAMA_1B, Site(window_s, gpu_gflops * 1e9, gpu_seats, store_mb_s, scale)
-    answers = {
-        name: estimate(fleet, Planner(shape, Recipe(), DEFAULT_LIMIT, Codec.INT8), site)
-        for name, (shape, site) in cases.items()
-    }
+        a_token = estimate(fleet, planner, cores).server_flops_a_token
+        cores = replace(cores, server_flops_per_s=a_token * _tokens_a_split_second(like))
+    cases = {name: (planner, cores)}
+    if gpus or not workload:
+        if not (model or workload):
+            name, planner, scale = "a 1B model", replace(planner, config=LLAMA_1B), SHARE * 2**20
+        on_gpus = Site(window_s, gpu_gflops * 1e9, on_gpu(planner.config, gpu_gb), store_mb_s, scale, gpus)
+        cases[f"{name}, on GPUs"] = planner, on_gpus
+    nights = {name: estimate(fleet, *case) for name, case in cases.items()}
+    warnings = {name: list(limits.warnings(nights[name], site, device_mb)) for name, (_, site) in cases.items()}
     if as_json:
-        click.echo(
-            json.dumps({name: {"projected": True, **asdict(answer)} for name, answer in answers.items()}, indent=2)
-        )
+        answers = {name: {"projected": True, **asdict(nights[name]), "warnings": warnings[name]} for name in cases}
+        click.echo(json.dumps(answers, indent=2))
     else:
-        click.echo("\n\n".join(_describe(name, answer) for name, answer in answers.items()))
+        click.echo("\n\n".join(_describe(name, nights[name], warnings[name]) for name in cases))
 
 
 def _tokens_a_split_second(report: Path) -> float:
@@ -123,18 +132,20 @@ def _tokens_a_split_second(report: Path) -> float:
         raise UserError(f"{report} does not report a night that trained: name the report.json of one.") from None
 
 
-def _describe(name: str, answer: "Estimate") -> str:
-    spare = f", and {answer.spare_servers:,} spare for failures" if answer.spare_servers else ""
+def _describe(name: str, night: "Estimate", warnings: list[str]) -> str:
+    spare = f", and {night.spare_servers:,} spare for failures" if night.spare_servers else ""
     lines = [
         f"Projection for {name}",
-        f"  split servers   {answer.servers:,}{spare}",
-        f"  the night       {answer.night_s / 60:,.1f} min, with the servers full for {answer.busy_s / 60:,.1f}",
-        f"  tokens merged   {answer.tokens:,.0f}",
-        f"  devices' links  {answer.mbit_s_each_way:,.0f} Mbit/s each way, at the servers",
-        f"  the store       {answer.store_mb_s:,.1f} MB/s of writes; {answer.store_gb:,.1f} GB on its three replicas",
-        f"  {'':14}{'devices':>9}{'cut':>6}{'finish':>9}{'examples':>10}",
+        f"  split servers   {night.servers:,}{spare}",
+        f"  the night       {night.night_s / 60:,.1f} min, with the servers busy for {night.busy_s / 60:,.1f}",
+        f"  versions        one every {night.cycle_s:,.1f} s in each cluster",
+        f"  tokens merged   {night.tokens:,.0f}",
+        f"  devices' links  {night.mbit_s_each_way:,.0f} Mbit/s each way, at the servers",
+        f"  store nodes     {night.store_nodes}, for {night.store_mb_s:,.1f} MB/s and {night.store_gb:,.1f} GB in all",
+        f"  {'':14}{'devices':>9}{'cut':>6}{'finish':>9}{'examples':>10}{'MB each':>10}{'at most':>10}",
     ]
-    for kind, outcome in answer.kinds.items():
-        cut = outcome.cut or "none"
-        lines.append(f"  {kind:14}{outcome.devices:>9,}{cut:>6}{outcome.finished:>9.0%}{outcome.examples:>10.0%}")
-    return "\n".join(lines)
+    for kind, outcome in night.kinds.items():
+        shares = f"{outcome.finished:>9.0%}{outcome.examples:>10.0%}"
+        moved = f"{outcome.mb:>10,.1f}{outcome.most_mb:>10,.1f}"
+        lines.append(f"  {kind:14}{outcome.devices:>9,}{outcome.cut or 'none':>6}{shares}{moved}")
+    return "\n".join([*lines, *(f"  Warning: {warning}" for warning in warnings)])

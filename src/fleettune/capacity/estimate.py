@@ -1,18 +1,20 @@
 """A night on paper: the coordinator's own plans for each device, added up. `journal/plan.md` holds it to real runs."""
 
 import math
+from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from fleettune.capacity.fleets import Group
-from fleettune.capacity.schedule import BUSY_SHARE, OVERHEAD_STEPS, Hall, Job, schedule
+from fleettune.capacity.hardware import Site, recomputing, slots_of
+from fleettune.capacity.schedule import CLUSTERS, Job, Schedule, Servers, schedule
 from fleettune.coordinator.planning import Forecast, Planner, step_bytes
 from fleettune.errors import UserError
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec
-from fleettune.model.config import ModelConfig
-from fleettune.model.footprint import device_flops
+from fleettune.model.footprint import device_flops, version_bytes
 from fleettune.store.layout import REPLICAS
 from fleettune.store.ledger.rules import KEPT_ROUNDS
 from fleettune.store.ledger.state import Round
@@ -24,38 +26,22 @@ START_S = 3.0
 """For the first calls and the first clusters."""
 TRIPS_A_LEG = 8
 """Round trips: three each to dial a split server and an aggregator and ask, one to close, and one to check in."""
-STORING_S_A_MB = 0.3
-"""A leg waits for the store to take its seating, its two halves and its record, and for an aggregator's checks."""
-MERGE_S_A_MB = 0.4
-"""From a cycle's last update to its version, for each MB of an update."""
+STORING_S = 0.1
+"""A leg waits for the store to take its records and its update."""
+FRAMING_BYTES_A_STEP, FRAMING_BYTES_A_LEG = 600, 12_000
 # On shared cores. These are processor times, as the arithmetic that a split server does in the same time.
 DEVICE_SLOWER = 2.0
 """Than a server, for each operation: one of hundreds of processes finds the caches cold at every step."""
-FLOPS_AN_UPDATE_BYTE = 16_000
-"""What the coordinators, the aggregators, three store nodes and the handshakes spend on a leg."""
+FLOPS_A_LEG, FLOPS_AN_UPDATE_BYTE = 3e9, 12_000
+"""What the coordinators, the aggregators, three store nodes and the handshakes spend on a leg and on a replica."""
 FLOPS_A_DEVICE, FLOPS_AN_EXAMPLE = 3e9, 2e7
 """To wake, to read its examples and to call for the first time."""
 WINDOW_SHARE = 0.75
 """Servers are counted to finish in this share of the window."""
+MOST_SERVERS = 1 << 20
 SPARE_SHARE = 0.02
-LEDGER_BYTES_A_LEG, LEDGER_BYTES_A_DEVICE = 1000, 1500
-CLUSTERS = 3
-LLAMA_1B = ModelConfig(
-    layers=16, width=2048, mlp_width=8192, heads=32, kv_heads=8, head_dim=64, vocab=128_256, eos_id=128_001
-)
-
-
-@dataclass(frozen=True)
-class Site:
-    window_s: float
-    server_flops_per_s: float
-    seats: int
-    store_mb_s: float
-    bytes_per_mb: float
-    """What a device gives to training, for each MB that it has."""
-    servers: int | None = None
-    shares_cores: bool = False
-    """The devices run on the servers' cores, as in an emulation."""
+STORE_GROUP_MB_S = 12
+LEDGER_BYTES_A_LEG, LEDGER_BYTES_A_DEVICE = 1000, 500
 
 
 @dataclass(frozen=True)
@@ -66,23 +52,40 @@ class Outcome:
     """The share of these devices that is merged in full."""
     examples: float
     """The share of their examples that is merged."""
+    mb: float
+    """What crosses the link of each in a night, both ways, on average."""
+    most_mb: float
 
 
 @dataclass(frozen=True)
 class Estimate:
     servers: int
     spare_servers: int
+    slots: int
     night_s: float
     """Until the last version, with the spare servers lost."""
     busy_s: float
     """How long the servers are the limit. After that the night waits only for slow devices."""
+    served: float
+    """The share of what the devices could do in the window that the servers have time for."""
+    cycle_s: float
     tokens: float
     server_flops_a_token: float
     mbit_s_each_way: float
     store_mb_s: float
+    store_nodes: int
     store_gb: float
-    """On all replicas together, for one night's ledger, the versions kept and the updates on their way."""
+    """On all nodes together, for one night's ledger, the versions kept and the updates on their way."""
     kinds: dict[str, Outcome]
+
+
+class _Share(NamedTuple):
+    """What becomes of each device of a group."""
+
+    group: Group
+    cut: int = 0
+    merged: float = 0.0
+    bytes: float = 0.0
 
 
 def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
@@ -91,91 +94,70 @@ def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
     if site.shares_cores:
         fleet = [group.on_cores_of(site.server_flops_per_s / DEVICE_SLOWER) for group in fleet]
     planned = [(group, _plan(planner, site, group, usable_s)) for group in fleet]
-    trained = [(group, forecast) for group, forecast in planned if forecast]
-
-    layers = range(config.layers)
-    update_bytes = packed_size(config, layers[:1], 2 * 4, update_codec(planner.codec))
-    replica_bytes = packed_size(config, layers[1:], 2 * recipe.version_rank, update_codec(planner.codec))
-    if not trained:
+    if not (trained := [(group, forecast) for group, forecast in planned if forecast]):
         raise UserError("No device of this fleet has the memory for one layer: choose a smaller model.")
 
-    def alone_s(forecast: Forecast) -> float:
-        return forecast.steps * forecast.step_s * (1 + OVERHEAD_STEPS / recipe.leg_steps)
+    jobs = [_job(planner, site, group, forecast) for group, forecast in trained]
+    slots, shared_s = slots_of(planner, site), site.shares_cores / site.server_flops_per_s
+    replica_bytes = packed_size(config, range(1, config.layers), 2 * recipe.version_rank, update_codec(planner.codec))
 
-    def steps(group: Group, forecast: Forecast) -> float:
-        return min(1.0, usable_s / alone_s(forecast)) * forecast.steps
+    def night_on(count: int) -> tuple[Schedule, list[float]]:
+        """And the share of its examples for which each job's devices have the time."""
+        costs = shared_s * FLOPS_A_LEG, shared_s * FLOPS_AN_UPDATE_BYTE * replica_bytes
+        servers = Servers(count, slots, replica_bytes, site.store_mb_s, site.window_s, *costs)
+        in_time = [min(1.0, usable_s / alone_s) for alone_s in schedule(jobs, servers, recipe).alone_s]
+        cut_short = [job._replace(steps=job.steps * share) for job, share in zip(jobs, in_time, strict=True)]
+        return schedule(cut_short, servers, recipe), in_time
 
-    storing_s = STORING_S_A_MB * update_bytes / 1e6
-    jobs = [_job(planner, site, group, plan, steps(group, plan), storing_s) for group, plan in trained]
-    shared_s = site.shares_cores / site.server_flops_per_s
-    # On slow links a server runs out of seats before it is busy.
-    work_s = max(
-        sum(job.devices * job.steps * job.core_s for job in jobs) / BUSY_SHARE,
-        OVERHEAD_STEPS,
-        sum(group.count * steps(group, plan) / plan.steps * alone_s(plan) for group, plan in trained) / site.seats,
-    )
-    servers = site.servers or max(1, math.ceil(work_s / (WINDOW_SHARE * site.window_s)))
-    leg_core_s, merge_s = shared_s * FLOPS_AN_UPDATE_BYTE * update_bytes, MERGE_S_A_MB * update_bytes / 1e6
-    night = schedule(
-        jobs,
-        Hall(servers, site.seats, update_bytes, replica_bytes, site.store_mb_s, site.window_s, leg_core_s, merge_s),
-        recipe,
-    )
+    count = site.servers
+    if not count:
+        # More servers do not hurry a night that waits for its devices, so ask no more than a tenth above its best.
+        wanted_s = max(WINDOW_SHARE * site.window_s, 1.1 * night_on(MOST_SERVERS)[0].busy_s)
+        count = 1 + bisect_left(range(1, MOST_SERVERS), True, key=lambda n: night_on(n)[0].busy_s <= wanted_s)
+    night, in_time = night_on(count)
     waking = sum(group.count * (FLOPS_A_DEVICE + FLOPS_AN_EXAMPLE * group.examples) for group, _ in planned)
-    start_s = START_S + shared_s * waking / servers
-    served = min(1.0, max(START_S + usable_s - start_s, 1e-3) / night.seated_s)
-    busy_s = served * max(night.busy_s, work_s / servers)
-    night_s = min(START_S + usable_s, start_s + night.seconds)
+    start_s = START_S + shared_s * waking / count
+    served = min(1.0, max(START_S + usable_s - start_s, 1e-3) / night.busy_s)
+    busy_s = served * night.busy_s
+    night_s = min(START_S + usable_s, start_s + max(night.busy_s, *night.alone_s) + 2 * night.cycle_s)
 
-    def merged(forecast: Forecast | None) -> float:
-        return served * min(1.0, usable_s / alone_s(forecast)) if forecast else 0.0
+    shares = [_Share(group) for group, forecast in planned if not forecast]
+    for (group, forecast), share, its_legs in zip(trained, in_time, night.legs, strict=True):
+        moved = share * _stepping_bytes(planner, group, forecast) + its_legs * _leg_bytes(planner, forecast)
+        shares.append(_Share(group, forecast.plan.cut, served * share, served * moved))
+    kinds: dict[str, list[_Share]] = defaultdict(list)
+    for each in shares:
+        kinds[each.group.kind].append(each)
 
-    kinds: dict[str, list[tuple[Group, Forecast | None]]] = defaultdict(list)
-    for group, forecast in planned:
-        kinds[group.kind].append((group, forecast))
-    link_bytes = served * sum(
-        group.count
-        * steps(group, forecast)
-        * step_bytes(
-            config,
-            Codec(forecast.plan.codec),
-            group.examples / forecast.steps * group.positions,
-            group.answer / group.positions,
-        )
-        for group, forecast in trained
+    legs = [served * job.devices * each for job, each in zip(jobs, night.legs, strict=True)]
+    update_bytes = sum(each * job.update_bytes for job, each in zip(jobs, legs, strict=True))
+    versions_bytes = CLUSTERS * version_bytes(config, recipe.version_rank)
+    cycle_bytes = night.updates_a_cycle * replica_bytes + versions_bytes
+    # Where the devices set the pace, their writes are spread over the time that most of them take.
+    working_s = max(
+        busy_s, served * sum(j.devices * s for j, s in zip(jobs, night.alone_s, strict=True)) / _count(jobs)
     )
-    devices, legs = sum(group.count for group, _ in trained), served * night.legs
-    versions = CLUSTERS * (KEPT_ROUNDS + 2) * packed_size(config, layers, recipe.version_rank, VERSION_CODEC)
-    on_their_way = 2 * night.legs_at_once * update_bytes
-    stored = legs * LEDGER_BYTES_A_LEG + devices * LEDGER_BYTES_A_DEVICE + versions + on_their_way
+    store_mb_s = (update_bytes / working_s + cycle_bytes / night.cycle_s) / 1e6
+    on_their_way = 2 * (cycle_bytes + update_bytes / working_s * night.cycle_s)
+    ledger_bytes = sum(legs) * LEDGER_BYTES_A_LEG + _count(jobs) * LEDGER_BYTES_A_DEVICE
     return Estimate(
-        servers=servers,
-        spare_servers=0 if site.servers else math.ceil(SPARE_SHARE * servers),
+        servers=count,
+        spare_servers=0 if site.servers else math.ceil(SPARE_SHARE * count),
+        slots=slots,
         night_s=night_s,
         busy_s=busy_s,
-        tokens=sum(group.count * group.examples * (group.positions + 1) * merged(plan) for group, plan in planned),
+        served=served,
+        cycle_s=night.cycle_s,
+        tokens=sum(each.merged * each.group.tokens for each in shares),
         server_flops_a_token=site.server_flops_per_s
         * sum(group.count * forecast.steps * forecast.server_s for group, forecast in trained)
-        / sum(group.count * group.examples * (group.positions + 1) for group, _ in trained),
-        mbit_s_each_way=link_bytes / 2 / busy_s / 125_000,
-        store_mb_s=legs * update_bytes / busy_s / 1e6,
-        store_gb=REPLICAS * stored / 1e9,
-        kinds={kind: _outcome(groups, merged) for kind, groups in kinds.items()},
+        / sum(group.tokens for group, _ in trained),
+        mbit_s_each_way=sum(each.group.count * each.bytes for each in shares) / 2 / working_s / 125_000,
+        store_mb_s=store_mb_s,
+        store_nodes=REPLICAS * math.ceil(store_mb_s / STORE_GROUP_MB_S),
+        store_gb=REPLICAS * (ledger_bytes + (KEPT_ROUNDS + 2) * versions_bytes + on_their_way) / 1e9,
+        kinds={kind: _outcome(each) for kind, each in kinds.items()},
     )
-
-
-def _job(planner: Planner, site: Site, group: Group, forecast: Forecast, steps: float, storing_s: float) -> Job:
-    config, recipe, plan, pace = planner.config, planner.recipe, forecast.plan, group.pace
-    flops = group.examples * group.positions * device_flops(config, plan.cut, plan.rank) / forecast.steps
-    device_s = site.shares_cores * DEVICE_SLOWER * flops / site.server_flops_per_s
-    down = packed_size(config, range(plan.cut), recipe.version_rank, VERSION_CODEC)
-    up = packed_size(config, range(plan.cut), 2 * plan.rank, update_codec(plan.codec))
-    talking_s = TRIPS_A_LEG * pace.round_trip_s + (down + up) / pace.bytes_per_s + storing_s
-    whole_steps = steps + 0.5  # the last batch is half empty, and takes its round trips all the same
-    share = steps / whole_steps
-    step_s = forecast.step_s * share + 2 * pace.round_trip_s * (1 - share)
-    server_s = share * forecast.server_s
-    return Job(group.count, whole_steps, step_s, server_s, server_s + share * device_s, talking_s)
 
 
 def _plan(planner: Planner, site: Site, group: Group, left_s: float) -> Forecast | None:
@@ -188,13 +170,48 @@ def _plan(planner: Planner, site: Site, group: Group, left_s: float) -> Forecast
         return None
 
 
-def _outcome(groups: list[tuple[Group, Forecast | None]], merged: Callable[[Forecast | None], float]) -> Outcome:
-    devices = sum(group.count for group, _ in groups)
-    examples = sum(group.count * group.examples for group, _ in groups)
-    ((cut, _),) = Counter(forecast.plan.cut if forecast else 0 for _, forecast in groups).most_common(1)
+def _job(planner: Planner, site: Site, group: Group, forecast: Forecast) -> Job:
+    config, plan, pace = planner.config, forecast.plan, group.pace
+    positions = group.examples * group.positions / forecast.steps
+    device_s = DEVICE_SLOWER * positions * device_flops(config, plan.cut, plan.rank) / site.server_flops_per_s
+    server_s = forecast.server_s * recomputing(planner, site, forecast, positions)
+    talking_s = TRIPS_A_LEG * pace.round_trip_s + _leg_bytes(planner, forecast) / pace.bytes_per_s + STORING_S
+    steps = forecast.steps + 0.5  # the last batch is half empty, and takes its round trips all the same
+    full = forecast.steps / steps
+    step_s = full * (forecast.shared_step_s + server_s - forecast.server_s) + (1 - full) * 3 * pace.round_trip_s
+    core_s = full * (server_s + site.shares_cores * device_s)
+    update_bytes = _update_bytes(planner, forecast)
+    return Job(group.count, group.examples, steps, step_s, full * server_s, core_s, talking_s, update_bytes)
+
+
+def _update_bytes(planner: Planner, forecast: Forecast) -> int:
+    plan = forecast.plan
+    return packed_size(planner.config, range(plan.cut), 2 * plan.rank, update_codec(plan.codec))
+
+
+def _leg_bytes(planner: Planner, forecast: Forecast) -> int:
+    version = packed_size(planner.config, range(forecast.plan.cut), planner.recipe.version_rank, VERSION_CODEC)
+    return version + _update_bytes(planner, forecast) + FRAMING_BYTES_A_LEG
+
+
+def _stepping_bytes(planner: Planner, group: Group, forecast: Forecast) -> float:
+    positions, answer_share = group.examples * group.positions, group.answer / group.positions
+    tensors = step_bytes(planner.config, Codec(forecast.plan.codec), positions, answer_share)
+    return tensors + forecast.steps * FRAMING_BYTES_A_STEP
+
+
+def _count(jobs: Iterable[Job]) -> float:
+    return sum(job.devices for job in jobs)
+
+
+def _outcome(shares: Sequence[_Share]) -> Outcome:
+    devices = sum(each.group.count for each in shares)
+    ((cut, _),) = Counter(each.cut for each in shares).most_common(1)
     return Outcome(
         devices=round(devices),
         cut=cut,
-        finished=sum(group.count for group, forecast in groups if merged(forecast) == 1) / devices,
-        examples=sum(group.count * group.examples * merged(forecast) for group, forecast in groups) / examples,
+        finished=sum(each.group.count for each in shares if each.merged == 1) / devices,
+        examples=sum(each.merged * each.group.tokens for each in shares) / sum(each.group.tokens for each in shares),
+        mb=sum(each.group.count * each.bytes for each in shares) / devices / 1e6,
+        most_mb=max(each.bytes for each in shares) / 1e6,
     )

@@ -29,6 +29,11 @@ class Group:
     answer: float
     slowdown: float
 
+    @property
+    def tokens(self) -> float:
+        """Of all its devices."""
+        return self.count * self.examples * (self.positions + 1)
+
     def on_cores_of(self, flops_per_s: float) -> "Group":
         return replace(self, pace=self.pace._replace(flops_per_s=flops_per_s / self.slowdown))
 

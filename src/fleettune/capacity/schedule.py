@@ -1,96 +1,100 @@
-"""How long a fleet's legs take: until the cores have done all the work, and until the seats have served every leg."""
+"""How long a fleet's legs take, and what they write to the store, under the coordinator's rules for cycles and legs."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from fleettune.coordinator import cycles
 from fleettune.coordinator.cycles import Traffic
-from fleettune.device.program import STEPS_TO_KNOW_PACE
+from fleettune.coordinator.pacing import SLOW_TIMES
 from fleettune.model.recipe import Recipe
 
-OVERHEAD_STEPS = 2
-"""Dialling, fetching the version and handing in take about as long as this many steps."""
+CLUSTERS = 3
 BUSY_SHARE = 0.85
-"""Of a core that always has work. The rest goes to the network, and to the moments between two requests."""
+"""Of a server that always has work. The rest goes to the network, and to the moments between two requests."""
+SOFTNESS = 4
+"""Two limits that are about equal cost more than either. They are added as this power."""
 
 
 class Job(NamedTuple):
     """The night of each of some like devices."""
 
     devices: float
+    examples: float
     steps: float
     step_s: float
-    """On a server with nothing else to do."""
+    """On a replica of its own, with the wait for a step to open."""
     server_s: float
     """The server's part of a step."""
     core_s: float
     """The same, with the device's own part if it runs on the servers' cores."""
     talking_s: float
-    """For each leg: dialling, fetching the version, closing, handing in, and the store's writes."""
+    """For each leg: dialling, fetching the version and handing in."""
+    update_bytes: int
 
 
-class Hall(NamedTuple):
-    servers: int
-    seats: int
-    leg_bytes: int
+class Servers(NamedTuple):
+    number: int
+    slots: int
     replica_bytes: int
+    """Of a replica's update."""
     store_mb_s: float
     window_s: float
     leg_core_s: float
-    """What the other roles take from the servers' cores for each leg."""
-    merge_s: float
+    cycle_core_s: float
+    """What the other roles take from the servers' cores for each leg, and for each replica's update."""
 
 
 class Schedule(NamedTuple):
-    legs: float
+    cycle_s: float
     legs_at_once: float
+    updates_a_cycle: float
+    """Of all replicas."""
+    legs: list[float]
+    alone_s: list[float]
+    """For a device of each job, if it never waited for a slot."""
     busy_s: float
-    """If only the cores were the limit."""
-    seated_s: float
-    """With the limit on legs at once as well."""
-    seconds: float
-    """Until the slowest device has finished too."""
+    """Until the servers have served every leg."""
 
 
-def schedule(jobs: Sequence[Job], hall: Hall, recipe: Recipe) -> Schedule:
-    steps = sum(job.devices * job.steps for job in jobs)
-    stepping_s = sum(job.devices * job.steps * job.step_s for job in jobs)
-    serving_s = sum(job.devices * job.steps * job.server_s for job in jobs)
-    computing_s = sum(job.devices * job.steps * job.core_s for job in jobs)
-    examples = steps * recipe.batch
-    at_once = min(
-        hall.servers * min(hall.seats, stepping_s / serving_s),
-        cycles.most_legs(examples, recipe),
-        sum(job.devices for job in jobs),
-    )
+def schedule(jobs: Sequence[Job], servers: Servers, recipe: Recipe) -> Schedule:
+    usual = _median(jobs)
+    steps_s = [max(job.step_s, usual.step_s) for job in jobs]  # a quick device is held to its replica's pace
+    stepping_s = [job.devices * job.steps * step_s for job, step_s in zip(jobs, steps_s, strict=True)]
+    quick_s = sum(s for s, step_s in zip(stepping_s, steps_s, strict=True) if step_s <= SLOW_TIMES * usual.step_s)
+    serving_s = sum(job.devices * job.steps * job.server_s for job in jobs) / servers.number
+    learning_s = quick_s / cycles.most_legs(sum(job.devices * job.examples for job in jobs), recipe)
+
+    least_s = max(serving_s, learning_s, sum(stepping_s) / (servers.number * servers.slots), usual.steps * usual.step_s)
+    at_once = [s / least_s for s in stepping_s]
+    replicas = min(servers.number + CLUSTERS - 1, servers.number * CLUSTERS, max(1.0, sum(at_once)))
+    leg_bytes = sum(legs * job.update_bytes for job, legs in zip(jobs, at_once, strict=True))
     traffic = Traffic(
-        round(at_once), round(at_once) * hall.leg_bytes, hall.servers * hall.replica_bytes, hall.store_mb_s
+        round(sum(at_once)), round(leg_bytes), round(replicas * servers.replica_bytes), servers.store_mb_s
     )
-    usual_step_s = _median_step_s(jobs)
-    cycle_s = cycles.cycle_s(usual_step_s, serving_s / steps, traffic, hall.window_s)
+    cycle_s = cycles.cycle_s(usual.step_s, usual.server_s, traffic, servers.window_s)
 
-    def legs_of(job: Job) -> float:
-        """A device's last leg is half full, on average."""
-        return max(1.0, job.steps * job.step_s / cycles.usual_leg_s(job.step_s, cycle_s, recipe, traffic) + 0.5)
+    legs, alone_s = [], []
+    for job, step_s in zip(jobs, steps_s, strict=True):
+        # The last leg is half full on average, and each waits half a cycle for its replica's update to be stored.
+        legs.append(max(1.0, job.steps * step_s / cycles.usual_leg_s(step_s, cycle_s, recipe, traffic) + 0.5))
+        alone_s.append(job.steps * step_s + legs[-1] * (job.talking_s + cycle_s / 2))
 
-    legs = sum(job.devices * legs_of(job) for job in jobs)
-    busy_s = (computing_s + legs * hall.leg_core_s) / hall.servers / BUSY_SHARE
-
-    def seated_s(job: Job) -> float:
-        return job.steps * job.step_s + legs_of(job) * job.talking_s
-
-    seats_s = sum(job.devices * seated_s(job) for job in jobs) / at_once
-    core_taken = min(1.0, busy_s / seats_s) * max(0.0, 1 - hall.servers / at_once)  # by one of its other legs
-    queueing_s = core_taken * computing_s / at_once
-    # Most seats are empty in the first legs, which measure the devices' pace, and in the last cycle.
-    ends_s = STEPS_TO_KNOW_PACE * usual_step_s + cycle_s + hall.merge_s
-    all_seated_s = max(busy_s, seats_s + queueing_s)
-    return Schedule(legs, at_once, busy_s, all_seated_s, max(all_seated_s + ends_s, *map(seated_s, jobs)))
+    updates_a_cycle = cycles.LANES_STORED * replicas
+    computing_s = sum(
+        job.devices * (job.steps * job.core_s + count * servers.leg_core_s)
+        for job, count in zip(jobs, legs, strict=True)
+    )
+    # Storing an update and adopting a version cost a server about one device's passes.
+    cycling = updates_a_cycle * (usual.server_s + servers.cycle_core_s) / cycle_s / servers.number
+    cores_s = computing_s / servers.number / max(BUSY_SHARE - cycling, BUSY_SHARE / 2)
+    slots_s = sum(job.devices * s for job, s in zip(jobs, alone_s, strict=True)) / (servers.number * servers.slots)
+    busy_s = (cores_s**SOFTNESS + max(slots_s, learning_s) ** SOFTNESS) ** (1 / SOFTNESS)
+    return Schedule(cycle_s, sum(at_once), updates_a_cycle, legs, alone_s, busy_s)
 
 
-def _median_step_s(jobs: Sequence[Job]) -> float:
+def _median(jobs: Sequence[Job]) -> Job:
     left = sum(job.devices for job in jobs) / 2
     for job in sorted(jobs, key=lambda job: job.step_s):
         if (left := left - job.devices) <= 0:
             break
-    return job.step_s
+    return job
