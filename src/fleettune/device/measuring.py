@@ -38,7 +38,7 @@ def measure(servers: Servers, link: Link, base: BaseModel, disk: Disk, night: in
             servers.back_off(failures)
             request.version, failures = 0, failures + 1
             continue
-        new, released = np.nan_to_num(np.array(measured, np.float32), nan=np.finfo(np.float32).max).tolist()
+        new, released = np.nan_to_num(np.array(measured, np.float32), nan=1e30).tolist()
         request.MergeFrom(pb.MeasureRequest(nights=[n for n, _ in held], losses=new, released_losses=released))
         losses = {"loss": fmean(new), "released_loss": fmean(released)}
         disk.record(night, "measured", version=request.version, examples=len(held), **losses)
