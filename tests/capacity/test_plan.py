@@ -64,7 +64,7 @@ def test_bytes_follow_the_examples_and_store_nodes_follow_the_writes():
     [
         (("--servers", 5), "add servers"),
         (("--store-mb-s", 0.01), "above --store-mb-s"),
-        (("--store-mb-s", 1.5), "versions"),
+        (("--store-mb-s", 0.2), "versions"),
         (("--device-mb", 50), "above --device-mb"),
         (("--link", "scanner", 80, 0.05), "slow scanner has time for only"),
     ],

@@ -17,7 +17,7 @@ def warnings(night: Estimate, site: Site, device_mb: float | None) -> Iterator[s
             f"The store would take {night.store_mb_s:,.1f} MB/s, above --store-mb-s {site.store_mb_s:g}: "
             "raise that, or use fewer and quicker servers."
         )
-    elif (versions := night.night_s / night.cycle_s) < FEWEST_VERSIONS and night.store_mb_s > site.store_mb_s / 2:
+    if (versions := night.night_s / night.cycle_s) < FEWEST_VERSIONS and night.store_mb_s > site.store_mb_s / 2:
         yield f"The store leaves room for only {versions:.0f} versions, too few to learn well: raise --store-mb-s."
     for kind, outcome in night.kinds.items():
         if not outcome.cut:
