@@ -1,4 +1,4 @@
-"""The peer: Flower's FedAvg over PEFT at rank 8 and batch 8, on a workload's first night, on all usable cores.
+"""The peer: Flower's FedAvg over PEFT at rank 8, on a workload's first night, on all usable cores.
 
 It needs other versions of gRPC and protobuf than Fleettune does, so it gets an environment of its own:
 
@@ -34,13 +34,14 @@ from fleettune.audit.truth import encoded, read_examples
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.tokens import Encoder
 
-RANK, BATCH, RATE = 8, 8, 0.005
+RANK, RATE, RATE_WIDTH = 8, 0.005, 128  # a wider model gets a lower rate
 
 
 @functools.cache
-def actor_state(base: str, compiled: bool) -> tuple[torch.nn.Module, dict[str, torch.Tensor], Encoder]:
+def actor_state(base: str, compiled: bool, bfloat16: bool) -> tuple[torch.nn.Module, dict[str, torch.Tensor], Encoder]:
     """Built once in each actor and shared by all the clients that it plays."""
-    model = get_peft_model(load_model(Path(base)), LoraConfig(r=RANK, lora_alpha=RANK, target_modules="all-linear"))
+    model = load_model(Path(base)).to(torch.bfloat16 if bfloat16 else torch.float32)
+    model = get_peft_model(model, LoraConfig(r=RANK, lora_alpha=RANK, target_modules="all-linear"))
     if compiled:
         model.get_decoder().compile(dynamic=True)
     return model, {name: weight for name, weight in model.named_parameters() if weight.requires_grad}, Encoder(base)
@@ -54,17 +55,19 @@ def device_files(workload: str) -> list[Path]:
 
 def train(message: Message, context: Context) -> Message:
     config = message.content["config"]
-    model, factors, encoder = actor_state(config["base"], config["compiled"])
+    model, factors, encoder = actor_state(config["base"], config["compiled"], config["bfloat16"])
     with torch.no_grad():
         for name, values in message.content["arrays"].to_torch_state_dict().items():
             factors[name].copy_(values)
     examples = encoded(encoder, read_examples(device_files(config["workload"])[context.node_config["partition-id"]]))
-    if config["server-round"] == 1 and not config["compiled"]:
-        examples = examples[:BATCH]  # with nothing to compile, this warms it as well as they all would
-    optimizer = torch.optim.AdamW(factors.values(), RATE, fused=True)
+    batch = config["batch"]
+    if config["server-round"] == 1:
+        examples = examples[: 2 * batch + 1]  # a batch of one is compiled apart
+    optimizer = torch.optim.AdamW(factors.values(), RATE * RATE_WIDTH / model.config.hidden_size, fused=True)
     loss = torch.tensor(0.0)
-    for start in range(0, len(examples), BATCH):
-        loss = torch.nn.functional.cross_entropy(*answer_logits(model, examples[start : start + BATCH]))
+    for start in range(0, len(examples), batch):
+        with torch.autocast("cpu", torch.bfloat16, enabled=config["bfloat16"]):
+            loss = torch.nn.functional.cross_entropy(*answer_logits(model, examples[start : start + batch]))
         loss.backward()
         optimizer.step()
         optimizer.zero_grad()
@@ -85,9 +88,11 @@ def main() -> None:
     parser.add_argument("--model", type=Path, default=SMALL_MODEL)
     parser.add_argument("--warm-rounds", type=int, default=2)
     parser.add_argument("--eager", action="store_true", help="no torch.compile: quicker to start, slower when warm")
+    parser.add_argument("--bfloat16", action="store_true", help="the frozen weights and all products")
+    parser.add_argument("--batch", type=int, default=8)
     arguments = parser.parse_args()
     config = ConfigRecord({"workload": str(arguments.workload.resolve()), "base": str(arguments.model.resolve())})
-    config["compiled"] = not arguments.eager
+    config.update(compiled=not arguments.eager, bfloat16=arguments.bfloat16, batch=arguments.batch)
     clients, cores = len(device_files(config["workload"])), len(os.sched_getaffinity(0))
     if not clients:
         parser.error(f"{arguments.workload} has no data: write a workload with `fleettune workload`")
@@ -101,7 +106,7 @@ def main() -> None:
         )
         result = strategy.start(
             grid,
-            ArrayRecord(actor_state(config["base"], False)[1]),
+            ArrayRecord(actor_state(config["base"], False, False)[1]),
             num_rounds=1 + arguments.warm_rounds,
             train_config=config,
             evaluate_fn=lambda *_: ends.append(time.monotonic()),
