@@ -2,10 +2,14 @@
 
 Name CASES to run only those. `ours`, `float32`, `flower` and `eager` share one workload and 8 cores, and so does `old`,
 which needs --old. `slowest` and `size` use the whole machine, and `size` needs about 50 GB. Run nothing else meanwhile.
+
+`real`, `real-instruction` and `real-flower` need --model, such as SmolLM2's folder, and also run on 8 cores. Their prompts
+share no text, except that in the second half of each example is a common instruction.
 """
 
 import json
 import os
+import subprocess
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
@@ -26,10 +30,16 @@ from fleettune.model import kernels
 ROOT = Path(__file__).parent.parent
 CORES, DEVICES, EXAMPLES = 8, 200, 200
 CASES = "ours", "flower", "float32", "eager", "slowest", "size"
+REAL_CASES = "real", "real-instruction", "real-flower"
+REAL_FLEET = "--devices=48", "--examples=128", "--tasks=damage=8,chat=1,route=1", "--drift=0", "--window=3600"
+REAL_FLOWER = "--bfloat16 --batch=16"
+"""Its best on a processor with bfloat16: see journal/one-fast-path.md."""
 RATE, FINISH = "tokens a second", "normal devices finish"
 RATIOS = [
     *(("ours", other, RATE) for other in ("flower", "eager", "old")),
     ("float32", "flower", RATE),
+    ("real", "real-flower", RATE),
+    ("real-instruction", "real", RATE),
     *(("slow and silent", "nobody slow", f"{FINISH}, {which} s") for which in ("mean", "last")),
     ("3200 devices", "320 devices", "CPU µs a token"),
 ]
@@ -85,8 +95,32 @@ def earlier(workload: Path, run: Path, cores: list[int], python: Path) -> Figure
     return {RATE: figures["tokens_merged"] / figures["seconds"], "tokens": figures["tokens_merged"]}
 
 
-def measure(case: str, folder: Path, seed: int, old: Path) -> dict[str, Figures]:
+def real(case: str, folder: Path, run: Path, seed: int, model: Path, flower_options: str) -> Figures:
+    instruction = "long" if case == "real-instruction" else "none"
+    if not (workload := folder / f"{instruction}-instruction-{seed}").exists():
+        options = *REAL_FLEET, *nights.UNHINDERED, f"--instruction={instruction}", f"--seed={seed}"
+        subprocess.run(nights.fleettune("workload", workload, *options), check=True, stdout=sys.stderr)
+    with eight_cores() as cores:
+        if case == "real-flower":
+            return flower(workload, f"--model={model}", *flower_options.split())
+        if nights.emulate(workload, run, cores, options=[f"--model={model}"]).wait():
+            raise click.ClickException("the night failed")
+    night = nights.night_of(run)
+    return {
+        RATE: night["tokens_merged"] / night["seconds"],
+        "tokens": night["tokens_merged"],
+        **{
+            f"% of the cores, {role}": 100 * s / night["seconds"] / len(cores)
+            for role, s in night["cpu_seconds"].items()
+        },
+        "audits failed": int(subprocess.run(nights.fleettune("audit", run), stdout=sys.stderr).returncode != 0),
+    }
+
+
+def measure(case: str, folder: Path, seed: int, old: Path, model: Path, flower_options: str) -> dict[str, Figures]:
     scratch = Path(mkdtemp(prefix=f"{case}-", dir=folder))
+    if case in REAL_CASES:
+        return {case: real(case, folder, scratch / "run", seed, model, flower_options)}
     if case == "slowest":
         return slowest.measure(scratch, seed)
     if case == "size":
@@ -119,21 +153,27 @@ def table(samples: Samples) -> Iterator[str]:
 
 
 @click.command(help=__doc__)
-@click.argument("cases", nargs=-1, type=click.Choice([*CASES, "old"]))
+@click.argument("cases", nargs=-1, type=click.Choice([*CASES, "old", *REAL_CASES]))
 @click.option("--repeats", default=3)
 @click.option("--seed", default=0)
 @click.option("--old", type=click.Path(exists=True, path_type=Path), help="The Python of an older checkout's .venv.")
 @click.option("--keep", type=click.Path(path_type=Path), help="Leave the runs here, and add to its figures.jsonl.")
-def main(cases: tuple[str, ...], repeats: int, seed: int, old: Path, keep: Path | None) -> None:
+@click.option("--model", type=click.Path(exists=True, path_type=Path), help="A real model's folder.")
+@click.option("--flower-options", default=REAL_FLOWER, show_default=True, help="For `real-flower`.")
+def main(
+    cases: tuple[str, ...], repeats: int, seed: int, old: Path, keep: Path | None, model: Path, flower_options: str
+) -> None:
+    if set(cases) & set(REAL_CASES) and not model:
+        raise click.UsageError("the real model's cases need --model")
     if "old" in cases and not old:
         raise click.UsageError("the case `old` needs --old")
     samples: Samples = defaultdict(list)
     with TemporaryDirectory() as scratch:
         (folder := (keep or Path(scratch)).resolve()).mkdir(parents=True, exist_ok=True)
         with (folder / "figures.jsonl").open("a+") as record:
-            for case in (cases or (*["old"] * bool(old), *CASES)) * repeats:
+            for case in (cases or (*["old"] * bool(old), *CASES, *REAL_CASES * bool(model))) * repeats:
                 print(f"== {case}", file=sys.stderr)
-                print(json.dumps(measure(case, folder, seed, old)), file=record, flush=True)
+                print(json.dumps(measure(case, folder, seed, old, model, flower_options)), file=record, flush=True)
             record.seek(0)
             for name, figures in (item for line in record for item in json.loads(line).items()):
                 for figure, value in figures.items():
