@@ -43,7 +43,9 @@ def actor_state(base: str, compiled: bool, bfloat16: bool) -> tuple[torch.nn.Mod
     model = load_model(Path(base)).to(torch.bfloat16 if bfloat16 else torch.float32)
     model = get_peft_model(model, LoraConfig(r=RANK, lora_alpha=RANK, target_modules="all-linear"))
     if compiled:
-        model.get_decoder().compile(dynamic=True)
+        decoder = model.get_decoder()
+        for part in decoder.layers if len(decoder.layers) > 8 else [decoder]:  # 30 layers at once take over 8 minutes
+            part.compile(dynamic=True)
     return model, {name: weight for name, weight in model.named_parameters() if weight.requires_grad}, Encoder(base)
 
 
