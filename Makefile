@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install demo test lint bench proto
+.PHONY: install demo test lint bench gpu proto
 
 install: .venv/installed
 
@@ -33,6 +33,10 @@ test: lint
 
 bench: .venv/installed-dev .venv-flower/installed
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/python benchmarks/table.py $(BENCH)
+
+gpu: .venv/installed-dev
+	$(BIN)/pytest tests/model/test_gpu.py
+	$(BIN)/python -m benchmarks.gpu runs/llama-1b
 
 proto: .venv/installed-dev
 	PATH=$(BIN):$$PATH python -m grpc_tools.protoc -Isrc --python_out=src --mypy_out=src src/fleettune/wire/fleet.proto

@@ -3,8 +3,8 @@
 Name CASES to run only those. `ours`, `float32`, `flower` and `eager` share one workload and 8 cores, and so does `old`,
 which needs --old. `slowest` and `size` use the whole machine, and `size` needs about 50 GB. Run nothing else meanwhile.
 
-`real`, `real-instruction` and `real-flower` need --model, such as SmolLM2's folder, and also run on 8 cores. Their prompts
-share no text, except that in the second half of each example is a common instruction.
+`real`, `real-instruction` and `real-flower` need --model, such as SmolLM2's folder, and also run on 8 cores.
+Their prompts have no instruction, except that in `real-instruction` half of each example is a common one.
 """
 
 import json

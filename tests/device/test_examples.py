@@ -42,10 +42,11 @@ def test_bad_lines_are_counted_and_the_rest_is_kept(tmp_path):
 def test_batches_cover_a_range_once_within_both_limits(tmp_path):
     examples = read(tmp_path, *(line("word " * (index * 7 % 150), "yes") for index in range(60))).examples
     layouts = [batch.layout for batch in examples.batches(5, 50, size=8, max_positions=400)]
-    assert [length for layout in layouts for length in layout.lengths] == [
-        len(examples[i][0]) - 1 for i in range(5, 50)
-    ]
-    assert all(len(layout.lengths) <= 8 and layout.positions <= 400 for layout in layouts)
+    lengths = (len(examples[i][0]) - 1 for i in range(5, 50))
+    assert all(sorted(layout.lengths) == sorted(next(lengths) for _ in layout.lengths) for layout in layouts)
+    assert next(lengths, None) is None
+    assert all(layout.positions < sum(layout.lengths) for layout in layouts if len(layout.lengths) > 2)
+    assert all(len(layout.lengths) <= 8 and sum(layout.lengths) <= 400 for layout in layouts)
 
 
 def test_rotated_files_are_read_oldest_first_and_one_that_is_cut_short_waits(tmp_path):

@@ -1,9 +1,13 @@
 import numpy as np
 import pytest
 
+from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec
+from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import Prediction, decode_prediction, encode_prediction, prediction_size
+from fleettune.model.server_half import ServerHalf, is_possible_gradient, longest_row
 
 HEAD_VD = BaseModel(SMALL_MODEL).head.values
 LABELS_A = np.arange(1000, 1050)
@@ -37,3 +41,13 @@ def test_it_is_the_receiver_that_refuses_what_is_not_finite(codec, field):
     data = encode_prediction(sent, codec)
     with pytest.raises(BadTensor):
         decode_prediction(data, sent.hidden_AD.shape, codec)
+
+
+def test_a_conversation_with_few_scored_tokens_gives_a_gradient_that_a_server_believes():
+    base = BaseModel(SMALL_MODEL)
+    version, batch = initial_adapter(base.config, 4), Batch.of([(np.arange(100, 160), 50, range(1, 49))])
+    device = DeviceHalf(base, version, 1, 4, 0.0)
+    prediction, _ = ServerHalf(base, version).forward(device.forward(batch), batch.layout, 1, False)
+    gradient_AD = device.loss(prediction)[1]
+    assert np.count_nonzero(gradient_AD.any(axis=1)) == 2
+    assert is_possible_gradient(gradient_AD, longest_row(base.head))

@@ -110,8 +110,9 @@ def backward(asked: pb.ForwardRequest | pb.ForwardReply, fill: float = 0.01) -> 
 async def test_a_leg_equals_peft_on_one_machine(bench: Bench, cut: int, rank: int):
     servers, config = bench.servers, bench.servers.base.config
     steps = [random_examples(config, 4, seed) for seed in range(4)]
+    steps[1::2] = [[(np.r_[1:9, ids], answer) for ids, answer in examples] for examples in steps[1::2]]  # shared text
     leg = bench.leg("a", cut=cut, rank=rank)
-    update = await asyncio.to_thread(leg.run, map(Batch.of, steps))
+    update = await asyncio.to_thread(leg.run, map(Batch.as_tree, steps))
     receipt = servers.seal.verify(update.receipt, pb.Receipt, "a")
     updates, shared = await bench.stored(leg.ticket.cluster)
 
@@ -242,6 +243,10 @@ async def test_a_device_cannot_send_more_than_its_ticket_or_anything_not_finite(
     )
     assert await bench.refusal("c", calls.FORWARD, forward(leg, lengths=(99, 99), answers=(1, 1))) == Reason.OVER_TICKET
     assert await bench.refusal("c", calls.FORWARD, forward(leg, answers=(6,))) == Reason.MALFORMED
+    for lengths, shared in ((5, 6), [1, 0]), ((5, 9), [0, 6]), ((5, 6), [0, 5]), ((5, 6), [0]), ((5, 6), [0, 0, 0]):
+        (request := forward(leg, lengths=lengths, answers=(2, 2))).shared.extend(shared)
+        request.hidden = request.hidden[4 * 128 * sum(shared) :]
+        assert await bench.refusal("c", calls.FORWARD, request) == Reason.MALFORMED
     assert await bench.refusal("c", calls.FORWARD, forward(leg, fill=np.nan)) == Reason.NOT_FINITE
 
 

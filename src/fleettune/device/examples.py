@@ -71,9 +71,9 @@ class Examples:
         for index in range(first, min(stop, len(self))):
             ids, *_ = example = self[index]
             if len(batch) == size or positions + len(ids) - 1 > max_positions:
-                yield Batch.of(batch)
+                yield Batch.as_tree(batch)
                 batch, positions = [], 0
             batch.append(example)
             positions += len(ids) - 1
         if batch:
-            yield Batch.of(batch)
+            yield Batch.as_tree(batch)

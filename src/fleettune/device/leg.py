@@ -73,7 +73,9 @@ class Leg:
     def step(self, half: DeviceHalf, batch: Batch) -> None:
         started, cpu_s, stamp, layout = time.monotonic(), time.thread_time(), self._stamp, batch.layout
         hidden = encode(half.forward(batch), self._codec)
-        request = pb.ForwardRequest(stamp=stamp, lengths=layout.lengths, answers=layout.answers, hidden=hidden)
+        request = pb.ForwardRequest(
+            stamp=stamp, lengths=layout.lengths, answers=layout.answers, shared=layout.shared, hidden=hidden
+        )
         for attempts_left in reversed(range(MOST_LATE)):
             try:
                 loss, forward, backward, size = self._exchange(half, request, layout.answer_positions)

@@ -29,6 +29,13 @@ class Layout:
     def shared_lengths(self) -> tuple[int, ...]:
         return self.shared or (0,) * len(self.lengths)
 
+    @property
+    def is_a_tree(self) -> bool:
+        """Whether what each example shares is there to be shared, and is none of its answer."""
+        limits = zip(self.shared_lengths, (0, *self.lengths), self.lengths, self.answers, strict=False)
+        fits = all(shared <= min(before, length - answer) for shared, before, length, answer in limits)
+        return fits and len(self.shared_lengths) == len(self.lengths)
+
     @cached_property
     def own_lengths(self) -> tuple[int, ...]:
         return tuple(length - shared for length, shared in zip(self.lengths, self.shared_lengths, strict=True))

@@ -36,11 +36,15 @@ class DeviceHalf:
         return hidden_TD
 
     def loss(self, prediction: Prediction) -> tuple[float, Floats]:
-        """The mean cross-entropy over the batch's scored positions, and its gradient at the head's input."""
+        """The mean cross-entropy over the batch's scored positions, and a gradient at the head's input.
+
+        That is of their sum over the number of all answer positions, the only count that a split server knows.
+        """
         label_rows_AD = self._base.head.rows(self._batch.labels_A)
         losses_A = prediction.log_sum_exp_A - np.vecdot(prediction.hidden_AD, label_rows_AD)
-        weights_A = self._batch.scored_A / np.float32(self._batch.scored_A.sum())
-        return float(losses_A @ weights_A), (prediction.mean_row_AD - label_rows_AD) * weights_A[:, None]
+        scored_A = self._batch.scored_A
+        weights_A1 = scored_A[:, None] / np.float32(len(scored_A))
+        return float(losses_A[scored_A].mean()), (prediction.mean_row_AD - label_rows_AD) * weights_A1
 
     def backward(self, gradient_TD: Floats) -> None:
         """Takes one optimizer step."""

@@ -7,12 +7,12 @@ LoRA training on their joined batches.
 import math
 from collections import deque
 from statistics import median_high
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
 from fleettune.model import kernels
-from fleettune.model.adapter import ROW_NORM, change_between
+from fleettune.model.adapter import ROW_NORM, change_between, initial_adapter
 from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
@@ -25,6 +25,9 @@ from fleettune.model.projection import Start
 from fleettune.model.recipe import step_length
 from fleettune.model.stack import Stack
 from fleettune.model.weights import Weight
+
+if TYPE_CHECKING:
+    from fleettune.model.gpu.engine import Gpu
 
 MOST_OVER_MEDIAN = 2.0
 """Limits one device's share of a step: its gradient against those of the latest passes."""
@@ -43,14 +46,19 @@ class Activations(NamedTuple):
 
 
 class ServerHalf:
-    def __init__(self, base: BaseModel, version: Adapter, exact: bool = True) -> None:
+    def __init__(self, base: BaseModel, version: Adapter, exact: bool = True, gpu: "Gpu | None" = None) -> None:
+        """On a GPU the products are in that one's type, whether or not they should be `exact`."""
         self._base, self.width, layers = base, base.config.width, range(1, base.config.layers)
         self._run = kernels.for_model(base.config, exact)
         version = {key: _balanced(factors) for key, factors in version.items() if key[0] in layers}
-        self._stack = stack = Stack(Start(base, version, len(version[1, "q"].a_RI)), layers, self._run)
+        start = Start(base, version, len(version[1, "q"].a_RI))
+        self._stack = stack = gpu.stack(start, layers) if gpu else Stack(start, layers, self._run)
+        self._predict = (gpu or self._run).predict
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
-        self._optimizer = Muon(stack.parameters, len(layers), stack.widths[: len(stack.widths) // len(layers)])
-        self._anchor = stack.parameters.copy()
+        self._optimizer = Muon(
+            stack.parameters, len(layers), stack.widths[: len(stack.widths) // len(layers)], stack.arrays
+        )
+        self._anchor = stack.read()
         """The weights from which the next change is measured."""
         self._sum: Floats | None = None
         self._examples = 0
@@ -61,7 +69,7 @@ class ServerHalf:
             raise ValueError(f"cannot cut {self._base.config.layers} layers at {cut}")
         output_AD, graphs = self._stack.forward(hidden_TD, layout, keep_graph, skip=cut - 1)
         normed_AD = self._run.normalize(output_AD, self._norm)
-        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
+        mean_row_AD, log_sum_exp_A = self._predict(self._base.head, normed_AD)
         return Prediction(mean_row_AD, normed_AD, log_sum_exp_A), Activations(hidden_TD, layout, cut, output_AD, graphs)
 
     def backward(self, activations: Activations, gradient_AD: Floats) -> Floats:
@@ -76,7 +84,7 @@ class ServerHalf:
             raise BadTensor("the gradient of these activations is not finite")
         self._norms.append(norm)
         gradient *= layout.answer_positions * min(1.0, MOST_OVER_MEDIAN * median_high(self._norms) / max(norm, 1e-30))
-        self._sum = gradient if self._sum is None else np.add(self._sum, gradient, out=self._sum)
+        self._sum = gradient if self._sum is None else self._stack.arrays.add(self._sum, gradient, out=self._sum)
         self._examples += len(layout.lengths)
         return gradient_TD
 
@@ -87,7 +95,7 @@ class ServerHalf:
 
     def take_change(self) -> Adapter:
         """What the steps have done since this was last called."""
-        before, self._anchor = self._anchor, self._stack.parameters.copy()
+        before, self._anchor = self._anchor, self._stack.read()
         return change_between(self._stack.as_factors(before), self._stack.as_factors(self._anchor))
 
     def adopt(self, version: Adapter) -> None:
@@ -96,13 +104,20 @@ class ServerHalf:
         Recompression turns a version's factors. They are turned back to lie nearest to this half's own, which leaves
         their product as it is, and keeps that change and the optimizer's momentum meaningful.
         """
-        self._stack.parameters -= self._anchor
+        untaken = self._stack.read() - self._anchor
         for key, (a_RI, b_RO) in self._stack.as_factors(self._anchor).items():
             new = _balanced(version[key])
             left_RR, _, right_RR = np.linalg.svd(a_RI @ new.a_RI.T + b_RO @ new.b_RO.T)
             turn_RR = left_RR @ right_RR
             a_RI[:], b_RO[:] = turn_RR @ new.a_RI, turn_RR @ new.b_RO
-        self._stack.parameters += self._anchor
+        self._stack.write(untaken + self._anchor)
+
+
+def warm_up(base: BaseModel, rank: int, gpu: "Gpu | None" = None) -> None:
+    """A first pass packs the frozen matrices, or compiles the GPU's layer, which takes longer than a device waits."""
+    half, layout = ServerHalf(base, initial_adapter(base.config, rank), False, gpu), Layout((13, 6), (2, 2))
+    prediction, activations = half.forward(base.embed(np.arange(layout.positions)), layout, 1, True)
+    half.backward(activations, prediction.mean_row_AD)
 
 
 def longest_row(head: Weight) -> float:

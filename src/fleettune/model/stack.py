@@ -1,5 +1,7 @@
 """A run of layers in training: a copy of a version's top directions, and the passes that give their gradient."""
 
+from typing import Any
+
 import numpy as np
 
 from fleettune.model.adapter import Adapter, Factors, change_between
@@ -12,6 +14,9 @@ from fleettune.model.projection import Start
 
 
 class Stack:
+    arrays: Any = np
+    """The library whose arrays the parameters and their gradient are."""
+
     def __init__(self, start: Start, layers: range, run: Kernels) -> None:
         self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
         self.parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
@@ -41,6 +46,13 @@ class Stack:
         for layer in reversed(self._layers[skip:]):
             gradient_TD = layer.backward(graphs.pop(), gradient_TD, gradients)
         return gradient_TD, gradient
+
+    def read(self) -> Floats:
+        """A copy of the parameters."""
+        return self.parameters.copy()
+
+    def write(self, parameters: Floats) -> None:
+        self.parameters[:] = parameters
 
     def change(self) -> Adapter:
         return change_between(self._start, self._trained)

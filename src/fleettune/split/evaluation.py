@@ -11,6 +11,7 @@ from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode
 from fleettune.model.prediction import encode_prediction
 from fleettune.model.server_half import ServerHalf
+from fleettune.split.hardware import NewHalf
 from fleettune.split.pool import SlotPool
 from fleettune.split.versions import VersionCache
 from fleettune.split.worker import Worker
@@ -42,7 +43,13 @@ class Session:
 
 class Evaluator:
     def __init__(
-        self, context: Context, worker: Worker, versions: VersionCache, pool: SlotPool, coordinators: Roster
+        self,
+        context: Context,
+        worker: Worker,
+        versions: VersionCache,
+        pool: SlotPool,
+        coordinators: Roster,
+        new_half: NewHalf,
     ) -> None:
         self._context = context
         self._config = context.base.config
@@ -50,6 +57,7 @@ class Evaluator:
         self._versions = versions
         self._pool = pool
         self._coordinators = coordinators
+        self._new_half = new_half
         self._sessions: dict[str, Session] = {}
         self._loading: dict[str, asyncio.Task[Loaded]] = {}
         self._used_at: dict[str, float] = {}
@@ -121,5 +129,5 @@ class Evaluator:
 
     def _prepare(self, packed: bytes, rank: int) -> Loaded:
         config = self._config
-        half = ServerHalf(self._context.base, unpack(packed, config, range(config.layers), rank, VERSION_CODEC), False)
+        half = self._new_half(unpack(packed, config, range(config.layers), rank, VERSION_CODEC), False)
         return Loaded(packed[: packed_size(config, range(1), rank, VERSION_CODEC)], half)

@@ -11,6 +11,7 @@ from typing import NoReturn
 from fleettune.model.adapter import VERSION_CODEC, Adapter, unpack
 from fleettune.model.codec import Codec
 from fleettune.model.server_half import ServerHalf
+from fleettune.split.hardware import NewHalf
 from fleettune.split.lanes import choose_lane, lanes_to_store
 from fleettune.split.pool import SlotPool, group_of
 from fleettune.split.replica import Replica
@@ -36,11 +37,12 @@ class ReplicaGroup:
         pool: SlotPool,
         versions: VersionCache,
         writer: UpdateWriter,
+        new_half: NewHalf,
         ticket: pb.Ticket,
         packed_version: bytes,
     ) -> None:
         self._context, self._worker, self._pool, self._versions, self._writer = context, worker, pool, versions, writer
-        self._ticket, self._key = ticket, group_of(ticket)
+        self._new_half, self._ticket, self._key = new_half, ticket, group_of(ticket)
         self._version, self._packed = ticket.version, packed_version
         self._lanes: dict[int, Replica] = {}
         self._new_lanes: asyncio.Queue[Replica] = asyncio.Queue()
@@ -66,7 +68,7 @@ class ReplicaGroup:
         if lane not in self._lanes:
             async with self._founding:
                 if lane not in self._lanes:
-                    half = await self._worker.compute(self._new_half)
+                    half = await self._worker.compute(self._latest_half)
                     self._lanes[lane] = Replica(half, self._worker, self._pool, lambda: self._rate)
                     self._new_lanes.put_nowait(self._lanes[lane])
                     self._pool.replicas[self._key] = len(self._lanes)
@@ -121,8 +123,8 @@ class ReplicaGroup:
             if not replica.has_skipped_a_version:
                 replica.adopt(partial(self._unpack, self._packed))
 
-    def _new_half(self) -> ServerHalf:
-        return ServerHalf(self._context.base, self._unpack(self._packed), exact=self._ticket.codec == Codec.EXACT)
+    def _latest_half(self) -> ServerHalf:
+        return self._new_half(self._unpack(self._packed), self._ticket.codec == Codec.EXACT)
 
     def _unpack(self, packed: bytes) -> Adapter:
         config = self._context.base.config

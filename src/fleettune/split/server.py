@@ -17,6 +17,7 @@ from fleettune.model.codec import Codec, decode, encoded_size
 from fleettune.model.footprint import server_flops
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.server_half import is_possible_gradient, longest_row
+from fleettune.split import hardware
 from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
 from fleettune.split.evaluation import Evaluator
 from fleettune.split.group import ReplicaGroup
@@ -47,7 +48,9 @@ HAND_IN_S = 2.0
 async def run(context: Context, settings: Settings) -> None:
     coordinators = await Roster.of(context.store, "coordinator")
     keep_freed_memory()
-    server = SplitServer(context, settings, coordinators, await asyncio.to_thread(longest_row, context.base.head))
+    new_half, settings = await asyncio.to_thread(hardware.prepare, context, settings)
+    longest_head_row = await asyncio.to_thread(longest_row, context.base.head)
+    server = SplitServer(context, settings, coordinators, new_half, longest_head_row)
     await follow_heads(context.store, server.hear)
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
@@ -84,11 +87,18 @@ def pool_for(context: Context, settings: Settings, on_release: Callable[[Slot], 
 
 
 class SplitServer:
-    def __init__(self, context: Context, settings: Settings, coordinators: Roster, longest_head_row: float) -> None:
+    def __init__(
+        self,
+        context: Context,
+        settings: Settings,
+        coordinators: Roster,
+        new_half: hardware.NewHalf,
+        longest_head_row: float,
+    ) -> None:
         self._context = context
         self._config = context.base.config
         self._coordinators = coordinators
-        self._longest_head_row = longest_head_row
+        self._new_half, self._longest_head_row = new_half, longest_head_row
         self.max_positions = max_positions(context.recipe.batch, context.token_limit)
         self.pool = pool_for(context, settings, self._forget)
         self._worker = Worker(lambda: len(self.pool.slots))
@@ -100,7 +110,7 @@ class SplitServer:
         """Where each slot's latest batch went forward."""
         self._stopped_at: dict[int, float] = {}
         self._idle = IdleConnections()
-        self.evaluator = Evaluator(context, self._worker, self._versions, self.pool, coordinators)
+        self.evaluator = Evaluator(context, self._worker, self._versions, self.pool, coordinators, new_half)
         self._flops = 0.0
 
     @asynccontextmanager
@@ -213,7 +223,7 @@ class SplitServer:
         except StoreUnavailable as error:
             raise TryAgain(f"the version cannot be read: {error}") from None
         if key not in self._groups:
-            parts = self._context, self._worker, self.pool, self._versions, self._writer
+            parts = self._context, self._worker, self.pool, self._versions, self._writer, self._new_half
             self._groups[key] = ReplicaGroup(*parts, ticket, packed)
             self._new_groups.put_nowait(key)
         self._groups[key].join(ticket)

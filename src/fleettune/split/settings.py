@@ -10,3 +10,5 @@ class Settings:
     budget_mb: int | None = None
     """Memory for slots, replicas and graphs, beside the model's own weights. By default 1024, or more for a model
     that needs it: enough for three graphs, four replicas and sixteen slots."""
+    gpu: bool = False
+    """Whether to take a GPU that no other split server has. The default budget is then its free memory."""

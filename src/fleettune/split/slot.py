@@ -81,12 +81,14 @@ class Slot:
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
         if not request.lengths or len(request.lengths) != len(request.answers):
             raise Refused(Reason.MALFORMED, "a batch needs one length and one answer length for each example")
-        layout = Layout(tuple(request.lengths), tuple(request.answers))
+        layout = Layout(tuple(request.lengths), tuple(request.answers), tuple(request.shared))
         if not all(
             1 <= answer <= length < token_limit for length, answer in zip(layout.lengths, layout.answers, strict=True)
         ):
             raise Refused(Reason.MALFORMED, "an example is over the token limit, or its answer does not fit in it")
-        if layout.positions > ticket.max_positions:
+        if not layout.is_a_tree:
+            raise Refused(Reason.MALFORMED, "an example shares more than its prompt, or than the one before it has")
+        if sum(layout.lengths) > ticket.max_positions:
             raise Refused(Reason.OVER_TICKET, "more positions than the ticket allows")
         return layout
 

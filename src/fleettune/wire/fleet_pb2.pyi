@@ -1083,6 +1083,7 @@ class ForwardRequest(_message.Message):
     LENGTHS_FIELD_NUMBER: _builtins.int
     ANSWERS_FIELD_NUMBER: _builtins.int
     HIDDEN_FIELD_NUMBER: _builtins.int
+    SHARED_FIELD_NUMBER: _builtins.int
     hidden: _builtins.bytes
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
@@ -1094,6 +1095,10 @@ class ForwardRequest(_message.Message):
     def answers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """how many of the last of them are scored"""
 
+    @_builtins.property
+    def shared(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """how many of the first are the example before's, and left out of `hidden`; or empty"""
+
     def __init__(
         self,
         *,
@@ -1101,10 +1106,11 @@ class ForwardRequest(_message.Message):
         lengths: _abc.Iterable[_builtins.int] | None = ...,
         answers: _abc.Iterable[_builtins.int] | None = ...,
         hidden: _builtins.bytes = ...,
+        shared: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "hidden", b"hidden", "lengths", b"lengths", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "hidden", b"hidden", "lengths", b"lengths", "shared", b"shared", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

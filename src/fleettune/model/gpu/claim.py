@@ -1,0 +1,38 @@
+"""Finds a GPU that no other split server has, by asking the driver: importing PyTorch costs seconds and 200 MB."""
+
+import ctypes
+import socket
+from importlib.util import find_spec
+
+_CAPABILITY_MAJOR, _FIRST_WITH_BFLOAT16 = 75, 8
+
+
+def claim_gpu() -> int | None:
+    """The number of a GPU that is this process's until it ends."""
+    for number, address in enumerate(_bus_addresses() if find_spec("torch") else ()):
+        if address:
+            with socket.socket(socket.AF_UNIX) as lock:
+                try:
+                    lock.bind(b"\0fleettune-gpu-" + address)
+                except OSError:
+                    continue
+                lock.detach()
+                return number
+    return None
+
+
+def _bus_addresses() -> list[bytes | None]:
+    """None for a GPU that is too old."""
+    try:
+        driver = ctypes.CDLL("libcuda.so.1")
+    except OSError:
+        return []
+    count, major, address = ctypes.c_int(), ctypes.c_int(), ctypes.create_string_buffer(32)
+    if driver.cuInit(0) or driver.cuDeviceGetCount(ctypes.byref(count)):
+        return []
+    addresses = []
+    for number in range(count.value):
+        driver.cuDeviceGetAttribute(ctypes.byref(major), _CAPABILITY_MAJOR, number)
+        driver.cuDeviceGetPCIBusId(address, len(address), number)
+        addresses.append(address.value if major.value >= _FIRST_WITH_BFLOAT16 else None)
+    return addresses
