@@ -92,10 +92,11 @@ def main() -> None:
     parser.add_argument("--eager", action="store_true", help="no torch.compile: quicker to start, slower when warm")
     parser.add_argument("--bfloat16", action="store_true", help="the frozen weights and all products")
     parser.add_argument("--batch", type=int, default=8)
+    parser.add_argument("--clients", type=int, help="only the first so many devices: the rate does not depend on it")
     arguments = parser.parse_args()
     config = ConfigRecord({"workload": str(arguments.workload.resolve()), "base": str(arguments.model.resolve())})
     config.update(compiled=not arguments.eager, bfloat16=arguments.bfloat16, batch=arguments.batch)
-    clients, cores = len(device_files(config["workload"])), len(os.sched_getaffinity(0))
+    clients, cores = len(device_files(config["workload"])[: arguments.clients]), len(os.sched_getaffinity(0))
     if not clients:
         parser.error(f"{arguments.workload} has no data: write a workload with `fleettune workload`")
     server, client, ends, rounds = ServerApp(), ClientApp(), [], {}

@@ -31,9 +31,9 @@ ROOT = Path(__file__).parent.parent
 CORES, DEVICES, EXAMPLES = 8, 200, 200
 CASES = "ours", "flower", "float32", "eager", "slowest", "size"
 REAL_CASES = "real", "real-instruction", "real-flower"
-REAL_FLEET = "--devices=48", "--examples=128", "--tasks=damage=8,chat=1,route=1", "--drift=0", "--window=3600"
-REAL_FLOWER = "--bfloat16 --batch=16"
-"""Its best on a processor with bfloat16: see journal/one-fast-path.md."""
+REAL_FLEET = "--devices=160", "--examples=256", "--tasks=damage=8,chat=1,route=1", "--drift=0", "--window=3600"
+REAL_FLOWER = "--bfloat16 --batch=32 --clients=32"
+"""Its best on a processor with bfloat16 (journal/one-fast-path.md). A fifth of the devices shows its rate."""
 RATE, FINISH = "tokens a second", "normal devices finish"
 RATIOS = [
     *(("ours", other, RATE) for other in ("flower", "eager", "old")),
