@@ -17,14 +17,19 @@ CHECKS = (
     safety.gradients_meet_their_weights,
     safety.answers,
     safety.no_raw_text,
+    safety.no_raw_text_sent,
     liveness.coverage,
+    liveness.devices_live_on,
     liveness.true_report,
     liveness.rounds_close_on_time,
     liveness.no_seat_leaks,
     liveness.short_pauses,
 )
+OF_THE_EMULATOR = (safety.no_raw_text_sent, liveness.true_report)
+"""Only it captures requests, and writes a report."""
 
 
-def breaches(record: Record, window_allows: bool = True) -> list[str]:
-    checks = [check for check in CHECKS if window_allows or check is not liveness.coverage]
+def breaches(record: Record, window_allows: bool = True, emulated: bool = True) -> list[str]:
+    left_out = [*(() if window_allows else [liveness.coverage]), *(() if emulated else OF_THE_EMULATOR)]
+    checks = [check for check in CHECKS if check not in left_out]
     return [f"{check.__name__}: {breach}" for check in checks for breach in check(record)]

@@ -42,10 +42,14 @@ def coverage(record: Record) -> Breaches:
         yield f"only {sum(slow)} of {len(slow)} slow devices were merged in part"
 
 
+def devices_live_on(record: Record) -> Breaches:
+    """6b."""
+    yield from (f"{device} ended for good" for device in record.ended)
+
+
 def true_report(record: Record) -> Breaches:
     """6b."""
     merged = merged_by_night(record)
-    yield from (f"{device} ended for good" for device in record.ended)
     for night in record.report["nights"]:
         number = night["night"]
         updates = [line for line in record.updates() if line["trained_for"] == number and not line["carried"]]

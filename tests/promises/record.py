@@ -29,7 +29,6 @@ class Record:
         with (workload / "devices.csv").open() as file:
             self.devices = {row["id"]: row for row in csv.DictReader(file)}
         self.ledger = _lines(run / "ledger.jsonl")
-        self.report = json.loads((run / "report.json").read_text())
         emulation = json.loads((run / "emulation.json").read_text())
         self.grace_s = emulation["settings"]["coordinator"]["grace_s"]
         self.faults = [fault for night in emulation["nights"] for fault in night["faults"]]
@@ -82,6 +81,10 @@ class Record:
 
     def is_normal(self, device: str) -> bool:
         return not self.is_slow(device) and not self.has_own_fault(device)
+
+    @cached_property
+    def report(self) -> Line:
+        return json.loads((self.run / "report.json").read_text())
 
     @cached_property
     def data(self) -> dict[tuple[str, str], list[Example]]:

@@ -196,7 +196,7 @@ def answers(record: Record) -> Breaches:
 
 
 def no_raw_text(record: Record) -> Breaches:
-    """5a, 5b: not the canaries only, but the start of every prompt and completion."""
+    """5a: not the canaries only, but the start of every prompt and completion."""
     canaries = (record.workload / "canaries.txt").read_text().split()
     examples = [example for file in record.data.values() for example in file]
     texts = {text.encode()[:TEXT_BYTES] for example in examples for text in (example.prompt, example.completion)}
@@ -209,6 +209,10 @@ def no_raw_text(record: Record) -> Breaches:
     for path in [record.run / "ledger.jsonl", *record.run.glob("servers/**/*")]:
         if path.is_file() and (found := search.find_matches_as_indexes(path.read_bytes())):
             yield f"{path.relative_to(record.run)} holds {needles[found[0][0]]!r}"
+
+
+def no_raw_text_sent(record: Record) -> Breaches:
+    """5b."""
     if not sum(capture["requests"] for capture in record.captures):
         yield "nothing that devices sent was searched"
     for capture in record.captures:
