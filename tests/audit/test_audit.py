@@ -105,6 +105,23 @@ def call_it_in_time(script):
     line(script, lines.Update, carried=True).carried = event(script, "b", "acked", -1)["carried"] = False
 
 
+def split_a_step_between_two_updates(script):
+    first, second = (line(script, lines.ReplicaUpdate, index) for index in range(2))
+    second.replica = first.replica
+
+
+def revoke_and_merge(script):
+    script.lines.insert(script.lines.index(merge(script)), replace(line(script, lines.Revoked), device="a"))
+
+
+def merge_across_a_rollback(script):
+    rollback = line(script, lines.Version, cause="rollback")
+    later = next(
+        each for each in script.lines if type(each) is lines.ReplicaUpdate and each.sequence > rollback.sequence
+    )
+    later.legs.append(lines.LegSteps(rollback.version - 1, "b", 8, [0]))
+
+
 FAULTS = [
     (1, "is in 0 versions", lambda s: s.lines.remove(merge(s, -1))),
     (1, "is in 2 versions", lambda s: s.lines.append(replace(merge(s, -1), version=10**11))),
@@ -124,6 +141,13 @@ FAULTS = [
     (1, "not its parent plus", lambda s: change(merge(s, 1).arithmetic, momentum=0.501)),
     (1, "steps were in replicas' updates", lambda s: line(s, lines.ReplicaUpdate).legs[0].steps.pop()),
     (1, "more than one update of a replica", lambda s: line(s, lines.ReplicaUpdate).legs[0].steps.append(0)),
+    (1, "had saved already", split_a_step_between_two_updates),
+    (1, "names no step", lambda s: change(line(s, lines.ReplicaUpdate), legs=[])),
+    (1, "another device, cluster or server", lambda s: change(line(s, lines.ReplicaUpdate).legs[0], device="c")),
+    (1, "a replica's update more than once", lambda s: change(merge(s), weights=[2.0] * 4)),
+    (1, "merged with a revoked device's work", revoke_and_merge),
+    (1, "holds no revoked device's work", lambda s: change(line(s, lines.Revoked), device="b")),
+    (1, "trained on discarded weights", merge_across_a_rollback),
     (3, "added to other weights", lambda s: change(line(s, lines.ReplicaUpdate), replica=1)),
     (1, "not its parent plus", lambda s: scale(merge(s, -1).arithmetic.version, 1.001)),
     (1, "cut off more", publish_something_else),

@@ -62,6 +62,9 @@ def _check_merge(
     if not (weights_U > 0).all():
         yield Breach(f"{_name(line)} names an update but gives it no weight", [line])
         return
+    for name, weight in zip(line.updates, weights_U, strict=True):
+        if name in evidence.replica_updates and weight > 1:
+            yield Breach(f"{_name(line)} counts a replica's update more than once", [line])
     probes_US = np.array([np.frombuffer(evidence.all_updates[name].probe, "<f4") for name in line.updates])
     terms_US = weights_U[:, None] * probes_US
     momentum, velocity, residual = sums.momentum or 0.0, np.array(sums.velocity, float), np.array(sums.residual, float)

@@ -6,7 +6,7 @@ from itertools import pairwise
 from fleettune.audit import lines
 from fleettune.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.audit.history import Event
-from fleettune.audit.promises import arithmetic
+from fleettune.audit.promises import arithmetic, muting, server_halves
 
 PROMISE = "Every acknowledged update is in exactly one version, never lost and never counted twice."
 
@@ -33,7 +33,8 @@ def check_run(evidence: Evidence) -> Findings:
     for updates in evidence.updates_of.values():
         yield from _overlaps(updates)
     yield Checked("saved updates", len(evidence.updates))
-    yield from _check_server_halves(evidence)
+    yield from server_halves.check_run(evidence)
+    yield from muting.check_run(evidence)
     yield from arithmetic.check_run(evidence)
 
 
@@ -61,27 +62,6 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
         elif update.position < queue.start or update.position + update.examples > queue.stop:
             yield Breach(f"{update.update} counts examples that its device does not have", [update])
     yield Checked("acknowledgements", len(acknowledged))
-
-
-def _check_server_halves(evidence: Evidence) -> Findings:
-    """A device's update stands only on steps of the server half that were stored before it, each once."""
-    for leg, stored in evidence.stored_steps.items():
-        steps = [(update.replica, step) for update, each in stored for step in each.steps]
-        if len(set(steps)) < len(steps):
-            yield Breach(
-                f"a step of leg {leg} is in more than one update of a replica", [update for update, _ in stored]
-            )
-    for update in evidence.updates.values():
-        before = [
-            each for stored, each in evidence.stored_steps.get(update.leg, []) if stored.sequence < update.sequence
-        ]
-        steps_stored, examples = sum(len(each.steps) for each in before), sum(each.examples for each in before)
-        if (steps_stored, examples) != (update.steps, update.examples):
-            what = (
-                f"{update.update} was saved when {steps_stored} of its {update.steps} steps were in replicas' updates"
-            )
-            yield Breach(what, [update], update.device)
-    yield Checked("updates of replicas", len(evidence.replica_updates))
 
 
 def _examples(record: Event | lines.Update) -> tuple[object, ...]:
