@@ -155,7 +155,7 @@ def _happenings(
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, ended, why, state.centres, **place)
         case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
-            steps = [lines.LegSteps(*msgspec.structs.astuple(each)) for each in legs]
+            steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
             carried = not state.round.open
             yield lines.ReplicaUpdate(
                 f"u{state.number}", None, cluster, 0, server, replica, carried, steps, probe, **place
