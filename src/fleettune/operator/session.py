@@ -40,7 +40,7 @@ async def _why_no_store(cluster: Cluster) -> str:
         nodes = ", ".join(cluster.store_addresses[0])
         return f"The store does not answer at {nodes}: run `fleettune up` on its machines."
     reports = " ".join(f"{name} runs, but {trouble}." for name, trouble in unwell.items())
-    return f"The store takes no writes. {reports} See docs/runbook.md."
+    return f"The store does not answer. {reports} See docs/runbook.md."
 
 
 @asynccontextmanager
