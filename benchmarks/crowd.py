@@ -55,11 +55,11 @@ async def crowd(rig: Rig, count: int, deed: str, **how: float) -> AsyncIterator[
                 process.kill()
 
 
-async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: float) -> None:
+async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: float, night: int = 1) -> None:
     await asyncio.sleep(delay_s)
     async with _dialling:
         await device.insist([device.coordinator], calls.HELLO, pb.HelloRequest())
-    reply = await device.insist([device.coordinator], calls.CHECK_IN, check_in(total=3000))
+    reply = await device.insist([device.coordinator], calls.CHECK_IN, check_in(night, total=3000))
     tally[reply.WhichOneof("answer")] += 1
     device.hang_up()
 

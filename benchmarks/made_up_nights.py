@@ -114,7 +114,7 @@ def _replica_update(state: State, legs: list[Leg], steps: tuple[int, ...], examp
 
 def _update(leg: Leg) -> r.Update:
     """A device that has a new file each day soon has a bookmark of the largest size."""
-    return r.Update(leg.number, f"half.{leg.number}.{_HASH}", _WORK, 1.0, _PROBE, bookmark=os.urandom(241))
+    return r.Update(leg.number, f"half.{leg.number}.{_HASH}", _WORK, 1.0, _PROBE, bookmark=leg.number.to_bytes(241))
 
 
 def _versions(state: State) -> list[r.AnyRecord]:
