@@ -33,8 +33,9 @@ from fleettune.launch.supervisor import Supervised, supervising
 from fleettune.launch.writing import as_toml
 from fleettune.store.client import Store
 from fleettune.store.ledger import compaction, records, rules, snapshots
+from fleettune.store.ledger.answers import Answer
 from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import Answer, State
+from fleettune.store.ledger.state import State
 from fleettune.wire.identity import Authority
 
 IN_FLIGHT = 256
@@ -73,10 +74,9 @@ async def propose_all(ledger: Ledger, batch: list[records.AnyRecord]) -> None:
 
 
 def pass_by(state: State, batches: Batches) -> None:
-    at = state.time + DAY_S
+    at, now = state.time + DAY_S, time.time()
     for record in chain.from_iterable(batches):
-        data = records.encode(records.Envelope(record, 0, at))
-        check(rules.apply(state, state.sequence + 1, time.time(), records.decode(data)))
+        check(rules.apply(state, state.sequence + 1, now, records.Envelope(record, 0, at)))
 
 
 async def start_a_coordinator(cluster: Cluster, folder: Path) -> dict[str, float]:

@@ -30,13 +30,25 @@ def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path)
         new = Site(folder, FLEETTUNE, old.processes)
         old.write("a/1.jsonl", 40)
         old.write("thief/1.jsonl", 8)
-        old.device("a", "--nights", 1)
+        old.device("a")
         old.device("thief", "--nights", 1)
         assert old.json("open", "--wait")["examples"] == 48
-        assert [old.processes.pop(name).wait(300) for name in ("a", "thief")] == [0, 0]
+        assert old.processes.pop("thief").wait(300) == 0
+
+        (aggregator,) = (each.pid for each in psutil.Process(old.processes["up"].pid).children() if is_aggregator(each))
+        old.write("a/1.jsonl", [("A late parcel for", "bay 9")])
+        os.kill(aggregator, signal.SIGSTOP)
+        sent = len(old.history("a", "sent"))
         old.run("open")
+        until(lambda: len(old.history("a", "sent")) > sent)
         assert "Round 2 is open" in new.run("upgrade", "--from", release, code=1)
-        old.run("close", "--wait")
+        old.run("close")
+        os.kill(aggregator, signal.SIGCONT)
+        until(lambda: old.history("a", "acked")[-1]["carried"])
+        until(lambda: "Round 2:" in old.log("a"))
+        old.stop("a")
+        assert "run its `fleettune open` and `fleettune close --wait`" in new.run("upgrade", "--from", release, code=1)
+        old.run("open"), old.run("close", "--wait")
         old.run("backup", "old-backup")
         old.run("revoke", "thief")  # after the old release's last snapshot, as is the token
         token, versions = old.run("enroll", "late"), old.json("versions")
@@ -51,7 +63,6 @@ def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path)
         assert old.json("versions") == versions and "ended with code" not in old.log("up")
         assert "Cannot run" in new.run("upgrade", "--from", "nowhere", code=1)
 
-        (aggregator,) = (each.pid for each in psutil.Process(old.processes["up"].pid).children() if is_aggregator(each))
         os.kill(aggregator, signal.SIGSTOP)
         assert "with 2 devices" in new.run("upgrade", "--from", release)
         assert "already" in new.run("upgrade", "--from", release)
@@ -79,9 +90,11 @@ def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path)
         for name in ("a", "late"):
             new.wait_for(name, "Waiting for a round")
         night = new.json("open", "--wait")
-        assert (night["round"], night["examples"]) == (3, 40)
+        assert (night["round"], night["examples"]) == (4, 40)
         handed = [line["version"] for line in new.history("a", "handed")]
         assert handed == sorted(handed) and new.history("a", "refused") == []
+
+        assert "saved in round 1" in new.run("status", "--update", new.history("a", "acked")[0]["update"])
 
         new.run("backup", "new-backup")
         new.stop("up"), new.up("--only", "store")

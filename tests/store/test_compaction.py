@@ -14,12 +14,14 @@ from fleettune.store.labels import SNAPSHOT
 from fleettune.store.layout import BLOB_STREAM
 from fleettune.store.ledger import compaction, rules, snapshots
 from fleettune.store.ledger import records as r
+from fleettune.store.ledger.answers import ANSWER_ROUNDS, Answer, Answers
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.snapshots import Snapshot
 from fleettune.store.ledger.state import State
 from fleettune.store.ledger.versioning import RULES, OtherRules
 from fleettune.store.log import Extent
 from fleettune.store.presence import Member, Roster, beat
+from fleettune.wire.refusals import Reason
 from tests.support.store import running_trio
 
 
@@ -74,6 +76,22 @@ def test_a_token_does_not_cost_a_pass_over_the_others_and_expired_ones_go():
         assert state.invitations is invitations or sequence == 3
     rules.apply(state, 4, 0.0, r.Envelope(r.CloseRound(1, ""), 0, 4.0))
     assert list(state.invitations) == ["long"]
+
+
+def test_an_answer_is_the_same_for_seven_rounds_and_a_plain_one_takes_eight_bytes():
+    answers, plain = Answers(), range(1000, 3000, 2)
+    given = {5: Answer(1, carried=True), 2001: Answer(1, reason=Reason.LEG_VOID)} | dict.fromkeys(
+        plain[::-1], Answer(1)
+    )
+    for leg, answer in given.items():
+        answers[leg] = answer
+    for number in range(1, ANSWER_ROUNDS + 1):
+        answers.close_round(number)
+        answers = msgspec.msgpack.decode(msgspec.msgpack.encode(answers), type=Answers)
+        assert all(answers.get(leg) == given.get(leg) for leg in range(3100))
+    assert list(answers.by_leg) == [5, 2001] and len(answers.acknowledged[1]) == 8 * len(plain)
+    answers.close_round(ANSWER_ROUNDS + 1)
+    assert answers == Answers()
 
 
 async def test_a_reader_starts_on_a_full_log(tmp_path):

@@ -12,7 +12,8 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, pr
 
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger import rules
-from fleettune.store.ledger.state import Answer, Leg, State
+from fleettune.store.ledger.answers import ANSWER_ROUNDS, Answer
+from fleettune.store.ledger.state import Leg, State
 from fleettune.wire.refusals import Reason
 
 DEVICES = ("a", "b", "c")
@@ -127,7 +128,7 @@ class Ledgers(RuleBasedStateMachine):
 
     def observe_answer(self, record, answer):
         if first := self.answers.get(record.leg):
-            assert answer == first or self.round - first.round >= rules.ANSWER_ROUNDS
+            assert answer == first or self.round - first.round >= ANSWER_ROUNDS
             return
         self.answers[record.leg] = answer
         if answer.reason:

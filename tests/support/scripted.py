@@ -10,8 +10,9 @@ import numpy as np
 
 from fleettune.audit.export import transcribe
 from fleettune.store.ledger import records as r
+from fleettune.store.ledger.answers import Answer
 from fleettune.store.ledger.rules import BEHIND
-from fleettune.store.ledger.state import Answer, Leg, State
+from fleettune.store.ledger.state import Leg, State
 from fleettune.wire import fingerprint
 
 PLAN = r.Plan(cut=1, rank=4, batch=8, max_positions=512, codec=2, why="it fits")
@@ -100,7 +101,7 @@ class Script:
         sent = {"cluster": seating.cluster, "position": seating.position}
         self.note(seating.device, "sent", update=name, examples=record.work.examples, steps=record.work.steps, **sent)
         self.propose(refusal or record)
-        if (answer := self.state.answers[leg.number]).reason:
+        if (answer := self.state.answers.get(leg.number)).reason:
             self.note(seating.device, "refused", update=name, reason=answer.reason)
         else:
             self.note(seating.device, "acked", update=name, carried=answer.carried, ms=ms)

@@ -16,8 +16,9 @@ from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.labels import HALF, Label
 from fleettune.store.ledger import records
+from fleettune.store.ledger.answers import Answer
 from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import Answer, Leg
+from fleettune.store.ledger.state import Leg
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call
 from fleettune.wire.enrolment import depot_of

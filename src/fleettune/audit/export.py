@@ -12,8 +12,9 @@ import msgspec
 from fleettune.audit import lines
 from fleettune.store.client import Store
 from fleettune.store.ledger import records, rules
+from fleettune.store.ledger.answers import Answer
 from fleettune.store.ledger.snapshots import oldest_first, starting_state
-from fleettune.store.ledger.state import Answer, Leg, SavedLeg, State, Version
+from fleettune.store.ledger.state import Leg, SavedLeg, State, Version
 
 log = logging.getLogger(__name__)
 
@@ -195,6 +196,6 @@ def _versions(
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]
-            line.updates = [f"u{leg}" for leg in gone if leg not in state.answers or not state.answers[leg].reason]
+            line.updates = [f"u{leg}" for leg in gone if not ((answer := state.answers.get(leg)) and answer.reason)]
             line.weights, line.why = [0.0] * len(line.updates), cluster.lineage_why
         yield line

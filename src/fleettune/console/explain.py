@@ -10,7 +10,7 @@ from fleettune.console.overview import STAGES, overview, stage_of
 from fleettune.console.watch import Watch
 from fleettune.console.words import brief, count, duration, plural
 from fleettune.errors import UserError
-from fleettune.store.ledger.rules import ANSWER_ROUNDS
+from fleettune.store.ledger.answers import ANSWER_ROUNDS
 from fleettune.store.ledger.state import Leg, SavedLeg
 
 

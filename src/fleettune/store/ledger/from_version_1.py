@@ -14,7 +14,8 @@ Fields = dict[str, Any]
 def converted(old: Fields) -> State:
     """As of the record after the old state's last. Legs are left behind: a late one is refused, and trained again."""
     _check_at_rest(old)
-    fields = _pick(old, "epoch", "time", "store_time", "round", "invitations", "grouping", "answers") | {
+    fields = _pick(old, "epoch", "time", "store_time", "round", "invitations", "grouping") | {
+        "answers": {"by_leg": old["answers"]},
         "sequence": old["sequence"] + 1,
         "terms": old["terms"] and [*old["terms"][:2], old["terms"][3]],  # the tag, the model and a version's rank
         "devices": {name: _device(device) for name, device in old["devices"].items()},

@@ -8,8 +8,9 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from fleettune.store.ledger.answers import Answer
 from fleettune.store.ledger.records import Rollback
-from fleettune.store.ledger.state import Answer, Cluster, Saved, State, Version
+from fleettune.store.ledger.state import Cluster, Saved, State, Version
 from fleettune.wire.refusals import Reason
 
 

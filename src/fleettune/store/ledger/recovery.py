@@ -1,6 +1,7 @@
 """What the ledger needs of the blobs, and how it goes on when a restored backup lacks some of them."""
 
-from fleettune.store.ledger.state import Answer, Cluster, Saved, SavedLeg, SavedReplica, State, Version
+from fleettune.store.ledger.answers import Answer
+from fleettune.store.ledger.state import Cluster, Saved, SavedLeg, SavedReplica, State, Version
 from fleettune.wire.refusals import Reason
 
 _LOST = "the update was saved, but is not in the backup that has been restored"

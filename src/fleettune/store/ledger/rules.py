@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from fleettune.store.ledger import enrolment, lineage, recovery, releases
 from fleettune.store.ledger import records as r
-from fleettune.store.ledger.state import Answer, Cluster, Device, Leg, Round, SavedLeg, SavedReplica, State, Version
+from fleettune.store.ledger.answers import Answer
+from fleettune.store.ledger.state import Cluster, Device, Leg, Round, SavedLeg, SavedReplica, State, Version
 from fleettune.wire.refusals import Reason
 
-ANSWER_ROUNDS = 7
 KEPT_ROUNDS = 14
 MAX_STRIKES = 3
 MAX_ABANDONED = 8
@@ -131,7 +131,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
     for leg in [leg for leg in state.legs.values() if leg.seating.round < now.number]:
         state.void_leg(state.devices[leg.seating.device])
     enrolment.drop_expired(state)
-    state.answers = {leg: answer for leg, answer in state.answers.items() if answer.round > now.number - ANSWER_ROUNDS}
+    state.answers.close_round(now.number)
     state.last_stored = {boot: last for boot, last in state.last_stored.items() if last[0] == now.number}
     for cluster in state.clusters.values():
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
@@ -210,9 +210,9 @@ def _seat(state: State, record: r.Seating) -> Verdict:
 
 def _answer(state: State, record: r.Update | r.Refusal) -> Answer:
     """The first record about a leg decides, and every later one gets the same answer."""
-    if record.leg not in state.answers:
-        state.answers[record.leg] = _first_answer(state, record)
-    return state.answers[record.leg]
+    if (answer := state.answers.get(record.leg)) is None:
+        answer = state.answers[record.leg] = _first_answer(state, record)
+    return answer
 
 
 def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:

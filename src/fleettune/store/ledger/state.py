@@ -6,6 +6,7 @@ cycle, and walking them took most of a reader's time.
 
 from msgspec import Struct, field
 
+from fleettune.store.ledger.answers import Answers
 from fleettune.store.ledger.records import (
     LineCounts,
     Measurement,
@@ -109,15 +110,6 @@ class SavedReplica(Struct, frozen=True, tag=True, gc=False):
 
 Saved = SavedLeg | SavedReplica
 """An update that is in no version yet."""
-
-
-class Answer(Struct, frozen=True, array_like=True, gc=False):
-    """What became of an update. Without a reason it was acknowledged."""
-
-    round: int
-    carried: bool = False
-    reason: Reason | None = None
-    why: str = ""
 
 
 class Measuring(Struct):
@@ -232,7 +224,7 @@ class State(Struct):
     grouping: int = 0
     legs: dict[int, Leg] = {}
     """Seated and not yet answered: at most one for each device."""
-    answers: dict[int, Answer] = {}
+    answers: Answers = field(default_factory=Answers)
     last_seating: dict[str, tuple[int, str]] = {}
     """For each split server: the sequence of its latest seating, and the coordinator that made it."""
     last_stored: dict[int, tuple[int, int]] = {}
