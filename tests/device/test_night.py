@@ -134,8 +134,9 @@ async def test_an_update_after_the_close_is_carried_into_the_next_round(tmp_path
         (cluster,) = servers.ledger.state.clusters.values()
         await asyncio.sleep(2)
         assert [line["carried"] for line in history(servers, "a", "acked")] == [True]
-        assert (len(cluster.pending), cluster.head.generation) == (1, 0)
+        (carried,) = cluster.pending.values()  # the replica's update was saved before the close, and is merged
+        assert (carried.devices, carried.round, cluster.head.generation) == (["a"], 2, 1)
 
         await servers.open_round([])
-        await servers.until(lambda: cluster.head.generation == 1)
+        await servers.until(lambda: cluster.head.generation == 2)
         assert not cluster.pending

@@ -29,7 +29,7 @@ def test_init_spreads_the_store_and_writes_a_file_that_can_be_moved(tmp_path, co
 @pytest.mark.parametrize(
     ("arguments", "advice"),
     [
-        (["init", "--set", "split.seat=3"], "write seats"),
+        (["init", "--set", "split.slot=3"], "write slots"),
         (["init", "--set", "coordinator.opens_at=late"], "opens_at"),
         (["init", "--model", "nowhere"], "nowhere"),
         (["up"], "fleettune init"),
@@ -89,7 +89,7 @@ def test_noise_is_not_worse_but_a_steady_rise_is():
 
 def test_a_newest_version_that_the_backup_lacks_gives_way_to_the_last_that_it_has():
     kept = {night: ledger.Version(10 * night, night, f"w{night}", 32) for night in (1, 2, 3)}
-    state = ledger.State(sequence=40, clusters={"c1": (cluster := ledger.Cluster(b"", kept[3], kept=kept))})
+    state = ledger.State(sequence=40, clusters={"c1": (cluster := ledger.Cluster(kept[3], kept=kept))})
     recovery.do_without(state, {"w3"})
     assert cluster.head == ledger.Version(40, 4, "w2", 32)
     assert recovery.needed_blobs(state) == {"w1", "w2"}

@@ -178,7 +178,7 @@ async def test_a_late_gradient_is_refused_and_its_device_goes_on_in_a_slower_lan
     await bench.call("late", calls.CLOSE, pb.CloseRequest(stamp=forward(late, 1).stamp))
     updates, _ = await bench.stored("pair")
     stored = [(update.replica, each.steps) for update in updates for each in update.legs if each.device == "late"]
-    assert stored == [(again.stamp.replica, [again.stamp.replica_step])]
+    assert stored == [(again.stamp.replica, (again.stamp.replica_step,))]
 
 
 async def test_a_replica_adopts_a_new_version_but_only_between_steps(bench: Bench):

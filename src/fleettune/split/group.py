@@ -12,7 +12,7 @@ from fleettune.model.adapter import VERSION_CODEC, Adapter, unpack
 from fleettune.model.codec import Codec
 from fleettune.model.server_half import ServerHalf
 from fleettune.split.hardware import NewHalf
-from fleettune.split.lanes import choose_lane, lanes_to_store
+from fleettune.split.lanes import choose_lane, lanes_to_store, shortest_step_s
 from fleettune.split.pool import SlotPool, group_of
 from fleettune.split.replica import Replica
 from fleettune.split.slot import Slot
@@ -26,7 +26,7 @@ from fleettune.wire import fleet_pb2 as pb
 
 POLL_S = 0.02
 LINGER_S = 5.0
-"""After the last leg. The next may come before a version holds what the replicas have just stored."""
+"""After a lane's last leg. The next may come before a version holds what it has just stored."""
 
 
 class ReplicaGroup:
@@ -45,15 +45,17 @@ class ReplicaGroup:
         self._new_half, self._ticket, self._key = new_half, ticket, group_of(ticket)
         self._version, self._packed = ticket.version, packed_version
         self._lanes: dict[int, Replica] = {}
-        self._new_lanes: asyncio.Queue[Replica] = asyncio.Queue()
+        self._stepping: dict[int, asyncio.Task[NoReturn]] = {}
+        self._used_at: dict[int, float] = {}
+        self._tasks = asyncio.TaskGroup()
+        self._is_running = asyncio.Event()
         self._heads: asyncio.Queue[Head] = asyncio.Queue()
         self._founding = asyncio.Lock()
         self._rate, self._cycle_s, self._cycle_ends = ticket.rate, ticket.cycle_s, ticket.cycle_ends
         self._stored_for, self._stored_at = 0.0, writer.now()
-        self._needed_at = time.monotonic()
 
     def join(self, ticket: pb.Ticket) -> None:
-        self._cycle_s, self._needed_at = ticket.cycle_s, time.monotonic()
+        self._cycle_s = ticket.cycle_s
         if ticket.cycle_ends >= self._cycle_ends:
             self._rate, self._cycle_ends = ticket.rate, ticket.cycle_ends
 
@@ -63,35 +65,45 @@ class ReplicaGroup:
             self._heads.put_nowait(head)
 
     async def replica_for(self, slot: Slot) -> tuple[Replica, float]:
-        """And how long its steps wait for a gradient."""
+        """And how long its step waits for the gradient. Short of memory, legs of different paces share a lane."""
         lane, patience_s = choose_lane(slot.turnarounds_s, self._worker.job_s)
         if lane not in self._lanes:
+            await self._is_running.wait()
             async with self._founding:
+                if self._lanes and not self._pool.has_room_for_a_replica:
+                    lane = min(self._lanes, key=lambda other: abs(other - lane - 0.5))
                 if lane not in self._lanes:
-                    half = await self._worker.compute(self._latest_half)
-                    self._lanes[lane] = Replica(half, self._worker, self._pool, lambda: self._rate)
-                    self._new_lanes.put_nowait(self._lanes[lane])
-                    self._pool.replicas[self._key] = len(self._lanes)
+                    await self._found(lane)
+        self._used_at[lane] = time.monotonic()
         return self._lanes[lane], patience_s
 
     async def run(self, end: Callable[[], None]) -> None:
         """Calls `end` once it has had no leg for a while, and has stored all that it learnt."""
-        async with asyncio.TaskGroup() as tasks:
-            duties = [tasks.create_task(self._run_lanes()), tasks.create_task(self._follow_heads())]
-            while time.monotonic() < self._needed_at + LINGER_S:
+        async with self._tasks:
+            self._is_running.set()
+            following = self._tasks.create_task(self._follow_heads())
+            while self._lanes or self._founding.locked() or self._pool.of_group(self._key):
                 await asyncio.sleep(POLL_S)
-                slots = self._pool.of_group(self._key)
-                await self._store_if_due(slots)
-                if slots or not all(replica.is_idle for replica in self._lanes.values()):
-                    self._needed_at = time.monotonic()
+                await self._store_if_due(self._pool.of_group(self._key))
+                self._drop_idle_lanes()
             end()
-            for duty in duties:
-                duty.cancel()
+            following.cancel()
 
-    async def _run_lanes(self) -> NoReturn:
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                tasks.create_task((await self._new_lanes.get()).run())
+    async def _found(self, lane: int) -> None:
+        self._pool.replicas[self._key] = len(self._lanes) + 1
+        half = await self._worker.compute(self._latest_half)
+        self._lanes[lane] = Replica(half, self._worker, self._pool, lambda: self._rate, shortest_step_s(lane))
+        self._stepping[lane] = self._tasks.create_task(self._lanes[lane].run())
+
+    def _drop_idle_lanes(self) -> None:
+        now = time.monotonic()
+        for lane, replica in list(self._lanes.items()):
+            if not replica.is_idle:
+                self._used_at[lane] = now
+            elif now > self._used_at[lane] + LINGER_S + 2 * (self._cycle_s + shortest_step_s(lane + 1)):
+                del self._lanes[lane]
+                self._stepping.pop(lane).cancel()
+                self._pool.replicas[self._key] = len(self._lanes)
 
     async def _store_if_due(self, slots: list[Slot]) -> None:
         """Once a cycle; or if versions have stopped coming; or at once if every leg is waiting for it."""

@@ -21,6 +21,11 @@ def choose_lane(turnarounds_s: Collection[float], job_s: float) -> tuple[int, fl
     return LANES - 1, 2 * usual_s
 
 
+def shortest_step_s(lane: int) -> float:
+    """Or a quick device could pose as a slow one, get a replica to itself, and take more than its share of steps."""
+    return FASTEST_LANE_S * 4 ** (lane - 1) if lane else 0.0
+
+
 def lanes_to_store(examples: Mapping[int, int], awaited: Collection[int]) -> list[int]:
     least = WORTH_STORING * sum(examples.values())
     return [lane for lane, count in sorted(examples.items()) if count and (count >= least or lane in awaited)]

@@ -64,13 +64,17 @@ class SlotPool:
     @property
     def used_bytes(self) -> int:
         """A cluster that has a slot is charged for one replica even before it has any."""
-        replicas = {slot.group: 1 for slot in self.slots.values()} | self.replicas
+        replicas = {slot.group: 1 for slot in self.slots.values()} | {key: n for key, n in self.replicas.items() if n}
         slots = sum(slot.held_bytes + slot.pass_bytes for slot in self.slots.values())
         return self._fixed_bytes + sum(replicas.values()) * self._replica_bytes + slots
 
     @property
     def has_room_for_a_pass(self) -> bool:
         return self.used_bytes + self._pass_bytes <= self.budget_bytes
+
+    @property
+    def has_room_for_a_replica(self) -> bool:
+        return self.used_bytes + self._replica_bytes <= self.budget_bytes
 
     def of_group(self, key: GroupKey) -> list[Slot]:
         return [slot for slot in self.slots.values() if slot.group == key]

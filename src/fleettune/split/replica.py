@@ -47,7 +47,9 @@ class Change:
 
 
 class Replica:
-    def __init__(self, half: ServerHalf, worker: Worker, pool: SlotPool, rate: Callable[[], float]) -> None:
+    def __init__(
+        self, half: ServerHalf, worker: Worker, pool: SlotPool, rate: Callable[[], float], shortest_step_s: float
+    ) -> None:
         self.id = secrets.randbits(63) + 1
         self.step = 0
         self.unstored: dict[Slot, LegSteps] = {}
@@ -55,10 +57,12 @@ class Replica:
         self.stored_at = 0.0
         self.has_skipped_a_version = False
         self._half, self._worker, self._pool, self._rate = half, worker, pool, rate
+        self._shortest_step_s, self._began_at = shortest_step_s, 0.0
         self._waiting: deque[tuple[Pass, bytes, float]] = deque()
         self._awaited: dict[Slot, Pass] = {}
         self._returned: deque[tuple[Pass, Floats]] = deque()
         self._summed: list[Pass] = []
+        self._in_hand = False
         self._next_version: Callable[[], Adapter] | None = None
         self._stirred = asyncio.Event()
         self._weights = asyncio.Lock()
@@ -93,7 +97,7 @@ class Replica:
 
     @property
     def is_idle(self) -> bool:
-        return not (self._waiting or self._awaited or self._returned or self._summed or self.unstored)
+        return not (self._in_hand or self._waiting or self._awaited or self._returned or self._summed or self.unstored)
 
     async def run(self) -> NoReturn:
         while True:
@@ -102,6 +106,8 @@ class Replica:
             if self._next_version and not has_begun:
                 await self._adopt()
             elif self._waiting and not self._summed and (self._pool.has_room_for_a_pass or not has_begun):
+                if not has_begun:
+                    await self._begin_step()
                 await self._forward(*self._waiting.popleft())
             elif self._returned:
                 await self._backward(*self._returned.popleft())
@@ -111,6 +117,11 @@ class Replica:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(left_s):
                         await self._stirred.wait()
+
+    async def _begin_step(self) -> None:
+        if (early_s := self._began_at + self._shortest_step_s - time.monotonic()) > 0:
+            await asyncio.sleep(early_s)
+        self._began_at = time.monotonic()
 
     def _until_close_s(self) -> float | None:
         """A step waits for ever if that holds nobody up."""
@@ -145,19 +156,22 @@ class Replica:
         this.slot.pass_bytes = 0
 
     async def _answer(self, this: Pass, work: Callable[[], object]) -> bool:
+        self._in_hand = True
         try:
             this.reply.set_result(await self._worker.compute(work))
         except BadTensor as error:
             this.reply.set_exception(error)
             this.slot.pass_bytes = 0
             return False
+        finally:
+            self._in_hand = False
         return True
 
     async def _close_step(self) -> None:
         for slot in self._awaited:
             slot.pass_bytes = 0
         self._awaited.clear()
-        self.step += 1
+        closed, self.step = self.step, self.step + 1
         if not self._summed:
             return
         async with self._weights:
@@ -166,7 +180,7 @@ class Replica:
                 ticket = each.slot.ticket
                 so_far = self.unstored.get(each.slot) or LegSteps(ticket.leg, ticket.device, 0, ())
                 examples = so_far.examples + len(each.layout.lengths)
-                self.unstored[each.slot] = LegSteps(ticket.leg, ticket.device, examples, (*so_far.steps, each.step))
+                self.unstored[each.slot] = LegSteps(ticket.leg, ticket.device, examples, (*so_far.steps, closed))
             self._summed.clear()
 
     async def _adopt(self) -> None:
