@@ -99,6 +99,21 @@ def test_wrong_labels_do_not_escape_by_founding_a_cluster_of_their_own(tmp_path)
     assert not [breach for verdict in audit_run(fleet.write(tmp_path, nights=5)) for breach in verdict.breaches]
 
 
+def test_a_cluster_does_not_keep_what_its_devices_taught_it_on_their_way_out():
+    fleet = Fleet()
+    fleet.night("right")
+    good = fleet.cluster.released
+    fleet.close, close = lambda: None, fleet.close
+    fleet.work("wrong")
+    child = fleet.found("c1")
+    for name in fleet.kinds:
+        fleet.sight(name, 0, child, measures=True)
+    close()
+    assert fleet.review().outcome == "deserted" and not fleet.cluster.is_unreleased
+    fleet.open()
+    assert fleet.cluster.head.weights == good.weights
+
+
 @pytest.mark.parametrize("too_late", [False, True], ids=["in the morning", "once the next night has begun"])
 def test_the_operator_can_overrule(too_late, tmp_path):
     fleet = Fleet()

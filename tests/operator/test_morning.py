@@ -1,5 +1,7 @@
 """The morning after, through the real commands."""
 
+import json
+
 import pytest
 import torch
 from peft import AutoPeftModelForCausalLM
@@ -59,6 +61,10 @@ def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
         assert bad["losses"]["earlier"]["released_loss"] == pytest.approx(good["losses"]["all"]["loss"], abs=1e-4)
         assert f"Version {bad['version']} of {task} is held" in site.run("status")
         assert site.metric("coordinator-1", "fleettune_version_held") == 1
+        site.start("dashboard", "dashboard", "--port", 0)
+        site.wait_for("dashboard", "report is in")
+        (report,) = json.loads((tmp_path / "reports/night-2/report.json").read_text())["nights"]
+        assert report["coverage"]["outcomes"] == {"merged": 2} and bad["why"] in str(report["reviews"])
         assert site.json("export", task, "out")["version"] == good["version"]
         assert site.json("fetch", "--state", "a/.fleettune")["version"] == good["version"]
         assert site.run("ask", task, QUESTION) == "3 kilos"

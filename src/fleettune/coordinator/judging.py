@@ -82,6 +82,8 @@ def review(state: State, name: str, reports: Sequence[Measurement], settings: Se
     }
     worse = [group for group in ("tonight", "earlier") if is_worse(losses_E[groups[group]], released_E[groups[group]])]
     outcome, why = _decide(cluster, earlier, losses, worse, settings)
+    if outcome == "unmeasured" and not any(each.cluster == name for each in state.devices.values() if each.sighting):
+        outcome, why = "deserted", "its devices have left, and may first have trained it on what made them leave"
     return Review(name, night, cluster.head.number, cluster.head.weights, outcome, why, len(reports), losses)
 
 
@@ -96,7 +98,7 @@ def _decide(
         return "unmeasured", "no device measured it"
     # A changed task and a night of wrong labels look alike, except that the change lasts.
     patience = settings.changed_after_nights - 1
-    latest = [review.outcome for review in earlier if review.outcome != "unmeasured"][-patience:]
+    latest = [review.outcome for review in earlier if review.outcome not in ("unmeasured", "deserted")][-patience:]
     if latest == ["held"] * patience and "tonight" in losses and worse == ["earlier"]:
         return "changed", f"the task has changed, since {patience + 1} nights in a row have contradicted earlier ones"
     group = worse[0] if worse else "all"

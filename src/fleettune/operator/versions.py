@@ -69,6 +69,7 @@ def in_words(review: Review, task: str) -> str:
     verdict = {
         "changed": "released",
         "unmeasured": "not released",
+        "deserted": "not released",
         "overruled": "released by the operator",
         "withdrawn": "withdrawn by a rollback",
     }.get(review.outcome, review.outcome)

@@ -56,7 +56,7 @@ def versions(cluster_file: Path, as_json: bool) -> None:
         review = row["review"] or {"outcome": "", "losses": {}}
         loss = f"{review['losses']['all']['loss']:.3f}" if review["losses"] else "-"
         marks = ["released"] if row["released"] else []
-        marks += [review["outcome"]] if review["outcome"] in ("held", "unmeasured", "withdrawn") else []
+        marks += [review["outcome"]] if review["outcome"] in ("held", "unmeasured", "deserted", "withdrawn") else []
         marks += ["ended" if row["ended"] else "newest"] if row["newest"] else []
         version = f"{row['version']} ({', '.join(marks)})" if marks else row["version"]
         click.echo(f"{row['name']:{width}}  {row['devices']:7} {row['round'] or '-':>6}  {loss:>8}  {version}")

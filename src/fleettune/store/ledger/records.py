@@ -275,7 +275,7 @@ class Loss(msgspec.Struct, frozen=True):
     """On the same examples, of the version that was the released one then."""
 
 
-Outcome = Literal["released", "changed", "held", "unmeasured", "overruled", "withdrawn"]
+Outcome = Literal["released", "changed", "held", "unmeasured", "deserted", "overruled", "withdrawn"]
 """`changed` is released, for a task that has changed. The last two are an operator's later `release` and `rollback`."""
 
 

@@ -41,8 +41,9 @@ def set_held_aside(state: State) -> None:
     """As a round opens."""
     for name, cluster in state.clusters.items():
         cluster.measuring = None
-        if cluster.is_held and cluster.head.weights == (review := cluster.reviews[-1]).weights:
-            why = f"version {review.version} was held, so the night begins from the released one"
+        review = next(reversed(cluster.reviews), None)
+        if review and review.outcome in ("held", "deserted") and cluster.head.weights == review.weights:
+            why = f"version {review.version} was {review.outcome}, so the night begins from the released one"
             lineage.begin(state, name, cluster.released, why)
 
 
