@@ -36,6 +36,7 @@ def private_mb(pid: int | None = None) -> float:
 
 def client(option: str, address: str, keys: Path) -> Callable[[bytes], object]:
     from fleettune.wire.link import _tls_context
+    from fleettune.wire.traffic import Traffic
 
     credentials, name, path = Credentials.load(keys), dns_name("split"), calls.FORWARD.path
     if option == "grpcio":
@@ -55,7 +56,7 @@ def client(option: str, address: str, keys: Path) -> Callable[[bytes], object]:
         exec(
             subprocess.check_output(["git", "show", f"{H2_COMMIT}:src/fleettune/wire/connection.py"]), vars(connection)
         )
-    line = connection.Connection(address, name, _tls_context(credentials), time.monotonic() + 60)
+    line = connection.Connection(address, name, _tls_context(credentials), time.monotonic() + 60, Traffic())
     return lambda data: line.call(path, data, time.monotonic() + 60).message
 
 

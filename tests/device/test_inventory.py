@@ -289,6 +289,7 @@ class DiskHistories(FileHistories):
 
     @rule()
     def restore_the_ledger(self):
+        self.has_lost_notes = True  # a line that was unsure stays so, though it is no longer saved
         vars(self.machine.ledger).update(copy.deepcopy(vars(self.backup)))
         self.machine.night(0)
         self.has_said_so |= self.machine.missing > 0

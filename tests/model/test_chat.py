@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import torch
 from tokenizers import Tokenizer
+from tokenizers.models import BPE
 from tokenizers.processors import TemplateProcessing
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
@@ -18,6 +19,7 @@ from fleettune.model.halves import DeviceHalf
 from fleettune.model.inference import Inference
 from fleettune.model.prediction import Prediction
 from fleettune.model.shapes import example_of
+from fleettune.model.tokenizer_file import load_tokenizer
 from fleettune.model.tokens import Encoder, Unusable
 
 HEADERS = """{{ bos_token }}{% if tools %}Tools: {{ tools | tojson }}
@@ -92,6 +94,18 @@ def test_a_question_is_put_as_a_user_s_turn_and_the_answer_ends_with_the_templat
     assert encoder.prompt("Wet?") == theirs(folder, say("Wet?"), add_generation_prompt=True)[0]
     assert encoder.prompt("Wet?", plain=True) == Encoder(SMALL_MODEL).prompt("Wet?")
     assert encoder.end_ids() == Encoder(SMALL_MODEL).end_ids() | {encoder.prompt("")[0]}
+
+
+@pytest.mark.parametrize("odd", ['"]', "\\", "a b", "#version"])
+@pytest.mark.parametrize("pretty", [False, True])
+def test_a_tokenizer_is_the_same_however_its_merges_are_written(tmp_path, odd, pretty):
+    vocabulary = {token: index for index, token in enumerate(["x", odd, "xx", odd + "x", "merges"])}
+    for tokenizer in (
+        Tokenizer(BPE(vocabulary, [("x", "x"), (odd, "x")])),
+        Tokenizer.from_file(str(SMALL_MODEL / "tokenizer.json")),
+    ):
+        tokenizer.save(str(tmp_path / "tokenizer.json"), pretty=pretty)
+        assert load_tokenizer(tmp_path / "tokenizer.json").to_str() == tokenizer.to_str()
 
 
 def test_text_has_the_start_and_end_tokens_and_a_plain_pair_has_no_start(tmp_path):

@@ -1,5 +1,7 @@
 """What needs no running cluster."""
 
+import socket
+
 import numpy as np
 import pytest
 from click.testing import CliRunner
@@ -24,6 +26,17 @@ def test_init_spreads_the_store_and_writes_a_file_that_can_be_moved(tmp_path, co
     assert len({node.host for node in cluster.of_role("store")}) == min(count, 3)
     assert all(cluster.keys_of(server).is_dir() for server in cluster.servers.values())
     assert len({server.host for server in cluster.of_role("split")}) == count
+
+
+def test_init_does_not_size_other_machines_by_its_own_cores(tmp_path, monkeypatch):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(6))
+    for name, options, counts in (("unsaid", [], [5, 1]), ("said", ["--cores=3"], [2, 2])):
+        said = CliRunner().invoke(
+            main, ["init", str(tmp_path / name), "--host", socket.gethostname(), "--host=far", *options]
+        )
+        hosts = [server.host for server in Cluster.load(tmp_path / name / "cluster.toml").of_role("split")]
+        assert [hosts.count(host) for host in (socket.gethostname(), "far")] == counts
+        assert ("one split server each" in said.output) == (not options)
 
 
 @pytest.mark.parametrize(

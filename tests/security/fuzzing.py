@@ -179,14 +179,14 @@ def _is_backward(leg: Leg, request: pb.BackwardRequest) -> bool:
 
 def _is_check_in(request: pb.CheckInRequest) -> bool:
     backlog, pace = request.backlog, request.pace
-    if not (request.round and 0 < len(request.kind) <= 32 and len(request.avoid) <= 64):
+    if not (request.round and 0 < len(request.kind) <= 32 and len(request.avoid) <= 64 >= len(request.pause)):
         return False
     if not all(0 <= value < math.inf for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)):
         return False
     if backlog.total == backlog.position:
         return len(request.fingerprint) in (0, fingerprint.SIZE)
     return (
-        len(request.fingerprint) == fingerprint.SIZE
+        len(request.fingerprint) in (fingerprint.SIZE, 0 if request.pause else fingerprint.SIZE)
         and 0 < backlog.total - backlog.position <= 10**7
         and 1 <= backlog.mean_answer <= backlog.mean_positions < max(192, backlog.longest)
     )

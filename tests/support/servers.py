@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from importlib import import_module
 from pathlib import Path
 
+from fleettune.device.limits import Limits
 from fleettune.device.program import Device
 from fleettune.device.sources import Source
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -64,7 +65,12 @@ class Servers:
         return GrpcLink(self.trio.authority.issue(role, name))
 
     def device(
-        self, name: str, pairs: Sequence[tuple[str, str]], link: Link | None = None, memory_bytes: int = 1 << 25
+        self,
+        name: str,
+        pairs: Sequence[tuple[str, str]],
+        link: Link | None = None,
+        memory_bytes: int = 1 << 25,
+        limits: Limits | None = None,
     ) -> Device:
         coordinators = [
             context.address for context in self.contexts.values() if context.credentials.role == "coordinator"
@@ -83,6 +89,7 @@ class Servers:
             memory_bytes,
             "scanner",
             link or self.link(name),
+            limits,
         )
 
     async def until(self, condition) -> None:

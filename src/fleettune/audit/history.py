@@ -24,6 +24,9 @@ class Event(msgspec.Struct, omit_defaults=True, gc=False):
     skipped: int = 0
     trimmed: int = 0
     held_back: int = 0
+    bytes_up: int = 0
+    bytes_down: int = 0
+    """Since the last event that gave them."""
     examples: int = 0
     steps: int = 0
     seconds: float = 0.0

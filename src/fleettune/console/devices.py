@@ -18,6 +18,8 @@ class DeviceNight:
     merged: int = 0
     unusable: int = 0
     held_back: int = 0
+    bytes_up: int = 0
+    bytes_down: int = 0
     finished_at: float | None = None
     excuse: str | None = None
     setback: str | None = None
@@ -63,6 +65,8 @@ class DeviceNights:
         totals: dict[int, int] = {}
         for event in history:
             night = self[device, event.night]
+            night.bytes_up += event.bytes_up
+            night.bytes_down += event.bytes_down
             if event.event == "read":
                 totals[event.night] = (event.position or 0) + event.usable
                 night.held_back = max(night.held_back, event.held_back)

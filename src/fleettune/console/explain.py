@@ -64,6 +64,8 @@ def explain_device(watch: Watch, name: str) -> Explanation:
     )
     if stage == "refused":
         standing = "revoked" if device.revoked else f"{standing} ({device.excuse})"
+    elif device.sighting and device.sighting.pause:
+        standing += f" ({device.sighting.pause})"
     sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
     if home := device.cluster and state.title(device.cluster):
         sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")

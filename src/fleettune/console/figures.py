@@ -131,6 +131,8 @@ def _device(night: DeviceNight, opened_at: float) -> Figures:
         "examples_held_back": night.held_back,
         "finished_s": night.finished_at and round(night.finished_at - opened_at, 3),
         "outcome": night.outcome,
+        "bytes_up": night.bytes_up,
+        "bytes_down": night.bytes_down,
     }
 
 

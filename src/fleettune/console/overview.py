@@ -17,13 +17,14 @@ from fleettune.store.ledger.records import Review
 from fleettune.store.ledger.state import Device, State
 from fleettune.store.presence import Member
 
-Stage = Literal["done", "training", "waiting", "silent", "unusable", "refused", "unheard"]
+Stage = Literal["done", "training", "waiting", "silent", "paused", "unusable", "refused", "unheard"]
 
 STAGES: dict[Stage, str] = {
     "done": "with nothing left to train",
     "training": "training",
     "waiting": "waiting for a seat",
     "silent": "silent past the end of a leg",
+    "paused": "paused by its application",
     "unusable": "left with data that cannot be trained",
     "refused": "refused for this round",
     "unheard": "not heard from in this round",
@@ -89,6 +90,8 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
         return "refused"
     if device.sighting is None:
         return "unheard"
+    if device.sighting.pause:
+        return "paused"
     if device.done:
         return "unusable" if device.is_blocked_by_data else "done"
     if (leg := state.legs.get(device.leg or 0)) and leg.seating.round == state.round.number:

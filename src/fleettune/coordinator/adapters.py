@@ -8,9 +8,8 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.state import Device
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import PIECE_BYTES
 from fleettune.wire.refusals import TryAgain
-
-PIECE_BYTES = 256 << 10
 
 
 class AdapterDownloads:

@@ -22,7 +22,7 @@ from fleettune.store.ledger.state import Device
 from fleettune.wire import fingerprint
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused, TryAgain
 
 LEAST_PLACES = 96
 MAX_EXAMPLES = 10**7
@@ -70,9 +70,11 @@ class Desk:
             raise Refused(Reason.OLDER_VERSION, "the device has trained on a version that this ledger never made")
         if not state.round.open or request.round != state.round.number:
             return pb.CheckInReply(finished="the round has closed")
+        if request.pause or request.at_byte_cap:
+            return await self._note_stop(name, request)
         if backlog.position != device.position:
             return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
-        if device.excuse and device.excuse != Reason.TOO_SMALL:
+        if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "its updates were refused too often tonight")
         if request.fingerprint:
             self._view.fingerprints.note(name, request.fingerprint)
@@ -80,7 +82,7 @@ class Desk:
             return centres
         if backlog.total == backlog.position:
             cluster = self._cluster_of(name, request) or device.cluster
-            is_news = not device.done or cluster != device.cluster or _has_new_counts(device, request)
+            is_news = not device.done or device.excuse or cluster != device.cluster or _has_new_counts(device, request)
             if is_news and not await self._record(name, request, cluster):
                 return self._send_away(2 * WASTE_EVERY_S)
             return pb.CheckInReply(finished="nothing is left to train")
@@ -90,7 +92,7 @@ class Desk:
         try:
             candidate = self.candidate(name, request)
         except Refused as refusal:
-            if not device.excuse:
+            if device.excuse != refusal.reason:
                 await self._record(name, request, None, refusal.reason)
             raise
         is_news = _is_news(device, request, candidate.cluster)
@@ -104,6 +106,13 @@ class Desk:
         if is_wasteful and not self._allowance.take(name, self._ledger.now()):
             return self._send_away(2 * WASTE_EVERY_S)
         return await self._hold(Caller(candidate, request, asyncio.get_running_loop().create_future()))
+
+    async def _note_stop(self, name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
+        device, excuse = self._ledger.state.devices[name], Reason.BYTE_CAP if request.at_byte_cap else None
+        if seen := device.sighting:
+            request.backlog.total, request.lines.unsure = request.backlog.total or seen.total, seen.lines.unsure
+        await self._record(name, request, device.cluster, excuse)
+        return pb.CheckInReply(finished="the device has stopped")
 
     def candidate(self, name: str, request: pb.CheckInRequest) -> Candidate:
         forecast = partial(self._forecast, request, request.layers)
@@ -209,7 +218,15 @@ class Desk:
             return False
         lines = _line_counts(self._ledger.state.devices[name], request)
         sighting = Sighting(
-            name, request.round, request.kind, request.backlog.total, cluster, excuse, lines, request.measures
+            name,
+            request.round,
+            request.kind,
+            request.backlog.total,
+            cluster,
+            excuse,
+            lines,
+            request.pause,
+            request.measures,
         )
         try:
             await self._ledger.propose(sighting)
@@ -223,6 +240,7 @@ def _is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
     return (
         seen is None
         or seen.excuse is not None
+        or bool(seen.pause)
         or seen.total != backlog.total
         or _has_new_counts(device, request)
         or (device.cluster is not None and cluster != device.cluster)
@@ -244,7 +262,11 @@ def _check(request: pb.CheckInRequest, token_limit: int) -> None:
     backlog, pace = request.backlog, request.pace
     if not request.round or not request.kind:
         raise Refused(Reason.MALFORMED, "a check-in names its round and the device's kind")
-    if len(request.kind) > 32 or len(request.avoid) > 64 or not request.kind.isprintable():
+    if (
+        len(request.kind) > 32
+        or max(len(request.avoid), len(request.pause)) > 64
+        or not (request.kind + request.pause).isprintable()
+    ):
         raise Refused(Reason.MALFORMED, "a label is too long, or cannot be printed")
     if not all(
         math.isfinite(value) and value >= 0 for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)
@@ -253,7 +275,7 @@ def _check(request: pb.CheckInRequest, token_limit: int) -> None:
     if not 0 <= backlog.total - backlog.position <= MAX_EXAMPLES:
         raise Refused(Reason.MALFORMED, f"a device has from 0 to {MAX_EXAMPLES} examples left")
     has_examples = backlog.total > backlog.position
-    if (has_examples or request.fingerprint) and not fingerprint.is_valid(request.fingerprint):
+    if ((has_examples and not request.pause) or request.fingerprint) and not fingerprint.is_valid(request.fingerprint):
         raise Refused(Reason.MALFORMED, "this is not a fingerprint")
     if has_examples and not 1 <= backlog.mean_answer <= backlog.mean_positions < max(token_limit, backlog.longest):
         raise Refused(Reason.MALFORMED, "the examples' mean lengths are impossible")

@@ -7,9 +7,9 @@ from fleettune.model.base import BaseModel
 from fleettune.model.chat import chat_settings
 from fleettune.model.parts import parts_of
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import PIECE_BYTES
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
-PIECE_BYTES = 256 << 10
 READERS = 4
 MAX_WAITING = 1024
 

@@ -15,6 +15,7 @@ from fleettune.device.lines import Lines, Status, digest_of, is_saved, is_settle
 from fleettune.device.sources import Source, warn_unreadable
 from fleettune.model.shapes import SHAPES, Example, example_of
 from fleettune.model.tokens import Encoder, Unusable
+from fleettune.wire import fleet_pb2 as pb
 
 log = logging.getLogger(__name__)
 
@@ -56,6 +57,15 @@ class Backlog:
     def is_spent(self) -> bool:
         """More is queued, but all that was held has been trained."""
         return self.first + len(self.examples) <= self._inventory.position < self.total
+
+    def summary(self) -> pb.Backlog:
+        return pb.Backlog(
+            position=self._inventory.position,
+            total=self.total,
+            mean_positions=self.examples.mean_positions,
+            mean_answer=self.examples.mean_answer,
+            longest=self.examples.longest,
+        )
 
     def progress(self) -> dict[str, Progress]:
         left_out = Status.SKIPPED, Status.HELD_BACK

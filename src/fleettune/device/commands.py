@@ -32,7 +32,24 @@ _COUNT = click.IntRange(min=1)
     type=click.Path(file_okay=False, path_type=Path),
     help="For the device's key, layers and notes.  [default: .fleettune in the data folder]",
 )
-@click.option("--memory-mb", type=_COUNT, metavar="MB", help="What training may use.  [default: half of what is free]")
+@click.option(
+    "--memory-mb",
+    type=_COUNT,
+    metavar="MB",
+    help="For the whole process.  [default: its own needs, and half of what is free]",
+)
+@click.option(
+    "--mb-a-night",
+    type=click.FloatRange(min=0, min_open=True),
+    metavar="MB",
+    help="A cap on its link, both ways together.",
+)
+@click.option(
+    "--not-now",
+    metavar="FILE",
+    type=click.Path(path_type=Path),
+    help="While this file exists, the device hands in what it has and waits. The file may give the reason.",
+)
 @click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
 @click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
 @click.option(
@@ -43,6 +60,8 @@ def device(
     data: Path,
     state: Path | None,
     memory_mb: int | None,
+    mb_a_night: float | None,
+    not_now: Path | None,
     kind: str,
     nights: int | None,
     retrain_unsure: bool,
@@ -52,10 +71,24 @@ def device(
     from fleettune.device.trainer import Trainer
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
-    with Trainer(state or data / ".fleettune", token, memory_mb, kind) as trainer:
+    with Trainer(
+        state or data / ".fleettune",
+        token,
+        memory_mb,
+        kind,
+        mb_a_night,
+        lambda: _reason_in(not_now) if not_now else None,
+    ) as trainer:
         if retrain_unsure:
             trainer.retrain_unsure()
         trainer.train_nightly(data, nights)
+
+
+def _reason_in(path: Path) -> str | bool:
+    try:
+        return path.read_text(errors="replace").strip() or True
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError)
 
 
 @click.command()

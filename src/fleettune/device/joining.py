@@ -2,7 +2,6 @@
 
 import random
 import time
-from contextlib import suppress
 from pathlib import Path
 
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
@@ -13,7 +12,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrolment import servers_ca_pem
 from fleettune.wire.identity import Credentials, key_pem, own_key
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.refusals import Refused, TryAgain, WrongClock
 
 PATIENCE_S = 30.0
 TIMEOUT_S = 10.0
@@ -42,8 +41,11 @@ def _knock(link: GrpcLink, doors: list[str], request: pb.JoinRequest) -> pb.Join
         refusal = None
         for door in random.sample(doors, len(doors)):
             try:
-                with suppress(TryAgain):
-                    return link.call(door, calls.JOIN, request, TIMEOUT_S)
+                return link.call(door, calls.JOIN, request, TIMEOUT_S)
+            except WrongClock as error:
+                raise UserError(str(error)) from None
+            except TryAgain:
+                continue
             except Refused as error:
                 refusal = error
         if refusal:

@@ -7,6 +7,7 @@ import numpy as np
 
 from fleettune.device.disk import Disk
 from fleettune.device.evaluation import losses_under
+from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
 from fleettune.model.base import BaseModel
 from fleettune.wire import fleet_pb2 as pb
@@ -16,7 +17,9 @@ from fleettune.wire.refusals import Refused, TryAgain
 log = logging.getLogger(__name__)
 
 
-def measure(servers: Servers, link: Link, base: BaseModel, disk: Disk, night: int, token_limit: int) -> None:
+def measure(
+    servers: Servers, link: Link, base: BaseModel, disk: Disk, night: int, token_limit: int, limits: Limits
+) -> None:
     request, failures = pb.MeasureRequest(round=night), 0
     while True:
         reply, request = servers.measure(request), pb.MeasureRequest(round=night)
@@ -28,8 +31,9 @@ def measure(servers: Servers, link: Link, base: BaseModel, disk: Disk, night: in
         if not reply.HasField("ticket"):
             return
         held = disk.held_back.within(token_limit)
-        request.version = pb.EvaluationTicket.FromString(reply.ticket.body).versions[0].number
-        if not held:
+        ticket = pb.EvaluationTicket.FromString(reply.ticket.body)
+        request.version = ticket.versions[0].number
+        if not held or not limits.affords(measuring_bytes(base.config, ticket, [example for _, example in held])):
             continue  # to say so, since it is awaited
         try:
             measured = losses_under(link, base, reply.ticket, [example for _, example in held])
@@ -41,7 +45,7 @@ def measure(servers: Servers, link: Link, base: BaseModel, disk: Disk, night: in
         new, released = np.nan_to_num(np.array(measured, np.float32), nan=1e30).tolist()
         request.MergeFrom(pb.MeasureRequest(nights=[n for n, _ in held], losses=new, released_losses=released))
         losses = {"loss": fmean(new), "released_loss": fmean(released)}
-        disk.record(night, "measured", version=request.version, examples=len(held), **losses)
+        disk.record(night, "measured", version=request.version, examples=len(held), **losses, **limits.traffic.report())
         log.info(
             "Round %d: loss %.3f on %d held-back examples; it was %.3f.", night, fmean(new), len(held), fmean(released)
         )

@@ -20,6 +20,12 @@ def spare_bytes(root: Path = Path("/")) -> int:
     return int(SHARE * min([available, *_room_in_control_groups(root)])) // _STEP_BYTES * _STEP_BYTES
 
 
+def resident_bytes(field: str = "VmRSS") -> int:
+    """This process's now; or with "VmHWM", at its peak."""
+    fields = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
+    return int(fields[field].split()[0]) << 10
+
+
 def _room_in_control_groups(root: Path) -> Iterator[int]:
     """A container or a systemd unit may have far less than the machine, by its own limit or any ancestor's."""
     with suppress(OSError):

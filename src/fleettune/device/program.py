@@ -3,8 +3,8 @@
 import logging
 import random
 import time
-from collections.abc import Callable, Sequence
-from itertools import groupby
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, groupby, takewhile
 from pathlib import Path
 
 from fleettune.device.backlog import Backlog, Progress
@@ -17,10 +17,12 @@ from fleettune.device.from_version_1 import PositionsByFile
 from fleettune.device.gradient import Sketcher
 from fleettune.device.inventory import Finder
 from fleettune.device.leg import Leg
+from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.measuring import measure
 from fleettune.device.servers import Servers
 from fleettune.device.sources import Source
 from fleettune.model.base import BaseModel
+from fleettune.model.batch import Batch
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
@@ -46,6 +48,7 @@ class Device:
         memory_bytes: int,
         kind: str,
         link: Link,
+        limits: Limits | None = None,
         measures: bool = True,
     ) -> None:
         """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
@@ -53,13 +56,16 @@ class Device:
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
         back, and its night may last until the round has closed.
         """
-        self._servers = Servers(link, coordinators, credentials.name)
+        self._limits = limits or Limits()
+        self._servers = Servers(link, coordinators, credentials.name, self._limits)
         self._disk = Disk(folder)
         self._notes, self._inventory = self._disk.notes, self._disk.inventory
         self._bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
         self._given_base, self._download = base, Download(self._servers, folder / "model")
         self._sources = sources
-        self._memory_bytes = memory_bytes
+        self._most_memory = self._memory_bytes = memory_bytes
+        self._limits.count_from(*self._notes.spending)
+        self._least_leg_bytes = 0
         self._kind = kind
         self._link = link
         self._measures = measures
@@ -78,21 +84,26 @@ class Device:
             hello = self._wait_for_round(after)
             self._night, self._token_limit = hello.round, hello.token_limit
             self._most_held_back = hello.held_back if self._measures else 0
+            self._check_model(hello)
             why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
             if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL):
                 raise
-            log.warning("Round %d: refused: %s.", self._night, refusal.why)
+            if refusal.reason == Reason.BYTE_CAP:
+                self._servers.say_stopped(pb.CheckInRequest(round=self._night, kind=self._kind, at_byte_cap=True))
+            log.warning("Round %d: stopped: %s.", self._night, refusal.why)
             why = refusal.reason
         finally:
             self._link.hang_up()
-        self._disk.record(self._night, "finished", why=why)
-        if self._will_measure:
+        self._save_notes()
+        self._disk.record(self._night, "finished", why=why, **self._limits.traffic.report())
+        if self._will_measure and why != Reason.BYTE_CAP:
             try:
-                measure(self._servers, self._link, self._base, self._disk, self._night, self._token_limit)
+                measure(self._servers, self._link, self._base, self._disk, self._night, self._token_limit, self._limits)
             finally:
                 self._link.hang_up()
+                self._save_notes()
         return self._night
 
     @property
@@ -101,17 +112,34 @@ class Device:
 
     def _wait_for_round(self, after: int) -> pb.HelloReply:
         """After a restore any round counts as later, and what the device had finished may have been lost."""
-        hello = self._servers.hello()
-        self._check_model(hello)
-        if hello.round <= after and hello.epoch <= self._notes.epoch:
-            while hello.round <= after and hello.epoch <= self._notes.epoch:
-                self._servers.rest(hello.call_again_s)
-                hello = self._servers.hello()
-            self._check_model(hello)
+        if (hello := self._hello()).round <= after and hello.epoch <= self._notes.epoch:
+            self._prepare(hello)
+        while hello.round <= after and hello.epoch <= self._notes.epoch:
+            self._servers.rest(hello.call_again_s)
+            hello = self._hello()
         if hello.epoch > self._notes.epoch:
             self._notes.epoch = hello.epoch
             self._disk.save_notes()
         return hello
+
+    def _hello(self) -> pb.HelloReply:
+        hello = self._servers.hello()
+        if hello.round != self._limits.spending[0]:
+            self._limits.count_from(hello.round)
+        return hello
+
+    def _prepare(self, hello: pb.HelloReply) -> None:
+        """Downloads the model while there is time, as far as the cap allows."""
+        try:
+            self._check_model(hello)
+        except Refused as refusal:
+            if refusal.reason != Reason.BYTE_CAP:
+                raise
+            self._save_notes()
+
+    def _save_notes(self) -> None:
+        self._notes.spending = self._limits.spending
+        self._disk.save_notes()
 
     def _check_model(self, hello: pb.HelloReply) -> None:
         if self._given_base and (own := identity_of(self._given_base)) != hello.model:
@@ -125,9 +153,10 @@ class Device:
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
         backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most)
-        return_freed_memory()
         held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
         self._disk.save_inventory()
+        return_freed_memory()
+        self._memory_bytes = self._limits.memory_for_training(self._most_memory)
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
         return backlog
 
@@ -136,6 +165,13 @@ class Device:
         self.progress, self._saved, self._missing = {}, 0, 0
         backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
+            self.progress = backlog.progress()
+            if backlog.total > self._inventory.position:
+                self._limits.require(self._least_leg_bytes)
+                if pause := self._limits.why_not_now():
+                    self._servers.say_stopped(
+                        pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
+                    )
             started = time.monotonic()
             reply = self._check_in(self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
@@ -163,7 +199,6 @@ class Device:
         return Bookmark.decrypt(reply.bookmark, self._bookmark_key)
 
     def _report(self, backlog: Backlog, why: str) -> None:
-        self.progress = backlog.progress()
         if unsure := backlog.counts["unsure"]:
             log.warning(
                 "%d examples may or may not have been trained already, so they are left out, and are not saved. "
@@ -185,13 +220,7 @@ class Device:
             avoid=self._failed_server,
             layers=self._download.layers,
             measures=self._will_measure,
-            backlog=pb.Backlog(
-                position=position,
-                total=backlog.total,
-                mean_positions=examples.mean_positions,
-                mean_answer=examples.mean_answer,
-                longest=examples.longest,
-            ),
+            backlog=backlog.summary(),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
         if len(examples):
@@ -207,10 +236,11 @@ class Device:
         leg, position = Leg(self._link, self._base, reply.ticket), self._inventory.position
         ticket = leg.ticket
         self._servers.leave_for(ticket.seconds)
+        first = position - backlog.first
+        batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
+        batches = self._while_allowed(next(batches), batches, ticket)
         try:
             self._accept(ticket, reply.why, waited_s)
-            first = position - backlog.first
-            batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
             request = leg.run(batches, least_steps=1 if self._notes.pace else STEPS_TO_KNOW_PACE)
         except (Refused, TryAgain) as failure:
             if isinstance(failure, Refused):
@@ -231,6 +261,18 @@ class Device:
             self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
         self._servers.leave_for(ticket.seconds)
 
+    def _while_allowed(self, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket) -> Iterator[Batch]:
+        """Refuses unless the cap has room for a leg of one step. A leg that runs out of batches is handed in."""
+        config, limits = self._base.config, self._limits
+        closing = closing_bytes(config, ticket)
+        self._least_leg_bytes = opening_bytes(config, ticket) + step_bytes(config, ticket, first.layout) + closing
+        limits.require(self._least_leg_bytes)
+
+        def is_allowed(batch: Batch) -> bool:
+            return limits.affords(step_bytes(config, ticket, batch.layout) + closing) and not limits.not_now()
+
+        return chain([first], takewhile(is_allowed, rest))
+
     def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> None:
         plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}
         handed = {"cluster": ticket.cluster, "version": ticket.version, "leg": ticket.leg}
@@ -238,7 +280,7 @@ class Device:
         if ticket.version < self._notes.highest_version:
             raise Refused(Reason.OLDER_VERSION, f"this device has trained on version {self._notes.highest_version}")
         self._notes.highest_version = ticket.version
-        self._disk.save_notes()
+        self._save_notes()
 
     def _record_steps(self, leg: Leg) -> None:
         runs = []
@@ -258,6 +300,7 @@ class Device:
             replica_steps=[[stamp.replica, stamp.replica_step] for stamp in leg.applied],
             late=leg.late,
             step_ms=[round(1000 * seconds) for seconds in leg.step_s],
+            **self._limits.traffic.report(),
         )
 
     def _deliver(self) -> None:

@@ -7,11 +7,12 @@ import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
+from fleettune.device.limits import Limits
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Crowded, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Refused, TryAgain, WrongClock
 
 log = logging.getLogger(__name__)
 
@@ -24,8 +25,10 @@ COMPLAIN_AFTER = 6
 
 
 class Servers:
-    def __init__(self, link: Link, coordinators: Sequence[str], device: str) -> None:
+    def __init__(self, link: Link, coordinators: Sequence[str], device: str, limits: Limits | None = None) -> None:
         self._link = link
+        self._limits = limits or Limits()
+        self._has_blamed_clock = False
         self._coordinators = coordinators
         self._turn = zlib.crc32(device.encode())
 
@@ -35,10 +38,16 @@ class Servers:
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         return self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
 
+    def say_stopped(self, request: pb.CheckInRequest) -> None:
+        """Only for the operator's sake, so it is tried once."""
+        with suppress(Refused, TryAgain):
+            self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
+
     def catalogue(self) -> pb.CatalogueReply:
         return self._ask_coordinator(calls.CATALOGUE, pb.CatalogueRequest(), 0.0)
 
     def fetch(self, request: pb.FetchRequest) -> pb.FetchReply:
+        self._limits.require(calls.PIECE_BYTES)
         return self._ask_coordinator(calls.FETCH, request, TIMEOUT_S)
 
     def measure(self, request: pb.MeasureRequest) -> pb.MeasureReply:
@@ -56,6 +65,7 @@ class Servers:
                     return self._link.call(address, calls.HAND_IN, request, 2 * sending_s + _timeout_s(failures))
                 except TryAgain as error:
                     log.debug("no answer to the update: %s", error)
+                    self._blame_clock_for(error)
                     if isinstance(error, Crowded):
                         self.rest(next(crowd_pauses))
             self.back_off(failures)
@@ -76,19 +86,31 @@ class Servers:
     def back_off(self, failures: int) -> None:
         self.rest(random.uniform(0.5, 1) * min(0.2 * 2 ** min(failures, 10), LONGEST_PAUSE_S))
 
+    @property
+    def _coordinator(self) -> str:
+        return self._coordinators[self._turn % len(self._coordinators)]
+
+    def _blame_clock_for(self, error: TryAgain) -> None:
+        if isinstance(error, WrongClock) and not self._has_blamed_clock:
+            self._has_blamed_clock = True
+            log.warning("%s Still trying.", error)
+
     def _ask_coordinator(self, call: Call[Request, Reply], request: Request, hold_s: float) -> Reply:
         failures, crowd_pauses = 0, _crowd_pauses(first_s=4.0)
         while True:
             for _ in self._coordinators:
-                address = self._coordinators[self._turn % len(self._coordinators)]
+                self._limits.wait(self._link.hang_up)
                 try:
-                    return self._link.call(address, call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S))
+                    return self._link.call(
+                        self._coordinator, call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S)
+                    )
                 except TryAgain as error:
                     log.debug("no answer to %s: %s", call.name, error)
                     self._turn += 1
+                    self._blame_clock_for(error)
                     if isinstance(error, Crowded):
                         self.rest(next(crowd_pauses))
-            if failures == COMPLAIN_AFTER:
+            if failures == COMPLAIN_AFTER and not self._has_blamed_clock:
                 log.warning("No coordinator answers at %s. Still trying.", ", ".join(self._coordinators))
             self.back_off(failures)
             failures += 1

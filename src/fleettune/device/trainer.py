@@ -15,6 +15,7 @@ from typing import Any, Self
 from fleettune.device.backlog import Progress
 from fleettune.device.disk import Disk
 from fleettune.device.joining import join
+from fleettune.device.limits import Limits, NotNow
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
 from fleettune.device.sources import Source, folder_sources
@@ -32,11 +33,23 @@ RETRY_S = 60
 
 class Trainer:
     def __init__(
-        self, folder: Path | str, token: str | None = None, memory_mb: int | None = None, kind: str = "device"
+        self,
+        folder: Path | str,
+        token: str | None = None,
+        memory_mb: int | None = None,
+        kind: str = "device",
+        mb_a_night: float | None = None,
+        not_now: NotNow = lambda: None,
     ) -> None:
-        """`folder` is the device's own, for its key, its layers and its notes. `token` is needed the first time."""
+        """`folder` is the device's own, for its key, its layers and its notes. `token` is needed the first time.
+
+        `memory_mb` is for the whole process, the application included. `mb_a_night` caps the link, both ways together.
+        `not_now` is asked before each step: while it returns a reason, or True, the device hands in and then waits.
+        """
         self._folder, self._kind = Path(folder), kind
         self._memory_bytes = memory_mb << 20 if memory_mb else spare_bytes()
+        cap = None if mb_a_night is None else int(mb_a_night * 2**20)
+        self._limits = Limits(process_bytes=memory_mb and memory_mb << 20, bytes_a_night=cap, not_now=not_now)
         self._token = read_token(token) if token else None
         with ExitStack() as stack:
             try:
@@ -75,9 +88,8 @@ class Trainer:
         source, after = Source(name, lambda: records), 0
         while True:
             after, device = self._take_part(lambda _: [source], after, measure)
-            if device.progress is not None:
-                break
-        return device.progress[name]
+            if device.progress:
+                return device.progress[name]
 
     def retrain_unsure(self) -> None:
         """Takes the examples that may have been trained already for new. Some may then be trained twice."""
@@ -90,7 +102,7 @@ class Trainer:
 
     def train_nightly(self, data: Path | str, nights: int | None = None) -> None:
         """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk."""
-        log.info("This is device %s, with %d MB to train in. Waiting for a round.", self.name, self._memory_bytes >> 20)
+        log.info("This is device %s, with %d MB of memory. Waiting for a round.", self.name, self._memory_bytes >> 20)
         night, said = 0, ""
         while nights != 0:
             try:
@@ -106,10 +118,10 @@ class Trainer:
 
     def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool) -> tuple[int, Device]:
         try:
-            link = GrpcLink(self._credentials)
+            link = GrpcLink(self._credentials, self._limits.traffic)
             device = Device(
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
-                link, measures,
+                link, self._limits, measures,
             )  # fmt: skip
             return device.night(after), device
         except OSError as error:

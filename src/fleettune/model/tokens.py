@@ -3,12 +3,10 @@
 from pathlib import Path
 from typing import NamedTuple
 
-from tokenizers import Tokenizer
-
-from fleettune.errors import UserError
 from fleettune.model.chat import ChatTemplate, chat_settings
 from fleettune.model.config import ModelConfig
 from fleettune.model.shapes import Example
+from fleettune.model.tokenizer_file import load_tokenizer
 
 DEFAULT_LIMIT = 192
 MAX_TOKEN_CHARACTERS = 32
@@ -38,11 +36,7 @@ class Encoder:
         self.limit = limit
         self._longest = MAX_TOKEN_CHARACTERS * limit
         self._eos_id = ModelConfig.load(folder).eos_id
-        path = Path(folder) / "tokenizer.json"
-        try:
-            self._tokenizer = Tokenizer.from_file(str(path))
-        except Exception as error:  # the library raises nothing narrower
-            raise UserError(f"Cannot read {path} ({error}): give a model folder with a fast tokenizer.") from error
+        self._tokenizer = load_tokenizer(Path(folder) / "tokenizer.json")
         self._tokenizer.no_padding()
         self._tokenizer.no_truncation()
         settings = chat_settings(Path(folder))

@@ -1,7 +1,9 @@
 """A new cluster's folder: its file, its authorities, and the keys of its servers and its operator."""
 
 import os
+import socket
 from collections.abc import Sequence
+from itertools import groupby
 from pathlib import Path
 from typing import Any
 
@@ -17,11 +19,18 @@ from fleettune.store.layout import REPLICAS
 from fleettune.wire.identity import Authority
 
 
-def found(folder: Path, hosts: Sequence[str], port: int, model: Path | None, assignments: Sequence[str]) -> Cluster:
+def found(
+    folder: Path,
+    hosts: Sequence[str],
+    port: int,
+    model: Path | None,
+    assignments: Sequence[str],
+    cores: int | None = None,
+) -> Cluster:
     """Everything is checked before anything is written."""
     if (file := folder / CLUSTER_FILE).exists():
         raise UserError(f"{file} exists already: edit it, or name another folder.")
-    settings: dict[str, Any] = {"machines": machines(hosts or [LOOPBACK], port)}
+    settings: dict[str, Any] = {"machines": machines(hosts or [LOOPBACK], port, cores)}
     if model:
         settings["model"] = str(as_folder(model, folder / "model").resolve())
     override(settings, assignments)
@@ -41,17 +50,24 @@ def rekey(cluster: Cluster) -> None:
     _equip(cluster, Authority.replace(cluster.authority))
 
 
-def machines(hosts: Sequence[str], port: int) -> list[dict[str, Any]]:
-    """Every machine is taken to be like this one. The first three, or fewer, also keep the store and the night."""
-    split = min(max(1, len(os.sched_getaffinity(0)) - 1), 128)
+def machines(hosts: Sequence[str], port: int, cores: int | None) -> list[dict[str, Any]]:
+    """The first three, or fewer, also keep the store and the night. Unknown cores count as one."""
+
+    def split(host: str) -> int:
+        return min(max(1, (cores or (len(os.sched_getaffinity(0)) if is_here(host) else 1)) - 1), 128)
+
     first, others = hosts[:REPLICAS], hosts[REPLICAS:]
     stores = [len(range(index, REPLICAS, len(first))) for index in range(len(first))]
-    shared = {"port": port, "split": split}
     tables: list[dict[str, Any]] = [
         {"hosts": [host], "store": store, "coordinator": 1, "aggregator": 1}
         for host, store in zip(first, stores, strict=True)
     ]
-    return [table | shared for table in (*tables, *([{"hosts": list(others)}] if others else []))]
+    tables += [{"hosts": list(alike)} for _, alike in groupby(others, split)]
+    return [table | {"port": port, "split": split(table["hosts"][0])} for table in tables]
+
+
+def is_here(host: str) -> bool:
+    return host in (LOOPBACK, "localhost", socket.gethostname(), socket.getfqdn())
 
 
 def _equip(cluster: Cluster, authority: Authority) -> None:

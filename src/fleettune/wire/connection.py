@@ -17,6 +17,7 @@ from hpack import Decoder, HPACKError
 
 from fleettune.wire import frames
 from fleettune.wire.frames import frame
+from fleettune.wire.traffic import Traffic, socket_bytes
 
 MAX_REPLY_BYTES = 256 << 20
 
@@ -35,8 +36,9 @@ class Response(NamedTuple):
 class Connection:
     """Any failure is an `OSError`, after which the connection is of no more use."""
 
-    def __init__(self, address: str, server_name: str, tls: ssl.SSLContext, deadline: float) -> None:
+    def __init__(self, address: str, server_name: str, tls: ssl.SSLContext, deadline: float, traffic: Traffic) -> None:
         self.address = address
+        self._traffic, self._counted = traffic, (0, 0)
         self._server_name = server_name
         host, _, port = address.rpartition(":")
         with socket.create_connection((host.strip("[]"), int(port)), _until(deadline)) as plain:
@@ -54,6 +56,10 @@ class Connection:
             return self._exchange(path, message, deadline)
         except (HPACKError, struct.error, ValueError) as error:
             raise ConnectionError(f"the connection broke ({error})") from None
+        finally:
+            (up, down), self._counted = self._counted, socket_bytes(self._socket)
+            self._traffic.up += self._counted[0] - up
+            self._traffic.down += self._counted[1] - down
 
     def close(self) -> None:
         self._socket.close()

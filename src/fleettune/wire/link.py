@@ -10,9 +10,11 @@ from google.protobuf.message import DecodeError
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.connection import Connection, Response
 from fleettune.wire.identity import Credentials, dns_name
-from fleettune.wire.refusals import Crowded, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Refused, TryAgain, WrongClock
+from fleettune.wire.traffic import Traffic
 
 _OK, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION = 0, 8, 9
+_NOT_YET_VALID, _EXPIRED = 9, 10  # OpenSSL's codes
 
 
 class Link(Protocol):
@@ -26,8 +28,8 @@ class Link(Protocol):
 class GrpcLink:
     """Keeps one connection for each role: the one to the server that was called last."""
 
-    def __init__(self, credentials: Credentials) -> None:
-        self._tls = _tls_context(credentials)
+    def __init__(self, credentials: Credentials, traffic: Traffic | None = None) -> None:
+        self._tls, self._traffic = _tls_context(credentials), traffic or Traffic()
         self._connections: dict[str, Connection] = {}
 
     def call(self, address: str, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
@@ -57,7 +59,17 @@ class GrpcLink:
                 pass  # servers close idle connections, and every call is safe to repeat
         self.hang_up(call.role)
         try:
-            fresh = self._connections[call.role] = Connection(address, dns_name(call.role), self._tls, deadline)
+            fresh = self._connections[call.role] = Connection(
+                address, dns_name(call.role), self._tls, deadline, self._traffic
+            )
+        except ssl.SSLCertVerificationError as error:
+            if error.verify_code not in (_NOT_YET_VALID, _EXPIRED):
+                raise
+            fault = "have expired" if error.verify_code == _EXPIRED else "are not yet valid"
+            raise WrongClock(
+                f"This device's clock says {time.strftime('%F %R UTC', time.gmtime())}, and by that the servers' "
+                f"certificates {fault}: set the clock."
+            ) from None
         except (ConnectionResetError, BrokenPipeError, ssl.SSLEOFError):
             raise Crowded(f"{call.role} at {address}: it closed the connection before the handshake") from None
         return fresh.call(call.path, message, deadline)

@@ -13,6 +13,7 @@ class Reason(StrEnum):
     NOT_YOURS = "not_yours"
     EXPIRED = "expired"
     TOO_SMALL = "too_small"
+    BYTE_CAP = "byte_cap"
     NO_SEAT = "no_seat"
     STALE_STAMP = "stale_stamp"
     LATE_GRADIENT = "late_gradient"
@@ -22,6 +23,10 @@ class Reason(StrEnum):
     LEG_VOID = "leg_void"
     CLUSTER_ENDED = "cluster_ended"
     OLDER_VERSION = "older_version"
+
+
+OWN_LIMITS = (Reason.TOO_SMALL, Reason.BYTE_CAP)
+"""A device may be given more of either in mid-round, and then goes on."""
 
 
 class Refused(Exception):
@@ -44,3 +49,7 @@ class TryAgain(Exception):
 
 class Crowded(TryAgain):
     """The server is up, but has as many callers as it will take. Calling again soon would only add to the crowd."""
+
+
+class WrongClock(TryAgain):
+    """By the caller's clock the server's certificate is not valid now."""

@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from fleettune.device.limits import Limits
 from fleettune.device.program import Device
 from fleettune.device.sources import Source, jsonl_source
 from fleettune.emulator.cues import Phase
@@ -62,9 +63,17 @@ class Life:
         setting.folder.mkdir(parents=True, exist_ok=True)
         (setting.folder / "history.jsonl").touch()
         restarted_on = int(row["ready"])
-        link = self._link(GrpcLink(credentials), setting, restarted_on)
+        link = self._link(GrpcLink(credentials, setting.traffic), setting, restarted_on)
         device = Device(
-            credentials, self.coordinators, setting.folder, self.base, sources, memory_bytes, spec.kind, link
+            credentials,
+            self.coordinators,
+            setting.folder,
+            self.base,
+            sources,
+            memory_bytes,
+            spec.kind,
+            link,
+            Limits(setting.traffic),
         )
         for night in range(max(1, restarted_on), self.share.workload.nights + 1):
             setting.night = night

@@ -5,7 +5,7 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -18,6 +18,7 @@ from fleettune.emulator.spec import DeviceSpec
 from fleettune.wire.calls import BACKWARD, CHECK_IN, FORWARD, HAND_IN, Call
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.traffic import Traffic
 
 _HANDSHAKE_TRIPS = 2  # TCP, then TLS 1.3
 
@@ -31,6 +32,7 @@ class Setting:
     board: Board
     row: np.void
     night: int = 0
+    traffic: Traffic = field(default_factory=Traffic)
 
     def has_trained(self, share: float | None) -> bool:
         return share is not None and self.row["trained"] >= share * self.row["examples"]
@@ -39,7 +41,14 @@ class Setting:
         return self.board.wait(Stage(self.night, phase), timeout_s)
 
     def note(self, what: str, **details: object) -> None:
-        line = {"t": time.time(), "night": self.night, "event": "injected", "what": what, **details}
+        line = {
+            "t": time.time(),
+            "night": self.night,
+            "event": "injected",
+            "what": what,
+            **details,
+            **self.traffic.report(),
+        }
         with (self.folder / "history.jsonl").open("a") as history:
             history.write(json.dumps(line) + "\n")
 

@@ -19,16 +19,23 @@ _ROLES = ("store", "coordinator", "aggregator", "split")
     multiple=True,
     help="A server machine, as devices will reach it. Give it once for each.  [default: this one, on loopback]",
 )
+@click.option("--cores", type=click.IntRange(min=1), help="Of each server machine.  [default: known only for this one]")
 @click.option("--port", default=7400, show_default=True, help="The first of the 400 that a machine may use.")
 @click.option("--model", type=PATH, help="A Hugging Face folder or a GGUF file.  [default: the small model]")
 @click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any cluster file setting.")
-def init(folder: Path, hosts: tuple[str, ...], port: int, model: Path | None, assignments: tuple[str, ...]) -> None:
+def init(
+    folder: Path, hosts: tuple[str, ...], cores: int | None, port: int, model: Path | None, assignments: tuple[str, ...]
+) -> None:
     """Write a new cluster's file, authority and keys into FOLDER."""
-    from fleettune.operator.founding import found
+    from fleettune.operator.founding import found, is_here
 
-    cluster = found(folder, hosts, port, model, assignments)
+    cluster = found(folder, hosts, port, model, assignments, cores)
     click.echo(f"Wrote {folder / CLUSTER_FILE}, for {len(cluster.servers)} servers. Every setting is explained there.")
     click.echo(f"Keep {cluster.authority} to yourself, with a copy somewhere safe: it cannot be made again.")
+    if not cores and not all(map(is_here, cluster.hosts)):
+        click.echo(
+            "Other machines have one split server each: raise `split` to their spare cores and run `fleettune keys`."
+        )
     if len(cluster.hosts) > 1:
         click.echo(f"Give each machine {CLUSTER_FILE}, the model, and of keys/ only its own folder.")
     click.echo(f"Next, in that folder{' on each machine' if len(cluster.hosts) > 1 else ''}: fleettune up")

@@ -91,6 +91,8 @@ class Sighting(Record, frozen=True):
     excuse: Reason | None = None
     """Why it cannot train at all."""
     lines: LineCounts = LineCounts()
+    pause: str = ""
+    """Why its application has told it to wait."""
     measures: bool = False
     """It holds examples back, and will stay to measure the night's last version."""
 

@@ -13,7 +13,7 @@ from fleettune.store.ledger import enrolment, lineage, recovery, releases
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger.answers import Answer
 from fleettune.store.ledger.state import Cluster, Device, Leg, Round, SavedLeg, SavedReplica, State, Version
-from fleettune.wire.refusals import Reason
+from fleettune.wire.refusals import OWN_LIMITS, Reason
 
 KEPT_ROUNDS = 14
 MAX_STRIKES = 3
@@ -147,7 +147,7 @@ def _sight(state: State, record: r.Sighting) -> Verdict:
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
     device.sighting = record
-    if device.excuse in (None, Reason.TOO_SMALL):  # it may have been given more memory
+    if device.excuse in (None, *OWN_LIMITS):
         device.excuse = record.excuse
     if record.cluster in state.clusters:
         device.cluster = record.cluster

@@ -193,7 +193,7 @@ class Device(Struct, gc=False):
 
     @property
     def done(self) -> bool:
-        return self.revoked or (self.sighting is not None and self.remaining == 0)
+        return self.revoked or (self.sighting is not None and self.remaining == 0 and not self.sighting.pause)
 
     @property
     def is_blocked_by_data(self) -> bool:

@@ -1,0 +1,106 @@
+"""What a device's own application allows it: memory, bytes on its link, and when it may work."""
+
+import logging
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from fleettune.device.memory import resident_bytes
+from fleettune.model.adapter import VERSION_CODEC, packed_size
+from fleettune.model.batch import Batch, Layout, Tokens
+from fleettune.model.codec import Codec, encoded_size
+from fleettune.model.config import ModelConfig
+from fleettune.model.prediction import prediction_size
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused
+from fleettune.wire.tensors import update_codec
+from fleettune.wire.traffic import Traffic
+
+log = logging.getLogger(__name__)
+
+ASK_EVERY_S = 2.0
+MEMORY_SLACK = 24 << 20
+"""For what no plan counts: messages in flight, the kernels' scratch space, gaps in the heap."""
+MEMORY_STEP = 4 << 20
+_FRAMING = 1.1
+"""What HTTP/2, TLS and the packets' headers make of a byte, at most."""
+_SMALL_CALLS_BYTES = 40_000
+"""Three handshakes and two check-ins."""
+
+NotNow = Callable[[], str | bool | None]
+
+
+@dataclass
+class Limits:
+    traffic: Traffic = field(default_factory=Traffic)
+    """The link's."""
+    process_bytes: int | None = None
+    """The most memory for the whole process."""
+    bytes_a_night: int | None = None
+    """Both ways together, from one round's opening to the next's."""
+    not_now: NotNow = lambda: None
+    """The application's reason why the device should not work just now, if it has one."""
+    _round: int = 0
+    _uncounted: int = 0
+
+    def memory_for_training(self, most: int) -> int:
+        """Call when all else that the night needs is in memory."""
+        if self.process_bytes is None:
+            return most
+        if (peak := resident_bytes("VmHWM")) > self.process_bytes:
+            log.warning("Its memory has peaked at %d MB, and it cannot read its examples in less.", peak >> 20)
+        return min(most, max(0, self.process_bytes - resident_bytes() - MEMORY_SLACK) // MEMORY_STEP * MEMORY_STEP)
+
+    def why_not_now(self) -> str:
+        why = self.not_now()
+        return "".join(filter(str.isprintable, why if isinstance(why, str) else ""))[:64] or "not now" if why else ""
+
+    def wait(self, hang_up: Callable[[], None]) -> None:
+        if why := self.why_not_now():
+            log.info("Paused: %s.", why)
+            hang_up()
+            while self.not_now():
+                time.sleep(ASK_EVERY_S)
+            log.info("Going on.")
+
+    @property
+    def spending(self) -> tuple[int, int]:
+        """The latest round, and the bytes since it opened."""
+        return self._round, self.traffic.up + self.traffic.down - self._uncounted
+
+    def count_from(self, round: int, spent: int = 0) -> None:
+        self._round, self._uncounted = round, self.traffic.up + self.traffic.down - spent
+
+    def affords(self, size: int) -> bool:
+        """With enough left to tell a coordinator that it has stopped."""
+        needed = self.spending[1] + _FRAMING * size + _SMALL_CALLS_BYTES
+        return self.bytes_a_night is None or needed <= self.bytes_a_night
+
+    def require(self, size: int) -> None:
+        if not self.affords(size):
+            raise Refused(Reason.BYTE_CAP, f"it would pass its cap of {(self.bytes_a_night or 0) / 2**20:g} MB a night")
+
+
+def opening_bytes(config: ModelConfig, ticket: pb.Ticket) -> int:
+    return packed_size(config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
+
+
+def closing_bytes(config: ModelConfig, ticket: pb.Ticket) -> int:
+    return packed_size(config, range(ticket.cut), 2 * ticket.rank, update_codec(ticket.codec))
+
+
+def step_bytes(config: ModelConfig, ticket: pb.Ticket, layout: Layout) -> int:
+    """For two tries, since a late gradient means a second."""
+    codec, every, answers = (
+        Codec(ticket.codec),
+        (layout.positions, config.width),
+        (layout.answer_positions, config.width),
+    )
+    return 2 * (2 * encoded_size(every, codec) + encoded_size(answers, codec) + prediction_size(answers, codec))
+
+
+def measuring_bytes(config: ModelConfig, ticket: pb.EvaluationTicket, examples: Sequence[Tokens]) -> int:
+    layout = Batch.of(examples).layout
+    tensors = encoded_size((layout.positions, config.width), Codec(ticket.codec))
+    tensors += prediction_size((layout.answer_positions, config.width), Codec.EXACT)
+    return sum(tensors + packed_size(config, range(1), version.rank, VERSION_CODEC) for version in ticket.versions)

@@ -1,0 +1,102 @@
+"""A device keeps to what its application allows, against real servers."""
+
+import asyncio
+import datetime
+import logging
+
+import pytest
+
+from fleettune.console.overview import stage_of
+from fleettune.device import limits as limits_module
+from fleettune.device import servers as servers_module
+from fleettune.device.limits import Limits
+from fleettune.store.ledger import records
+from fleettune.wire import calls, identity
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import Reason, WrongClock
+from tests.device.test_night import Meddler, history, night
+from tests.support.servers import running_servers, sums
+
+CAP = 1 << 20
+
+
+def limited(servers, name: str, count: int, after=lambda call, reply: reply, **limits):
+    limits = Limits(**limits)
+    link = Meddler(GrpcLink(servers.trio.authority.issue("device", name), limits.traffic), after)
+    return servers.device(name, sums(count), link, limits=limits), limits.traffic
+
+
+async def test_a_byte_cap_holds_across_a_restart_and_the_rest_is_trained_on_later_nights(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        state, messages = servers.ledger.state, []
+        await servers.open_round(["a", "keeps-it-open"])
+        device, first = limited(servers, "a", 400, lambda _, reply: messages.append(reply) or reply, bytes_a_night=CAP)
+        await night(device)
+        await servers.until(lambda: state.devices["a"].excuse == Reason.BYTE_CAP)
+        saved = state.devices["a"].position
+        assert 0 < saved < 400
+        replies = sum(reply.ByteSize() for reply in messages)
+        assert replies < first.down < 1.3 * replies
+        assert sum(line.get("bytes_down", 0) for line in history(servers, "a", "trained", "finished")) == first.down
+
+        device, second = limited(servers, "a", 400, bytes_a_night=CAP)
+        await night(device)
+        assert CAP / 2 < first.up + first.down + second.up + second.down <= CAP and state.devices["a"].position == saved
+
+        await servers.ledger.propose(records.CloseRound(1, ""))
+        await servers.open_round([])
+        await night(device, after=1)
+        await servers.until(lambda: state.devices["a"].position > saved)
+        await night(limited(servers, "a", 400)[0])
+        await servers.until(lambda: state.devices["a"].position == 400 and not state.devices["a"].excuse)
+
+
+async def test_not_now_hands_in_what_is_done_and_goes_on_later(tmp_path, monkeypatch):
+    monkeypatch.setattr(limits_module, "ASK_EVERY_S", 0.05)
+    steps, in_use = [], True
+
+    def count(call, reply):
+        steps.extend([reply] * (call is calls.BACKWARD))
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        device, traffic = limited(servers, "a", 100, count, not_now=lambda: in_use and len(steps) >= 2 and "in use")
+        state, training = servers.ledger.state, asyncio.create_task(night(device))
+        await servers.until(lambda: (seen := state.devices["a"].sighting) and seen.pause == "in use")
+        assert stage_of(state, state.devices["a"], 0) == "paused"
+        assert state.devices["a"].position == 2 * servers.recipe.batch
+        await asyncio.sleep(0.5)
+        quiet = traffic.up
+        await asyncio.sleep(1)
+        assert traffic.up == quiet and state.round.open
+
+        in_use = False
+        await training
+        await servers.until(lambda: state.settled)
+        assert (state.devices["a"].position, state.devices["a"].sighting.pause) == (100, "")
+        assert not history(servers, "a", "abandoned", "refused")
+
+
+@pytest.mark.parametrize("years", [-11, 1])
+async def test_a_wrong_clock_is_named(tmp_path, monkeypatch, caplog, years):
+    """The coordinator's certificate is from another time, which is how a device with a wrong clock sees it."""
+    async with running_servers(tmp_path) as servers:
+        shift = datetime.timedelta(days=365 * years)
+        with monkeypatch.context() as patch:
+            patch.setattr(identity, "_CLOCK_SLACK", -shift)
+            patch.setattr(identity, "_LIFETIME", shift + datetime.timedelta(days=3650))
+            address = (await servers.start("coordinator", "coordinator")).address
+        with pytest.raises(WrongClock, match=rf"clock says {datetime.datetime.now(datetime.UTC):%Y}-.*set the clock"):
+            await asyncio.to_thread(servers.link("a").call, address, calls.HELLO, pb.HelloRequest(), 30)
+
+        def give_up(self, failures):
+            raise TimeoutError
+
+        monkeypatch.setattr(servers_module.Servers, "back_off", give_up)
+        with pytest.raises(TimeoutError), caplog.at_level(logging.WARNING):
+            await night(servers.device("a", []))
+        assert "set the clock" in caplog.text
