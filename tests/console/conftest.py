@@ -7,6 +7,7 @@ import pytest
 from fleettune.console.tonight import Tonight
 from fleettune.console.watch import Watch
 from fleettune.launch.cluster import Cluster
+from fleettune.store.ledger.state import State
 from fleettune.store.presence import Member, Roster
 
 MACHINES = [{"hosts": ["127.0.0.1"], "store": 3, "coordinator": 1, "aggregator": 1, "split": 2}]
@@ -35,7 +36,8 @@ def watch_of():
         members = [msgspec.structs.replace(each, **room) if each.role == "split" else each for each in members]
         roles = ("coordinator", "aggregator", "split")
         rosters = {role: StillRoster(script, [each for each in members if each.role == role]) for role in roles}
-        watch = Watch(cluster, script.state, rosters, Tonight())
+        watch = Watch(cluster, State(), rosters, Tonight())
+        watch.state = script.state
         watch.store_nodes_up = {server.address for server in up if server.role == "store"}
         watch.store_answered_at = float("inf")
         for line in script.lines:

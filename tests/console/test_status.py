@@ -1,14 +1,19 @@
 import json
 import time
 
+import msgspec
 import pytest
 from click.testing import CliRunner
 
 from fleettune.cli import main
 from fleettune.console.explain import explain_device, explain_round, explain_update
 from fleettune.console.overview import overview
+from fleettune.console.watch import Watch, lately
 from fleettune.errors import UserError
 from fleettune.store.ledger import records as r
+from fleettune.store.ledger.snapshots import Snapshot
+from fleettune.store.ledger.state import State
+from fleettune.store.ledger.versioning import RULES
 from fleettune.wire.refusals import Reason
 from tests.support.emulation import calm_workload, start, trouble_devices
 from tests.support.scripted import Script
@@ -42,6 +47,23 @@ def test_it_says_what_the_round_waits_for(script, watch_of):
     ]
     assert (view.examples_saved, view.examples_left, view.refusals) == (100, 300, {"too_small": 1})
     assert all(explain_device(watch_of(script), name).facts["stage"] == name for name in script.kinds)
+
+
+def test_a_large_round_is_read_from_its_last_snapshot_but_one(script, watch_of):
+    small, large = ([Snapshot(each * step, 1, RULES, 1, "") for each in (1, 2, 3)] for step in (10, 40_000))
+    assert lately(small)[0] is None and lately(large)[0] == large[1]
+
+    whole = watch_of(script)
+    late = Watch(whole.cluster, msgspec.msgpack.decode(msgspec.msgpack.encode(script.state), type=State), whole.rosters)
+    late.state, heard = script.state, len(script.lines)
+    script.now += 4
+    script.leg("waiting", "c1", 60)
+    script.publish("c1")
+    for line in script.lines[heard:]:
+        late.hear(line)
+    view = overview(late)
+    assert view.stages_by_kind == overview(watch_of(script)).stages_by_kind
+    assert (view.counted_from_s, view.examples_per_s) == (20, 60 / (view.elapsed_s - 20))
 
 
 def test_it_says_when_the_round_will_end(script, watch_of):

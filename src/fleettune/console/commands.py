@@ -25,7 +25,7 @@ def status(cluster_file: Path, device: str | None, update: str | None, as_json: 
     from fleettune.operator.session import run
 
     async def look() -> explain.Explanation:
-        async with watching(Cluster.load(cluster_file)) as watch:
+        async with watching(Cluster.load(cluster_file), is_quick=not update) as watch:
             if device:
                 return explain.explain_device(watch, device)
             return explain.explain_update(watch, update) if update else explain.explain_round(watch)

@@ -39,7 +39,8 @@ def explain_round(watch: Watch) -> Explanation:
             losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
             sentences.append(f"  Held-out loss after round {review.round}: {', '.join(losses)}.")
     if view.refusals:
-        sentences.append(f"Refused: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")
+        when = " lately" if view.counted_from_s else ""
+        sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")
     roles = Counter(server.role for server in view.servers)
     up = Counter(server.role for server in view.servers if server.health == "up")
     sentences.append(f"Servers up: {', '.join(f'{role} {up[role]} of {roles[role]}' for role in roles)}.")

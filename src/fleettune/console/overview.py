@@ -81,6 +81,8 @@ class Overview(Struct):
     servers: list[ServerView]
     refusals: dict[str, int]
     """In this round's ledger: updates that were refused, and devices that cannot train."""
+    counted_from_s: float
+    """Refusals and versions are counted from so long after the round's opening. It is 0 unless the round is large."""
     calls_refused: dict[str, int]
     """Of any kind, by the servers that are running, since each started."""
 
@@ -128,13 +130,15 @@ def overview(watch: Watch) -> Overview:
         clusters=_clusters(state, trend),
         servers=servers,
         refusals=dict((trend.refusals + excuses).most_common()),
+        counted_from_s=trend.merged[0][0],
         calls_refused=dict(sum((Counter(member.refusals) for member in watch.members()), Counter()).most_common()),
     )
 
 
 def pace_of(trend: Trend, elapsed_s: float) -> float:
     """Examples merged a second, lately."""
-    since_s, before = max(point for point in trend.merged if point[0] <= max(elapsed_s - PACE_OVER_S, elapsed_s / 2, 0))
+    from_s = max(elapsed_s - PACE_OVER_S, elapsed_s / 2, trend.merged[0][0])
+    since_s, before = max(point for point in trend.merged if point[0] <= from_s)
     return (trend.merged[-1][1] - before) / max(elapsed_s - since_s, 1e-3)
 
 

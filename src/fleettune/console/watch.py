@@ -9,7 +9,7 @@ from typing import NoReturn
 from fleettune.audit import lines
 from fleettune.audit.export import transcribe
 from fleettune.console.tonight import Tonight
-from fleettune.console.trends import Trends
+from fleettune.console.trends import Trend, Trends
 from fleettune.launch.cluster import Cluster
 from fleettune.launch.health import reported_troubles
 from fleettune.operator.session import store_of
@@ -24,6 +24,8 @@ from fleettune.store.presence import BEAT_S, Member, Roster
 POLL_S = 1.0
 HEALTH_POLL_S = 5.0
 NIGHTS_REMEMBERED = 2
+QUICK_RECORDS = 50_000
+"""A large fleet's night has ten times as many, and takes minutes to read."""
 
 
 class Watch:
@@ -31,9 +33,7 @@ class Watch:
         self, cluster: Cluster, state: State, rosters: dict[str, Roster], tonight: Tonight | None = None
     ) -> None:
         self.cluster = cluster
-        self.state = state
         self.rosters = rosters
-        self.trends = Trends(self.title)
         self.tonight = tonight
         self.kinds: dict[str, str] = {}
         self.fates: dict[int, dict[str, tuple[str, int]]] = {}
@@ -42,6 +42,15 @@ class Watch:
         self.store_troubles: dict[str, str] = {}
         self.store_answered_at = time.monotonic()
         self.fullest_stream = "", 0.0
+        self._begin_at(state)
+
+    def _begin_at(self, state: State) -> None:
+        """In the middle of a round, its trend covers only what follows."""
+        self.state, self.trends = state, Trends(self.title)
+        self.kinds |= {name: each.sighting.kind for name, each in state.devices.items() if each.sighting}
+        if state.round.open:
+            since_s = state.time - state.round.opened_at
+            self.trends.nights[state.round.number] = Trend(state.store_time - since_s, merged=[(since_s, 0.0)])
 
     def now(self) -> float:
         """On the ledger's clock."""
@@ -73,7 +82,7 @@ class Watch:
                     async for entry in entries:
                         for line in transcribe(self.state, entry.sequence, entry.time, records.decode(entry.data)):
                             self.hear(line)
-            self.state, self.trends = await starting_state(store), Trends(self.title)
+            self._begin_at(await starting_state(store))
 
     async def poll(self, store: Store) -> NoReturn:
         while True:
@@ -94,12 +103,13 @@ class Watch:
 
 
 @asynccontextmanager
-async def watching(cluster: Cluster, tonight: Tonight | None = None) -> AsyncIterator[Watch]:
-    """A view that has caught up, and has had time to hear every server."""
+async def watching(cluster: Cluster, tonight: Tonight | None = None, is_quick: bool = False) -> AsyncIterator[Watch]:
+    """A view that has caught up, and has had time to hear every server. A quick one may skip most of the round."""
     async with store_of(cluster) as store:
         rosters = {role: await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")}
         all_heard_at = time.monotonic() + 1.5 * BEAT_S
-        watch = Watch(cluster, await starting_state(store, _before_the_latest_round), rosters, tonight)
+        state = await starting_state(store, lately if is_quick else _before_the_latest_round)
+        watch = Watch(cluster, state, rosters, tonight)
         end = await store.log.last_sequence()
         async with running(watch.follow(store), watch.poll(store), watch.poll_store_health()):
             await watch.read_store_health()
@@ -112,3 +122,11 @@ def _before_the_latest_round(kept: list[Snapshot]) -> list[Snapshot | None]:
     """One is taken as each round closes, so reading on from there shows the whole of the latest round."""
     earlier = [each for each in kept if each.round < kept[-1].round]
     return [*newest_first(earlier), *kept[len(earlier) :]]
+
+
+def lately(kept: list[Snapshot]) -> list[Snapshot | None]:
+    """The last snapshot but one, so that there are always enough records to tell the fleet's pace."""
+    whole_round = _before_the_latest_round(kept)
+    if kept and kept[-1].sequence - (whole_round[0].sequence if whole_round[0] else 0) > QUICK_RECORDS:
+        return [*kept[-2:], *whole_round]
+    return whole_round
