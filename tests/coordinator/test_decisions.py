@@ -5,12 +5,20 @@ from collections import Counter
 
 import pytest
 
-from fleettune.capacity.estimate import LLAMA_1B
+from fleettune.capacity.hardware import LLAMA_1B
 from fleettune.coordinator import cycles, pacing, rounds
 from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.pacing import Candidate, Demand, Floor
-from fleettune.coordinator.planning import LONGEST_STEP_S, Forecast, Pace, Planner, Rung, smallest_plan_bytes
+from fleettune.coordinator.planning import (
+    LONGEST_STEP_S,
+    Forecast,
+    Pace,
+    Planner,
+    Rung,
+    smallest_plan_bytes,
+    step_bytes,
+)
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.slowdowns import Slowdowns
 from fleettune.model.base import SMALL_MODEL
@@ -45,10 +53,31 @@ def test_less_memory_means_a_smaller_batch_and_then_a_refusal():
         plan(SCANNER_BYTES / 20)
 
 
-def test_a_slow_processor_gets_a_shallower_cut_and_a_slow_link_fewer_bits():
+def test_a_slow_processor_gets_a_shallower_cut_and_then_the_light_plan():
     assert plan(SCANNER_BYTES * 24, Pace(2e8, 0.001, 1e8)).cut == 2
-    assert plan(SCANNER_BYTES, Pace(3e10, 0.05, 1e4)).codec == Codec.INT4
-    assert plan(SCANNER_BYTES, Pace(1e7, 0.05, 1e7)).codec == Codec.INT8
+    for pace in Pace(3e10, 0.05, 1e4), Pace(1e7, 0.05, 1e7):
+        assert (plan(SCANNER_BYTES, pace).codec, plan(SCANNER_BYTES, pace).skips) == (Codec.INT4, 7)
+    assert (plan(SCANNER_BYTES).codec, plan(SCANNER_BYTES).skips) == (Codec.INT8, 0)
+
+
+def test_a_device_that_is_slow_beside_its_fleet_makes_fewer_round_trips_in_the_same_memory():
+    planner, backlog = (
+        Planner(CONFIG, Recipe(), 192, Codec.INT8),
+        pb.Backlog(total=900, mean_positions=30, mean_answer=8),
+    )
+    usual = Pace(1e10, 0.08, 6e5)
+    normal, slow, unhurried = (
+        planner.plan(SCANNER_BYTES, pace, backlog, 14_400, 1e11, usual=others)
+        for pace, others in ((usual, usual), (Pace(1e9, 0.8, 6e4), usual), (Pace(1e9, 0.8, 6e4), None))
+    )
+    assert (normal.plan.skips, unhurried.plan.skips, slow.plan.max_positions) == (0, 0, normal.plan.max_positions)
+    assert slow.steps < normal.steps / 3 and slow.steps * slow.step_s < unhurried.steps * unhurried.step_s / 2
+
+
+def test_a_scanner_at_1b_moves_under_600_mb_of_tensors():
+    backlog = pb.Backlog(total=3000, mean_positions=80, mean_answer=17)
+    light = Planner(LLAMA_1B, Recipe(), 192, Codec.INT8).plan(512 << 20, Pace(1e10, 0.08, 6e5), backlog, 1e5, 4e14).plan
+    assert 3000 * step_bytes(LLAMA_1B, Codec(light.codec), 80, 17 / 80, light.skips) < 530e6
 
 
 def queue(cluster: str, duties: list[float], avoid: str = "") -> list[Candidate]:

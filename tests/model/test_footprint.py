@@ -5,7 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from fleettune.capacity.estimate import LLAMA_1B
+from fleettune.capacity.hardware import LLAMA_1B
 from fleettune.model import footprint
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack, unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel

@@ -159,15 +159,33 @@ async def test_devices_on_one_replica_equal_peft_on_their_joined_batches(bench: 
     assert distance((await bench.stored("joined"))[1], replica.change()) < 0.03
 
 
+async def test_a_light_leg_skips_its_own_layers_and_the_server_half_still_learns_from_every_step(bench: Bench):
+    base, leg = bench.servers.base, bench.leg("light", skips=2)
+    steps = [random_examples(base.config, 4, seed) for seed in range(5)]
+    update = await asyncio.to_thread(leg.run, map(Batch.of, steps))
+
+    replica, losses = ReferenceReplica(bench.version, RATE), []
+    reference = ReferenceLeg(base.folder, bench.version, 1, 4, RATE, replica)
+    for step, examples in enumerate(steps):
+        losses.append(reference.step(examples, own_layers=step in (0, 3)))
+        replica.step()
+    assert update.steps == 5 and leg.losses == pytest.approx(losses[::3], rel=1e-3)
+    assert distance(products(unpack(update.factors, base.config, range(1), 8, Codec.EXACT)), reference.change()) < 0.03
+    assert distance((await bench.stored(leg.ticket.cluster))[1], replica.change()) < 0.03
+
+    await asyncio.to_thread((leg := bench.leg("light", skips=2)).open)
+    assert (await bench.step("light", forward(leg))).gradient
+    skipped = await bench.call("light", calls.FORWARD, forward(leg, 1))
+    assert not skipped.hidden and not (await bench.call("light", calls.BACKWARD, backward(skipped))).gradient
+
+
 async def test_a_late_gradient_is_refused_and_its_device_goes_on_in_a_slower_lane(bench: Bench):
     late, prompt = bench.leg("late", cluster="pair"), bench.leg("prompt", cluster="pair")
     for leg in late, prompt:
         await asyncio.to_thread(leg.open)
     stale = await bench.call("late", calls.FORWARD, forward(late))
-    while (
-        await bench.step("prompt", forward(prompt, len(prompt.losses)))
-    ).stamp.replica_step == stale.stamp.replica_step:
-        prompt.losses.append(0.0)
+    for step in range(2):
+        await bench.step("prompt", forward(prompt, step))
     for _ in range(2):
         assert await bench.refusal("late", calls.BACKWARD, backward(stale)) == Reason.LATE_GRADIENT
 

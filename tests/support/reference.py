@@ -114,18 +114,19 @@ class ReferenceLeg:
         self._rates = (rate * min(optimizer.FULL_STEPS / step, 1) ** 0.5 for step in count(1))
         self._squares = defaultdict(list)
 
-    def step(self, examples: Examples) -> float:
+    def step(self, examples: Examples, own_layers: bool = True) -> float:
         """Steps its own layers, and adds to the replica's gradient."""
         loss, answers = self.model(**padded(examples)).loss, sum(answer for _, answer in examples)
         (loss * answers).backward()
         self._replica.examples += len(examples)
-        rate = next(self._rates)
-        for key, (a, b) in self._own.items():
+        rate = next(self._rates) if own_layers else 0.0
+        for key, (a, b) in self._own.items() if own_layers else ():
             for name, factor, gradient in ("a", a.data, a.grad / answers), ("b", b.data.T, b.grad.T / answers):
                 rows = mean_square(self._squares[key, name, 1], gradient, 1, optimizer.DECAY)
                 gradient = gradient / (rows.sqrt() + optimizer.EPSILON)
                 columns = mean_square(self._squares[key, name, 0], gradient, 0, optimizer.DECAY)
                 factor -= rate * gradient / (columns + optimizer.FLOOR).sqrt()
+        for a, b in self._own.values():
             a.grad = b.grad = None
         return loss.item()
 

@@ -1,6 +1,6 @@
-"""An aggregator's decisions: who owns a cluster, when its cycle is over, and how many replicas share its work."""
+"""Two decisions of an aggregator: who owns a cluster, and when its cycle is over."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Collection, Sequence
 
 from fleettune.store.ledger.state import Saved, SavedReplica, State
@@ -38,13 +38,3 @@ def end_of_cycle(state: State, name: str, summed: Collection[Saved], now: float)
     busy = {leg.seating.server for leg in legs if leg.seated_at < began < leg.ends and not leg.seating.is_slow}
     stored = {saved.update.server for saved in summed if isinstance(saved, SavedReplica)}
     return "every replica has stored its update" if stored and busy <= stored else None
-
-
-def replicas_at_work(state: State, name: str) -> float:
-    """How many equally busy servers the cluster's legs amount to. One that has only a few counts for little."""
-    loads: defaultdict[str, float] = defaultdict(float)
-    for leg in state.legs.values():
-        if leg.seating.cluster == name:
-            loads[leg.seating.server] += leg.seating.duty
-    squares = sum(load**2 for load in loads.values())
-    return sum(loads.values()) ** 2 / squares if squares else 1.0

@@ -5,12 +5,14 @@ Its sums are only a cache. Whenever the ledger disagrees with them, they are thr
 
 import asyncio
 import logging
+import math
 from dataclasses import asdict, dataclass, field
 
 import numpy as np
 
 from fleettune.aggregator.clipping import clipping
-from fleettune.aggregator.cycle import end_of_cycle, replicas_at_work
+from fleettune.aggregator.crowd import Crowd
+from fleettune.aggregator.cycle import end_of_cycle
 from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.merge import Merge, Merged
 from fleettune.aggregator.updates import UpdateCache, in_turn
@@ -30,15 +32,15 @@ log = logging.getLogger(__name__)
 
 MISSING_RETRY_S = 10
 ANNOUNCE_EVERY_S = 1.0
-REPLICAS_REMEMBERED = 0.7
-"""Of the last cycle's count. Legs can end before their replicas' last updates are summed."""
 
 
 @dataclass
 class Cycle:
     parent: int
     """The generation that it is merged into."""
-    replicas: float
+    round: int
+    crowd: Crowd
+    progress: float
     rate: float
     summed: dict[int, Saved] = field(default_factory=dict)
     weights: dict[int, float] = field(default_factory=dict)
@@ -71,19 +73,29 @@ class Owner:
     async def _merge_from(self, head: Version) -> None:
         """Publishes version after version, until the head is one that this owner did not make."""
         ledger, merge = self._ledger, await self._load(head)
-        cycle, holds_until = Cycle(head.generation, 1.0, self._rate()), ledger.now()
+        cycle, holds_until = self._begin(head.generation, None), ledger.now()
         while self._cluster.head.generation == cycle.parent and self._cluster.term == self._term:
             sequence = ledger.state.sequence
+            if cycle.round != ledger.state.round.number and not cycle.summed:
+                cycle = self._begin(cycle.parent, None)
             await self._announce(holds_until)
             await self._sum_pending(merge, cycle)
             if why := self._judge(cycle):
                 if not await self._publish(merge, cycle, why):
                     return
                 holds_until, self._announce_again_at = cycle.summed_until, 0.0
-                cycle = Cycle(cycle.parent + 1, max(1.0, REPLICAS_REMEMBERED * cycle.replicas), self._rate())
+                cycle = self._begin(cycle.parent + 1, cycle)
             else:
                 await asyncio.sleep(0.005)
                 await ledger.changed(sequence, 0.05 if cycle.summed else 1.0)
+
+    def _begin(self, parent: int, last: Cycle | None) -> Cycle:
+        state = self._ledger.state
+        crowd, progress = Crowd(), state.progress(self._name, self._ledger.now())
+        if last and last.round == state.round.number:
+            progress = max(progress, last.progress)
+            crowd = last.crowd.faded(progress - last.progress)
+        return Cycle(parent, state.round.number, crowd, progress, self._rate())
 
     def _judge(self, cycle: Cycle) -> str | None:
         """It reads every leg, so it gets a twentieth of the time at most."""
@@ -117,7 +129,7 @@ class Owner:
                 if saved.number not in cycle.summed and self._unreadable_until.get(saved.number, 0) < now
             ]
             if any(isinstance(saved, SavedReplica) for saved in waiting) or (waiting and not cycle.summed):
-                cycle.replicas = max(cycle.replicas, replicas_at_work(self._ledger.state, self._name))
+                cycle.crowd = cycle.crowd.at_least(Crowd.at_work(self._ledger.state, self._name))
             waiting.sort(key=self._cache.has, reverse=True)
             at_once = self._cache.capacity
             with self._intake.giving_way(len(waiting)):
@@ -144,7 +156,7 @@ class Owner:
         await in_turn(add_all)
 
     async def _publish(self, merge: Merge, cycle: Cycle, why: str) -> bool:
-        merged = await asyncio.to_thread(merge.finish, outer_momentum(cycle.replicas))
+        merged = await asyncio.to_thread(merge.finish, outer_momentum(cycle.crowd.replicas))
         blobs, label = self._context.store.blobs, str(Label(VERSION + self._name, cycle.parent + 1))
         weights, rank = await blobs.put(label, merged.version), self._context.recipe.version_rank
         verdict = await self._ledger.propose(
@@ -162,11 +174,12 @@ class Owner:
 def _weight(saved: Saved, change: Adapter, version: Adapter, cycle: Cycle) -> float:
     """Replicas are averaged. A leg that began at a higher rate than the present one counts for that much less."""
     if isinstance(saved, SavedReplica):
-        return 1 / cycle.replicas
+        return 1 / cycle.crowd.replicas
     seating = saved.leg.seating
     cooled = cycle.rate / max(seating.rate, cycle.rate)
-    clipped = clipping(change, version, seating.rate, saved.update.work.steps)
-    return leg_weight(seating.peers, cycle.replicas) * cooled * clipped
+    own_steps = math.ceil(saved.update.work.steps / (1 + seating.plan.skips))
+    clipped = clipping(change, version, seating.rate, own_steps)
+    return leg_weight(cycle.crowd.legs, cycle.crowd.replicas) * cooled * clipped
 
 
 def _arithmetic(merged: Merged) -> records.Arithmetic:

@@ -196,7 +196,7 @@ def _leg_bytes(planner: Planner, forecast: Forecast) -> int:
 
 def _stepping_bytes(planner: Planner, group: Group, forecast: Forecast) -> float:
     positions, answer_share = group.examples * group.positions, group.answer / group.positions
-    tensors = step_bytes(planner.config, Codec(forecast.plan.codec), positions, answer_share)
+    tensors = step_bytes(planner.config, Codec(forecast.plan.codec), positions, answer_share, forecast.plan.skips)
     return tensors + forecast.steps * FRAMING_BYTES_A_STEP
 
 

@@ -137,7 +137,13 @@ class Desk:
         view, left_s = self._view, self._ledger.state.round.last_call - self._ledger.now()
         pace = pace or view.pace_of(request)
         return self._planner.fitted_to(request.backlog).plan(
-            request.memory_bytes, pace, request.backlog, left_s, view.server_flops_per_s, layers
+            request.memory_bytes,
+            pace,
+            request.backlog,
+            left_s,
+            view.server_flops_per_s,
+            layers,
+            view.usual_pace(ANY_KIND) if view.knows_paces else None,
         )
 
     def _cut_to_fetch_for(self, request: pb.CheckInRequest) -> int:

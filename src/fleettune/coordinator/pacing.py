@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from itertools import accumulate, cycle
 from typing import NamedTuple
 
-from fleettune.coordinator.planning import Forecast
+from fleettune.coordinator.planning import SLOW_TIMES, Forecast
 from fleettune.store.ledger.records import Plan
 from fleettune.store.ledger.state import State
 from fleettune.store.presence import Member
@@ -23,7 +23,6 @@ LIGHT_SEATS = 0.75
 """The share of a server's seats that may go to legs too slow to keep it busy, while quicker ones wait."""
 COURTESY = 0.2
 """The share of a server's load that only one coordinator fills."""
-SLOW_TIMES = 3
 LONGEST_AWAY_S = 240
 MOST_HASTE = 8
 

@@ -1,7 +1,7 @@
 """Chooses a device's cut, rank, batch and codec: first by its memory, then by its speed and its link."""
 
 from dataclasses import dataclass, replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from fleettune.model.codec import Codec, encoded_size
@@ -22,6 +22,13 @@ TIME_SHARE = 0.5
 LIMIT_STEP = 64
 LONGEST_STEP_S = 240.0
 """A slower step would come near the ten minutes after which a server gives up a silent device's seat."""
+SLOW_TIMES = 3
+"""A device whose step takes this many times as long as the usual one's is slow."""
+SKIPS = 7
+"""On the light plan. A device's one layer adds little to what the server half learns from the same examples."""
+SLOW_BATCHES = 4
+"""How many batches a slow device joins into one step, to save round trips, if they fit the same memory."""
+LIGHT_ABOVE_KB = 200.0
 
 
 class Rung(NamedTuple):
@@ -59,6 +66,7 @@ class Planner:
     recipe: Recipe
     token_limit: int
     codec: Codec
+    light_above_kb: float = LIGHT_ABOVE_KB
 
     def plan(
         self,
@@ -68,8 +76,13 @@ class Planner:
         left_s: float,
         server_flops_per_s: float,
         layers: int = 0,
+        usual: Pace | None = None,
     ) -> Forecast:
-        """The deepest plan that fits the memory and any limit of `layers`, and ends in time; else the quickest."""
+        """The deepest plan that fits the memory and any limit of `layers`, and ends in time; else the quickest.
+
+        A device of one layer that is slow, or would move too many bytes, gets the light plan: four bits, and its own
+        layer trained in only some steps.
+        """
         fitting = _rungs_within(self, memory_bytes)
         rungs = [rung for rung in fitting if rung.cut <= layers] if layers else fitting
         if not rungs:
@@ -79,24 +92,25 @@ class Planner:
                 f"one layer needs {needed_mb:.0f} MB and this device allows {memory_bytes / 1e6:.0f}: give it more",
             )
         why = "the most that its memory allows" if len(rungs) == len(fitting) else "the layers that it holds so far"
+        forecast = partial(self._forecast, backlog=backlog, server_flops_per_s=server_flops_per_s)
         for rung in rungs:
-            forecast = self._forecast(rung, self.codec, pace, backlog, server_flops_per_s, why)
-            if forecast.step_s <= LONGEST_STEP_S and forecast.steps * forecast.step_s <= TIME_SHARE * left_s:
-                return forecast
-            why = "the most that it can finish in time"
-        for rung in (least for least in self.ladder() if least.cut == 1 and least.batch <= rungs[-1].batch):
-            forecast = self._forecast(
-                rung, self.codec, pace, backlog, server_flops_per_s, "the least: it may not finish in time"
-            )
-            if forecast.step_s <= LONGEST_STEP_S:
+            full = forecast(rung, pace, why)
+            if full.step_s <= LONGEST_STEP_S and full.steps * full.step_s <= TIME_SHARE * left_s:
+                if rung.cut > 1 or self.codec != Codec.INT8:
+                    return full
+                if usual and full.step_s > SLOW_TIMES * forecast(rung, usual, why).step_s:
+                    why = "light, since it is slow"
+                    break
+                if self._bytes_an_example(backlog) > 1000 * self.light_above_kb:
+                    return forecast(rung, pace, "light, to spare its link", is_light=True)
+                return full
+            why = "the least: it may not finish in time" if rung is rungs[-1] else "the most that it can finish in time"
+        ladder = [least for least in self.ladder() if least.cut == 1 and least.batch <= rungs[-1].batch]
+        for rung, batches in [(ladder[0], SLOW_BATCHES), *((rung, 1) for rung in ladder)]:
+            least = forecast(rung, pace, why, is_light=self.codec in (Codec.INT8, Codec.INT4), batches=batches)
+            if least.step_s <= LONGEST_STEP_S:
                 break
-        if self.codec == Codec.INT8:
-            thinner = self._forecast(
-                rung, Codec.INT4, pace, backlog, server_flops_per_s, "four bits, for its slow link"
-            )
-            if thinner.step_s < 0.75 * forecast.step_s:
-                return thinner
-        return forecast
+        return least
 
     def fitted_to(self, backlog: pb.Backlog) -> "Planner":
         """A high token limit costs no memory on a device whose examples are short."""
@@ -119,28 +133,46 @@ class Planner:
         positions = max_positions(rung.batch, self.token_limit)
         return device_bytes(self.config, rung.cut, rung.rank, self.recipe.version_rank, positions)
 
+    def _bytes_an_example(self, backlog: pb.Backlog) -> float:
+        return step_bytes(self.config, self.codec, backlog.mean_positions, backlog.mean_answer / backlog.mean_positions)
+
     def _forecast(
-        self, rung: Rung, codec: Codec, pace: Pace, backlog: pb.Backlog, server_flops_per_s: float, why: str
+        self,
+        rung: Rung,
+        pace: Pace,
+        why: str,
+        backlog: pb.Backlog,
+        server_flops_per_s: float,
+        is_light: bool = False,
+        batches: int = 1,
     ) -> Forecast:
-        config, most_positions = self.config, max_positions(rung.batch, self.token_limit)
-        examples = min(rung.batch, most_positions / backlog.mean_positions)
-        positions, answer_share = examples * backlog.mean_positions, backlog.mean_answer / backlog.mean_positions
-        link_s = 2 * pace.round_trip_s + step_bytes(config, codec, positions, answer_share) / pace.bytes_per_s
-        device_s = positions * device_flops(config, rung.cut, rung.rank) / pace.flops_per_s
-        server_s = (
-            positions * server_flops(config, rung.cut, self.recipe.version_rank, answer_share) / server_flops_per_s
+        config, most_positions, rank = (
+            self.config,
+            max_positions(rung.batch, self.token_limit),
+            self.recipe.version_rank,
         )
-        plan = Plan(rung.cut, min(rung.rank, self.recipe.version_rank), rung.batch, most_positions, int(codec), why)
-        answer_bytes = step_bytes(config, codec, positions, answer_share) - step_bytes(config, codec, positions, 0.0)
+        codec, skips = (Codec.INT4, SKIPS) if is_light else (self.codec, 0)
+        plan = Plan(rung.cut, min(rung.rank, rank), batches * rung.batch, most_positions, int(codec), why, skips)
+        examples = min(plan.batch, most_positions / backlog.mean_positions)
+        positions, answer_share = examples * backlog.mean_positions, backlog.mean_answer / backlog.mean_positions
+        link_bytes = step_bytes(config, codec, positions, answer_share, skips)
+        link_s = 2 * pace.round_trip_s + link_bytes / pace.bytes_per_s
+        device_s = positions * device_flops(config, rung.cut, rung.rank, skips) / pace.flops_per_s
+        server_s = positions * server_flops(config, rung.cut, rank, answer_share) / server_flops_per_s
+        turnaround_s = (
+            pace.round_trip_s + (link_bytes - step_bytes(config, codec, positions, 0.0, skips)) / pace.bytes_per_s
+        )
         steps = (backlog.total - backlog.position) / examples
-        turnaround_s = pace.round_trip_s + answer_bytes / pace.bytes_per_s
         return Forecast(plan, device_s + link_s + server_s, server_s, steps, turnaround_s)
 
 
-def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share: float) -> float:
-    """Both ways together: two tensors of every position, and a prediction and a gradient for the scored ones."""
+def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share: float, skips: int = 0) -> float:
+    """Both ways together, on average: activations, a prediction and its gradient, and the gradient at the cut."""
     row = 1, config.width
-    return positions * ((2 + answer_share) * encoded_size(row, codec) + answer_share * prediction_size(row, codec))
+    size = encoded_size(row, codec)
+    full = 2 * size + answer_share * (size + prediction_size(row, codec))
+    skipped = size + answer_share * (size + prediction_size(row, codec, with_loss=False))
+    return positions * (full + skips * skipped) / (1 + skips)
 
 
 def smallest_plan_bytes(config: ModelConfig, recipe: Recipe, token_limit: int) -> int:

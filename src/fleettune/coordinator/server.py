@@ -32,7 +32,13 @@ async def run(context: Context, settings: Settings) -> None:
     ]
     async with context.following_ledger() as ledger:
         view, lobby = View(ledger, coordinators, split_servers, aggregators), Lobby()
-        planner = Planner(context.base.config, context.recipe, context.token_limit, Codec[settings.codec.upper()])
+        planner = Planner(
+            context.base.config,
+            context.recipe,
+            context.token_limit,
+            Codec[settings.codec.upper()],
+            settings.light_above_kb,
+        )
         desk = Desk(view, planner, settings, lobby)
         usher, lead = Usher(context, view, settings, lobby, desk), Lead(context.name, view, settings)
 

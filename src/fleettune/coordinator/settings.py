@@ -4,11 +4,15 @@ import datetime
 from dataclasses import dataclass
 from typing import Literal
 
+from fleettune.coordinator.planning import LIGHT_ABOVE_KB
+
 
 @dataclass(frozen=True)
 class Settings:
     codec: Literal["exact", "half", "int8", "int4"] = "int8"
     """How a step's tensors travel."""
+    light_above_kb: float = LIGHT_ABOVE_KB
+    """A device of one layer whose link would carry more for each example gets the light plan, as slow ones do."""
     load: float = 1.0
     """Seat legs until together they would ask this share of a server's time. More only lengthens the queue."""
     store_mb_s: float = 40.0

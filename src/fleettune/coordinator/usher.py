@@ -154,7 +154,6 @@ class Usher:
             seen=state.sequence,
             examples=self._view.census.examples.get(name, 0.0) if self._view.census.round == request.round else 0.0,
             rate=rate,
-            peers=max(1, floor.peers[name]),
             gave_up=bool(last and last_table and last_table.server.boot == last.seating.server_boot),
             is_slow=choice.is_slow,
         )
@@ -186,6 +185,7 @@ class Usher:
             batch=plan.batch,
             max_positions=plan.max_positions,
             codec=plan.codec,
+            skips=plan.skips,
             rate=seating.rate,
             max_examples=request.backlog.total - seating.position,
             seconds=max(0.0, leg.ends - self._ledger.now()),

@@ -1,5 +1,6 @@
 """One leg as the device runs it: open a slot, step until the time or the examples run out, and get a receipt."""
 
+import math
 import time
 from collections.abc import Iterable
 from statistics import fmean
@@ -12,13 +13,13 @@ from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.footprint import device_flops
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory, return_freed_memory
-from fleettune.model.prediction import EncodedPrediction, decode_prediction
+from fleettune.model.prediction import EncodedPrediction, decode_mean_row, decode_prediction
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused, TryAgain
-from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, update_codec
+from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, trains_own_layers, update_codec
 
 ATTEMPTS = 3
 MOST_LATE = 8
@@ -37,6 +38,7 @@ class Leg:
         self.ticket = pb.Ticket.FromString(sealed_ticket.body)
         self._codec = Codec(self.ticket.codec)
         self.losses: list[float] = []
+        """Of the steps in which it trained its own layers."""
         self.step_s: list[float] = []
         self.applied: list[pb.Stamp] = []
         """The stamp on each gradient that was applied."""
@@ -72,23 +74,25 @@ class Leg:
 
     def step(self, half: DeviceHalf, batch: Batch) -> None:
         started, cpu_s, stamp, layout = time.monotonic(), time.thread_time(), self._stamp, batch.layout
-        hidden = encode(half.forward(batch), self._codec)
+        trains = trains_own_layers(self.ticket, stamp.step)
+        hidden = encode(half.forward(batch, keep_graph=trains), self._codec)
         request = pb.ForwardRequest(
             stamp=stamp, lengths=layout.lengths, answers=layout.answers, shared=layout.shared, hidden=hidden
         )
         for attempts_left in reversed(range(MOST_LATE)):
             try:
-                loss, forward, backward, size = self._exchange(half, request, layout.answer_positions)
+                loss, forward, backward, size = self._exchange(half, request, layout.answer_positions, trains)
                 break
             except Refused as refusal:
                 if refusal.reason != Reason.LATE_GRADIENT or not attempts_left:
                     raise
                 self.late += 1
                 started = time.monotonic() - (time.thread_time() - cpu_s)  # its pace is that of the last attempt
-        half.backward(self._decode(backward.gradient, layout.positions, self._base.config.width))
+        if trains:
+            half.backward(self._decode(backward.gradient, layout.positions, self._base.config.width))
+            self.losses.append(loss)
 
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))  # a copy frees the tensor
-        self.losses.append(loss)
         self.step_s.append(time.monotonic() - started)
         self._computing_s += (computing_s := time.thread_time() - cpu_s)
         self._waiting_s.append(self.step_s[-1] - computing_s - forward.server_s - backward.server_s)
@@ -103,7 +107,7 @@ class Leg:
         if reply.hang_up:
             self._link.hang_up(calls.CLOSE.role)
         factors = pack(half.change(), update_codec(self._codec))
-        return pb.HandInRequest(receipt=reply.receipt, steps=len(self.losses), factors=factors, loss=fmean(self.losses))
+        return pb.HandInRequest(receipt=reply.receipt, steps=len(self.step_s), factors=factors, loss=fmean(self.losses))
 
     def pace(self) -> dict[str, float]:
         """The fields of a `Pace`, as this leg measured them.
@@ -113,7 +117,8 @@ class Leg:
         """
         link_s = max(sorted(self._waiting_s)[len(self._waiting_s) // 4], 1e-4)
         round_trip_s = min(max(self._round_trip_s, 0.0), 0.49 * link_s)
-        flops = self._positions * device_flops(self._base.config, self.ticket.cut, self.ticket.rank)
+        skips = len(self.step_s) / len(self.losses) - 1
+        flops = self._positions * device_flops(self._base.config, self.ticket.cut, self.ticket.rank, skips)
         return {
             "flops_per_s": flops / max(self._computing_s, 1e-6),
             "round_trip_s": round_trip_s,
@@ -121,7 +126,7 @@ class Leg:
         }
 
     def _exchange(
-        self, half: DeviceHalf, request: pb.ForwardRequest, answers: int
+        self, half: DeviceHalf, request: pb.ForwardRequest, answers: int, with_loss: bool
     ) -> tuple[float, pb.ForwardReply, pb.BackwardReply, int]:
         """A step's two trips. Returns the loss, both replies, and the bytes of the tensors."""
         forward = self._call(calls.FORWARD, request)
@@ -130,9 +135,11 @@ class Leg:
         check_stamp(forward.stamp, stamp)
         prediction = EncodedPrediction(forward.mean_row, forward.hidden, forward.log_sum_exp)
         with refusing_bad_tensors():
-            loss, gradient_AD = half.loss(
-                decode_prediction(prediction, (answers, self._base.config.width), self._codec)
-            )
+            shape = answers, self._base.config.width
+            if with_loss:
+                loss, gradient_AD = half.loss(decode_prediction(prediction, shape, self._codec))
+            else:
+                loss, gradient_AD = math.nan, half.gradient(decode_mean_row(prediction.mean_row, shape, self._codec))
         gradient = encode(gradient_AD, self._codec)
         backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=gradient))
         check_stamp(backward.stamp, stamp)
@@ -140,7 +147,7 @@ class Leg:
 
     @property
     def _stamp(self) -> pb.Stamp:
-        return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=len(self.losses))
+        return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=len(self.step_s))
 
     def _decode(self, data: bytes, *shape: int) -> Floats:
         with refusing_bad_tensors():

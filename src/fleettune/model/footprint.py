@@ -51,9 +51,14 @@ def version_bytes(config: ModelConfig, rank: int) -> int:
     return packed_size(config, range(config.layers), rank, VERSION_CODEC)
 
 
-def device_flops(config: ModelConfig, cut: int, rank: int) -> float:
-    """For each position, forward and backward. Attention's own products, a few percent, are left out."""
-    return cut * _flops(config, rank, PROJECTIONS) - _flops(config, 0, ("q", "k", "v")) / 2
+def device_flops(config: ModelConfig, cut: int, rank: int, skips: float = 0) -> float:
+    """For each position, where `skips` steps go only forward for each that goes backward too.
+
+    Attention's own products, a few percent, are left out.
+    """
+    forward = cut * _flops(config, 0, PROJECTIONS) / 2
+    both = cut * _flops(config, rank, PROJECTIONS) - _flops(config, 0, ("q", "k", "v")) / 2
+    return (both + skips * forward) / (1 + skips)
 
 
 def server_flops(config: ModelConfig, cut: int, rank: int, answer_share: float) -> float:

@@ -30,21 +30,21 @@ class DeviceHalf:
         self._stack = Stack(Start(base, version, rank), range(cut), kernels.for_model(base.config, exact, sparing=True))
         self._optimizer = Optimizer(self._stack.parameters, self._stack.widths, rate)
 
-    def forward(self, batch: Batch) -> Floats:
+    def forward(self, batch: Batch, keep_graph: bool = True) -> Floats:
         self._batch = batch
-        hidden_TD, self._graphs = self._stack.forward(self._base.embed(batch.inputs_T), batch.layout)
+        hidden_TD, self._graphs = self._stack.forward(self._base.embed(batch.inputs_T), batch.layout, keep_graph)
         return hidden_TD
 
     def loss(self, prediction: Prediction) -> tuple[float, Floats]:
-        """The mean cross-entropy over the batch's scored positions, and a gradient at the head's input.
-
-        That is of their sum over the number of all answer positions, the only count that a split server knows.
-        """
+        """The mean cross-entropy over the batch's scored positions, and its `gradient`."""
         label_rows_AD = self._base.head.rows(self._batch.labels_A)
         losses_A = prediction.log_sum_exp_A - np.vecdot(prediction.hidden_AD, label_rows_AD)
-        scored_A = self._batch.scored_A
-        weights_A1 = scored_A[:, None] / np.float32(len(scored_A))
-        return float(losses_A[scored_A].mean()), (prediction.mean_row_AD - label_rows_AD) * weights_A1
+        return float(losses_A[self._batch.scored_A].mean()), self.gradient(prediction.mean_row_AD)
+
+    def gradient(self, mean_row_AD: Floats) -> Floats:
+        """At the head's input, of the summed loss over the number of answer positions, which a server knows."""
+        weights_A1 = self._batch.scored_A[:, None] / np.float32(len(mean_row_AD))
+        return (mean_row_AD - self._base.head.rows(self._batch.labels_A)) * weights_A1
 
     def backward(self, gradient_TD: Floats) -> None:
         """Takes one optimizer step."""

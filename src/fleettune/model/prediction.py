@@ -29,26 +29,41 @@ class EncodedPrediction(NamedTuple):
     log_sum_exp: bytes
 
 
-def encode_prediction(prediction: Prediction, codec: Codec) -> EncodedPrediction:
-    if codec not in _BLOCK_CODECS:
-        return EncodedPrediction(*(encode(array, codec) for array in prediction))
+def encode_prediction(prediction: Prediction, codec: Codec, with_loss: bool = True) -> EncodedPrediction:
     mean_row_AD, hidden_AD, log_sum_exp_A = prediction
-    coarse, coarse_AD = encode_and_round(mean_row_AD, Codec.INT8)
+    mean_row = _encode_mean_row(mean_row_AD, codec)
+    if not with_loss:
+        return EncodedPrediction(mean_row, b"", b"")
+    if codec not in _BLOCK_CODECS:
+        return EncodedPrediction(mean_row, encode(hidden_AD, codec), encode(log_sum_exp_A, codec))
     hidden, rounded_AD = encode_and_round(hidden_AD, Codec.INT4)
     # Moving the log-sum-exp as rounding moved the mean logit leaves the loss an error in proportion to its gradient.
     log_sum_exp_A = log_sum_exp_A + np.vecdot(rounded_AD - hidden_AD, mean_row_AD)
-    return EncodedPrediction(coarse + encode(mean_row_AD - coarse_AD, Codec.INT4), hidden, encode(log_sum_exp_A, codec))
+    return EncodedPrediction(mean_row, hidden, encode(log_sum_exp_A, codec))
 
 
 def decode_prediction(data: EncodedPrediction, shape: tuple[int, int], codec: Codec) -> Prediction:
-    log_sum_exp_A = decode(data.log_sum_exp, shape[:1], codec)
+    hidden_AD = decode(data.hidden, shape, Codec.INT4 if codec in _BLOCK_CODECS else codec)
+    return Prediction(
+        decode_mean_row(data.mean_row, shape, codec), hidden_AD, decode(data.log_sum_exp, shape[:1], codec)
+    )
+
+
+def decode_mean_row(data: bytes, shape: tuple[int, int], codec: Codec) -> Floats:
     if codec not in _BLOCK_CODECS:
-        return Prediction(decode(data.mean_row, shape, codec), decode(data.hidden, shape, codec), log_sum_exp_A)
+        return decode(data, shape, codec)
     split = encoded_size(shape, Codec.INT8)
-    mean_row_AD = decode(data.mean_row[:split], shape, Codec.INT8) + decode(data.mean_row[split:], shape, Codec.INT4)
-    return Prediction(mean_row_AD, decode(data.hidden, shape, Codec.INT4), log_sum_exp_A)
+    return decode(data[:split], shape, Codec.INT8) + decode(data[split:], shape, Codec.INT4)
 
 
-def prediction_size(shape: tuple[int, int], codec: Codec) -> int:
-    parts = (Codec.INT8, Codec.INT4, Codec.INT4) if codec in _BLOCK_CODECS else (codec, codec)
-    return sum(encoded_size(shape, part) for part in parts) + encoded_size(shape[:1], codec)
+def prediction_size(shape: tuple[int, int], codec: Codec, with_loss: bool = True) -> int:
+    *mean_row, hidden = (Codec.INT8, Codec.INT4, Codec.INT4) if codec in _BLOCK_CODECS else (codec, codec)
+    for_loss = encoded_size(shape, hidden) + encoded_size(shape[:1], codec)
+    return sum(encoded_size(shape, part) for part in mean_row) + with_loss * for_loss
+
+
+def _encode_mean_row(mean_row_AD: Floats, codec: Codec) -> bytes:
+    if codec not in _BLOCK_CODECS:
+        return encode(mean_row_AD, codec)
+    coarse, coarse_AD = encode_and_round(mean_row_AD, Codec.INT8)
+    return coarse + encode(mean_row_AD - coarse_AD, Codec.INT4)

@@ -13,7 +13,7 @@ FIRST_SHARE = 0.25
 SETTLED_AFTER_NIGHTS = 9
 """The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
 MOST_DEVICE_RANK = 16
-DEVICE_STRIDE = 1.5
+DEVICE_STRIDE = 2.0
 """While its legs each hand in once, a cluster's device layers move by this many times their mean change."""
 
 
@@ -48,6 +48,6 @@ def outer_momentum(replicas: float) -> float:
     return 1 - max(replicas, 1.0) ** -0.35
 
 
-def leg_weight(peers: int, replicas: float) -> float:
+def leg_weight(peers: float, replicas: float) -> float:
     """Of one device's update, among this many legs at once. Momentum will carry it the rest of the way."""
     return DEVICE_STRIDE / (peers + DEVICE_STRIDE - 1) * (1 - outer_momentum(replicas))

@@ -141,7 +141,7 @@ class Replica:
         def work() -> EncodedPrediction:
             hidden_TD = decode(hidden, (layout.positions, self._half.width), codec)
             prediction, this.activations = self._half.forward(hidden_TD, layout, slot.ticket.cut, keep_graph)
-            return encode_prediction(prediction, codec)
+            return encode_prediction(prediction, codec, with_loss=slot.trains_own_layers)
 
         if await self._answer(this, work):
             this.step, this.deadline = self.step, time.monotonic() + patience_s
@@ -150,8 +150,12 @@ class Replica:
     async def _backward(self, this: Pass, gradient_AD: Floats) -> None:
         activations, this.activations = this.activations, None
         assert activations is not None
-        codec = Codec(this.slot.ticket.codec)
-        if await self._answer(this, lambda: encode(self._half.backward(activations, gradient_AD), codec)):
+
+        def work() -> bytes:
+            gradient_TD = self._half.backward(activations, gradient_AD)
+            return encode(gradient_TD, Codec(this.slot.ticket.codec)) if this.slot.trains_own_layers else b""
+
+        if await self._answer(this, work):
             self._summed.append(this)
         this.slot.pass_bytes = 0
 

@@ -12,7 +12,7 @@ from google.protobuf.message import Message
 from fleettune.model.batch import Layout
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
-from fleettune.wire.tensors import check_stamp
+from fleettune.wire.tensors import check_stamp, trains_own_layers
 
 T = TypeVar("T")
 
@@ -43,6 +43,11 @@ class Slot:
     @property
     def stamp(self) -> pb.Stamp:
         return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=self.receipt.steps)
+
+    @property
+    def trains_own_layers(self) -> bool:
+        """In the step that is due. If not, the device needs neither the loss nor the gradient at the cut."""
+        return trains_own_layers(self.ticket, self.receipt.steps)
 
     async def once(self, request: Message, accept: Callable[[], Coroutine[Any, Any, T]]) -> T:
         """Answers a request, and a repeat of it with the same reply and no more work.

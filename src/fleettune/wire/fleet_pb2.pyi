@@ -930,6 +930,7 @@ class Ticket(_message.Message):
     MAX_POSITIONS_FIELD_NUMBER: _builtins.int
     CODEC_FIELD_NUMBER: _builtins.int
     RATE_FIELD_NUMBER: _builtins.int
+    SKIPS_FIELD_NUMBER: _builtins.int
     MAX_EXAMPLES_FIELD_NUMBER: _builtins.int
     SECONDS_FIELD_NUMBER: _builtins.int
     PATIENCE_S_FIELD_NUMBER: _builtins.int
@@ -957,6 +958,8 @@ class Ticket(_message.Message):
     """in one step"""
     codec: _builtins.int
     rate: _builtins.float
+    skips: _builtins.int
+    """steps in which the device's own layers are not trained, after each in which they are"""
     max_examples: _builtins.int
     seconds: _builtins.float
     """until the leg should end"""
@@ -989,6 +992,7 @@ class Ticket(_message.Message):
         max_positions: _builtins.int = ...,
         codec: _builtins.int = ...,
         rate: _builtins.float = ...,
+        skips: _builtins.int = ...,
         max_examples: _builtins.int = ...,
         seconds: _builtins.float = ...,
         patience_s: _builtins.float = ...,
@@ -1001,7 +1005,7 @@ class Ticket(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "cycle_ends", b"cycle_ends", "cycle_s", b"cycle_s", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "lineage", b"lineage", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "round", b"round", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "turnaround_s", b"turnaround_s", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "cycle_ends", b"cycle_ends", "cycle_s", b"cycle_s", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "lineage", b"lineage", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "round", b"round", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "turnaround_s", b"turnaround_s", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1136,6 +1140,7 @@ class ForwardReply(_message.Message):
     SERVER_S_FIELD_NUMBER: _builtins.int
     mean_row: _builtins.bytes
     hidden: _builtins.bytes
+    """with the next, only for the loss: left out of a step that the device's own layers skip"""
     log_sum_exp: _builtins.bytes
     server_s: _builtins.float
     """so that the device can tell its link's time from the server's"""
@@ -1189,6 +1194,7 @@ class BackwardReply(_message.Message):
     GRADIENT_FIELD_NUMBER: _builtins.int
     SERVER_S_FIELD_NUMBER: _builtins.int
     gradient: _builtins.bytes
+    """left out of a step that the device's own layers skip"""
     server_s: _builtins.float
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...

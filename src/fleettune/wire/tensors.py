@@ -27,6 +27,10 @@ def max_positions(batch: int, token_limit: int) -> int:
     return max(token_limit, batch * min(token_limit, DEFAULT_LIMIT) // 2)
 
 
+def trains_own_layers(ticket: pb.Ticket, step: int) -> bool:
+    return step % (1 + ticket.skips) == 0
+
+
 def update_codec(step_codec: int) -> Codec:
     """Four bits are enough for one step's tensors, whose errors average out, but not for a whole leg's change."""
     return Codec.EXACT if step_codec == Codec.EXACT else Codec.INT8

@@ -119,6 +119,8 @@ class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     max_positions: int
     codec: int
     why: str
+    skips: int = 0
+    """Steps in which the device's own layers are not trained, after each in which they are."""
 
 
 class Seating(Record, frozen=True):
@@ -145,8 +147,6 @@ class Seating(Record, frozen=True):
     examples: float = 0.0
     """The cluster's, in this round, trained or not."""
     rate: float = 0.0
-    peers: int = 1
-    """The cluster's legs at this moment, this one included."""
     gave_up: bool = False
     """The device has left its last leg unfinished, although that leg's server is still running."""
     is_slow: bool = False
