@@ -44,7 +44,6 @@ async def test_an_owner_ends_with_its_term_even_if_nothing_cancels_it(monkeypatc
     script.write(r.Takeover("c1", "first", 1))
     monkeypatch.setattr(Owner, "_load", AsyncMock())
     monkeypatch.setattr(Owner, "_sum_pending", AsyncMock())
-    monkeypatch.setattr(Owner, "_rate", Mock())
     ledger = Mock(state=script.state, now=lambda: 0.0, changed=AsyncMock())
     owner = asyncio.create_task(Owner(Mock(), ledger, Mock(), Mock(), "c1", 1).run())
     await asyncio.sleep(0.05)

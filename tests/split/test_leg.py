@@ -17,6 +17,7 @@ from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, encode
 from fleettune.model.footprint import graph_bytes, pass_bytes, replica_bytes, slot_bytes, version_bytes
 from fleettune.model.halves import DeviceHalf
+from fleettune.model.recipe import Recipe
 from fleettune.split import lanes, versions
 from fleettune.store.context import Context
 from fleettune.store.heads import Head, announce_head
@@ -49,7 +50,8 @@ class Bench:
             "leg": next(_legs), "device": device, "cluster": f"c{next(_legs)}", "version": 7, "weights": self.weights,
             "version_rank": self.servers.recipe.version_rank, "server": split.name, "server_address": split.address,
             "server_boot": split.boot, "cut": 1, "rank": 4, "batch": 4, "max_positions": 192, "codec": Codec.EXACT,
-            "rate": RATE, "round": 1, "cycle_s": 1, "max_examples": 100, "seconds": 600, "patience_s": 600,
+            "rate": RATE, "schedule": pb.Schedule(peak_rate=RATE, progress=0.25),
+            "round": 1, "cycle_s": 1, "max_examples": 100, "seconds": 600, "patience_s": 600,
             "expires_at": self.servers.ledger.now() + 600,
         }  # fmt: skip
         return pb.Ticket(**fields | changes)
@@ -200,22 +202,29 @@ async def test_a_late_gradient_is_refused_and_its_device_goes_on_in_a_slower_lan
 
 
 async def test_a_replica_adopts_a_new_version_but_only_between_steps(bench: Bench):
-    servers, leg = bench.servers, bench.leg("h", rate=0)
+    servers, leg = bench.servers, bench.leg("h", schedule=pb.Schedule())
     await asyncio.to_thread(leg.open)
     before = await bench.call("h", calls.FORWARD, forward(leg))
     newer = {key: (a_RI, -b_RO) for key, (a_RI, b_RO) in bench.version.items()}
     version = Version(8, 1, await servers.store.blobs.put("test.1", pack(newer, VERSION_CODEC)), 32)
-    await announce_head(servers.store, Head(leg.ticket.cluster, version, 1e18, 0.0, 0.0))
+    await announce_head(servers.store, Head(leg.ticket.cluster, version, 1e18, 0.0, 0.0, 0.0, 0.0))
     await asyncio.sleep(1)
     first = await bench.call("h", calls.BACKWARD, backward(before))
 
-    await asyncio.to_thread((unmoved := bench.leg("i", rate=0)).open)
+    await asyncio.to_thread((unmoved := bench.leg("i", schedule=pb.Schedule())).open)
     assert first.gradient == (await bench.step("i", forward(unmoved))).gradient
     async with asyncio.timeout(60):
         for step in itertools.count(1):
             if (await bench.step("h", forward(leg, step, lengths=(5,)))).gradient != first.gradient:
                 break
             await asyncio.sleep(0.5)
+
+
+async def test_a_replica_cools_down_by_its_own_count_of_examples_and_tells_its_devices(bench: Bench):
+    leg = bench.leg("k", schedule=pb.Schedule(peak_rate=1e-3, progress=0.4, progress_per_example=0.2))
+    await asyncio.to_thread(leg.open)
+    rates = [(await bench.step("k", forward(leg, step))).rate for step in range(4)]
+    assert rates == pytest.approx([1e-3 * Recipe().share_of_peak(progress) for progress in (0.6, 0.8, 1, 1)], rel=1e-3)
 
 
 async def test_a_gradient_that_no_label_could_give_ends_the_leg(bench: Bench):

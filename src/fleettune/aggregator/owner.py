@@ -41,7 +41,6 @@ class Cycle:
     round: int
     crowd: Crowd
     progress: float
-    rate: float
     summed: dict[int, Saved] = field(default_factory=dict)
     weights: dict[int, float] = field(default_factory=dict)
     summed_until: float = 0.0
@@ -78,7 +77,7 @@ class Owner:
             sequence = ledger.state.sequence
             if cycle.round != ledger.state.round.number and not cycle.summed:
                 cycle = self._begin(cycle.parent, None)
-            await self._announce(holds_until)
+            await self._announce(holds_until, cycle)
             await self._sum_pending(merge, cycle)
             if why := self._judge(cycle):
                 if not await self._publish(merge, cycle, why):
@@ -95,7 +94,7 @@ class Owner:
         if last and last.round == state.round.number:
             progress = max(progress, last.progress)
             crowd = last.crowd.faded(progress - last.progress)
-        return Cycle(parent, state.round.number, crowd, progress, self._rate())
+        return Cycle(parent, state.round.number, crowd, progress)
 
     def _judge(self, cycle: Cycle) -> str | None:
         """It reads every leg, so it gets a twentieth of the time at most."""
@@ -105,15 +104,16 @@ class Owner:
         self._judge_again_at = now + 20 * (self._ledger.now() - now)
         return why
 
-    def _rate(self) -> float:
-        progress = self._ledger.state.progress(self._name, self._ledger.now())
-        return self._context.recipe.rate(progress, self._cluster.earlier_nights + 1, self._context.base.config.width)
-
-    async def _announce(self, holds_until: float) -> None:
-        if (now := self._ledger.now()) >= self._announce_again_at and self._ledger.state.legs:
-            self._announce_again_at, cluster = now + ANNOUNCE_EVERY_S, self._cluster
-            head = Head(self._name, cluster.head, holds_until, cluster.cycle_ends, self._rate())
-            await announce_head(self._context.store, head)
+    async def _announce(self, holds_until: float, cycle: Cycle) -> None:
+        state, cluster = self._ledger.state, self._cluster
+        if (now := self._ledger.now()) >= self._announce_again_at and state.legs:
+            self._announce_again_at = now + ANNOUNCE_EVERY_S
+            peak_rate = self._context.recipe.peak(cluster.earlier_nights + 1, self._context.base.config.width)
+            replicas = cycle.crowd.at_least(Crowd.at_work(state, self._name)).replicas
+            schedule = peak_rate, state.progress(self._name, now), replicas / (cluster.examples or math.inf)
+            await announce_head(
+                self._context.store, Head(self._name, cluster.head, holds_until, cluster.cycle_ends, *schedule)
+            )
 
     async def _load(self, head: Version) -> Merge:
         config = self._context.base.config
@@ -172,14 +172,13 @@ class Owner:
 
 
 def _weight(saved: Saved, change: Adapter, version: Adapter, cycle: Cycle) -> float:
-    """Replicas are averaged. A leg that began at a higher rate than the present one counts for that much less."""
+    """Replicas are averaged, and so are the legs that run at once."""
     if isinstance(saved, SavedReplica):
         return 1 / cycle.crowd.replicas
     seating = saved.leg.seating
-    cooled = cycle.rate / max(seating.rate, cycle.rate)
     own_steps = math.ceil(saved.update.work.steps / (1 + seating.plan.skips))
     clipped = clipping(change, version, seating.rate, own_steps)
-    return leg_weight(cycle.crowd.legs, cycle.crowd.replicas) * cooled * clipped
+    return leg_weight(cycle.crowd.legs, cycle.crowd.replicas) * clipped
 
 
 def _arithmetic(merged: Merged) -> records.Arithmetic:

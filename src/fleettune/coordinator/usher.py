@@ -1,6 +1,7 @@
 """Takes callers from the lobby to their seats: proposes each seating to the ledger, and signs the ticket."""
 
 import asyncio
+import math
 import time
 from contextlib import suppress
 from itertools import islice
@@ -16,6 +17,7 @@ from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.view import ANY_KIND, View
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
+from fleettune.model.recipe import WARM_FROM
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import Republish, Seating
@@ -82,7 +84,7 @@ class Usher:
             for caller in self._lobby.empty():
                 caller.answer(pb.CheckInReply(finished="the round has closed"))
 
-    def _choose(self) -> list[tuple[Caller, Choice, Seating]]:
+    def _choose(self) -> list[tuple[Caller, Choice, Seating, pb.Schedule]]:
         view, state, now = self._view, self._ledger.state, self._ledger.now()
         floor = Floor.of(state, view.split_servers.serving(), self._lobby.callers, now)
         self._desk.peak_legs = max(self._desk.peak_legs, floor.legs)
@@ -100,25 +102,32 @@ class Usher:
         remaining = {name: view.census.remaining(state, name) for name in state.centres}
         choices = list(islice(pacing.choose(floor, demands, remaining, self._settings.load), AT_ONCE))
         traffic = self._traffic(floor)
-        rates = {name: self._rate(name) for name in {choice.candidate.cluster for choice in choices}}
+        schedules = {name: self._schedule(name, floor) for name in {choice.candidate.cluster for choice in choices}}
         proposals = []
         for choice in choices:
             caller, name = self._lobby.callers[choice.candidate.device], choice.candidate.cluster
             self._lobby.leave(caller)
             cycle_s = cycles.cycle_s(usual[name].shared_step_s, usual[name].server_s, traffic, state.round.window_s)
-            proposals.append(
-                (caller, choice, self._seating(caller.request, choice, floor, traffic, cycle_s, rates[name]))
-            )
+            rate = schedules[name].peak_rate * self._recipe.share_of_peak(max(schedules[name].progress, WARM_FROM))
+            seating = self._seating(caller.request, choice, floor, traffic, cycle_s, rate)
+            proposals.append((caller, choice, seating, schedules[name]))
         return proposals
 
     def _usual(self, device: str) -> Forecast:
         """For this device's examples at the fleet's usual pace, so that no one device can stretch a cycle."""
         return self._desk.usual_forecast(self._lobby.callers[device].request, ANY_KIND)
 
-    def _rate(self, name: str) -> float:
-        state = self._ledger.state
-        progress = state.progress(name, self._ledger.now())
-        return self._recipe.rate(progress, state.clusters[name].earlier_nights + 1, self._context.base.config.width)
+    def _examples(self, name: str) -> float:
+        census = self._view.census
+        return census.examples.get(name, 0.0) if census.round == self._ledger.state.round.number else 0.0
+
+    def _schedule(self, name: str, floor: Floor) -> pb.Schedule:
+        state, servers = self._ledger.state, sum(name in table.clusters for table in floor.tables.values())
+        return pb.Schedule(
+            peak_rate=self._recipe.peak(state.clusters[name].earlier_nights + 1, self._context.base.config.width),
+            progress=state.progress(name, self._ledger.now()),
+            progress_per_example=servers / (self._examples(name) or math.inf),
+        )
 
     def _traffic(self, floor: Floor) -> Traffic:
         config, rank = self._context.base.config, self._recipe.version_rank
@@ -152,22 +161,24 @@ class Usher:
             patience_s=_patience_s(request, choice.step_s),
             coordinator=self._context.name,
             seen=state.sequence,
-            examples=self._view.census.examples.get(name, 0.0) if self._view.census.round == request.round else 0.0,
+            examples=self._examples(name),
             rate=rate,
             gave_up=bool(last and last_table and last_table.server.boot == last.seating.server_boot),
             is_slow=choice.is_slow,
         )
 
-    async def _seat(self, caller: Caller, choice: Choice, seating: Seating) -> None:
+    async def _seat(self, caller: Caller, choice: Choice, seating: Seating, schedule: pb.Schedule) -> None:
         verdict: Verdict = None
         with suppress(StoreUnavailable):
             verdict = await self._ledger.propose(seating)
             if verdict == BEHIND:
                 head = self._ledger.state.clusters[seating.cluster].head
                 await self._ledger.propose(Republish(seating.cluster, head.number))
-        caller.answer(self._ticket(verdict, caller.request, choice) if isinstance(verdict, Leg) else ASK_AGAIN)
+        caller.answer(
+            self._ticket(verdict, caller.request, choice, schedule) if isinstance(verdict, Leg) else ASK_AGAIN
+        )
 
-    def _ticket(self, leg: Leg, request: pb.CheckInRequest, choice: Choice) -> pb.CheckInReply:
+    def _ticket(self, leg: Leg, request: pb.CheckInRequest, choice: Choice, schedule: pb.Schedule) -> pb.CheckInReply:
         seating, plan, recipe = leg.seating, leg.seating.plan, self._recipe
         cluster = self._ledger.state.clusters[seating.cluster]
         ticket = pb.Ticket(
@@ -193,6 +204,7 @@ class Usher:
             expires_at=leg.ends + seating.patience_s,
             round=seating.round,
             lineage=leg.version.lineage,
+            schedule=schedule,
             cycle_ends=cluster.cycle_ends,
             cycle_s=cluster.cycle_s,
             turnaround_s=choice.forecast.turnaround_s if request.pace.flops_per_s else 0.0,

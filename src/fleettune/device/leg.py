@@ -89,7 +89,7 @@ class Leg:
                 self.late += 1
                 started = time.monotonic() - (time.thread_time() - cpu_s)  # its pace is that of the last attempt
         if trains:
-            half.backward(self._decode(backward.gradient, layout.positions, self._base.config.width))
+            half.backward(self._decode(backward.gradient, layout.positions, self._base.config.width), backward.rate)
             self.losses.append(loss)
 
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))  # a copy frees the tensor

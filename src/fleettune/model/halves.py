@@ -3,6 +3,8 @@
 A half that need not be `exact` multiplies in int8, if its processor gains by that. Each half decides for itself.
 """
 
+import math
+
 import numpy as np
 
 from fleettune.model import kernels
@@ -46,9 +48,9 @@ class DeviceHalf:
         weights_A1 = self._batch.scored_A[:, None] / np.float32(len(mean_row_AD))
         return (mean_row_AD - self._base.head.rows(self._batch.labels_A)) * weights_A1
 
-    def backward(self, gradient_TD: Floats) -> None:
+    def backward(self, gradient_TD: Floats, most_rate: float = math.inf) -> None:
         """Takes one optimizer step."""
-        self._optimizer.step(self._stack.backward(self._graphs, gradient_TD)[1])
+        self._optimizer.step(self._stack.backward(self._graphs, gradient_TD)[1], most_rate)
 
     def change(self) -> Adapter:
         return self._stack.change()

@@ -4,6 +4,7 @@ Adam keeps such a size for every value. A leg is too short to measure those, so 
 gradient's signs, and waste what the examples said.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -34,9 +35,9 @@ class Optimizer:
         self._squares = np.zeros(len(parameters) // sum(widths) * len(widths) + sum(widths), np.float32)
         self._steps = 0
 
-    def step(self, gradient: Floats) -> None:
+    def step(self, gradient: Floats, most_rate: float = math.inf) -> None:
         """Moves the parameters in place."""
         self._steps += 1
         kernels.fastest.step_factors(
-            self._parameters, gradient, self._squares, self._widths, pace(self._steps, self._rate)
+            self._parameters, gradient, self._squares, self._widths, pace(self._steps, min(self._rate, most_rate))
         )

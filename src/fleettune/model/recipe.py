@@ -13,7 +13,7 @@ FIRST_SHARE = 0.25
 SETTLED_AFTER_NIGHTS = 9
 """The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
 MOST_DEVICE_RANK = 16
-DEVICE_STRIDE = 2.0
+DEVICE_STRIDE = 1.5
 """While its legs each hand in once, a cluster's device layers move by this many times their mean change."""
 
 
@@ -31,11 +31,15 @@ class Recipe:
 
     def rate(self, progress: float, night: int, width: int = TUNED_WIDTH) -> float:
         """The learning rate, `progress` of the way through a cluster's examples on its `night`th night."""
+        return self.peak(night, width) * self.share_of_peak(progress)
+
+    def peak(self, night: int, width: int) -> float:
+        return self.peak_rate * min(1.0, TUNED_WIDTH / width) / min(max(night, 1), SETTLED_AFTER_NIGHTS) ** 0.5
+
+    def share_of_peak(self, progress: float) -> float:
         warming = FIRST_SHARE + (1 - FIRST_SHARE) * progress / WARM_FROM
         cooling = self.final_share + (1 - self.final_share) * max(1 - progress, 0.0) / (1 - DECAYS_FROM)
-        settled = min(max(night, 1), SETTLED_AFTER_NIGHTS)
-        peak = self.peak_rate * min(1.0, TUNED_WIDTH / width)
-        return peak * min(warming, 1.0, cooling) / settled**0.5
+        return min(warming, 1.0, cooling)
 
 
 def step_length(rate: float, examples: int) -> float:

@@ -51,18 +51,30 @@ class ReplicaGroup:
         self._is_running = asyncio.Event()
         self._heads: asyncio.Queue[Head] = asyncio.Queue()
         self._founding = asyncio.Lock()
-        self._rate, self._cycle_s, self._cycle_ends = ticket.rate, ticket.cycle_s, ticket.cycle_ends
+        self._cycle_s, self._cycle_ends = ticket.cycle_s, ticket.cycle_ends
+        self._schedule: Head | pb.Schedule = ticket.schedule
+        self._examples_since = 0
         self._stored_for, self._stored_at = 0.0, writer.now()
 
     def join(self, ticket: pb.Ticket) -> None:
         self._cycle_s = ticket.cycle_s
         if ticket.cycle_ends >= self._cycle_ends:
-            self._rate, self._cycle_ends = ticket.rate, ticket.cycle_ends
+            self._follow(ticket.schedule, ticket.cycle_ends)
 
     def hear(self, head: Head) -> None:
         if (head.cluster, head.version.lineage) == (self._ticket.cluster, self._ticket.lineage):
-            self._rate, self._cycle_ends = head.rate, max(self._cycle_ends, head.cycle_ends)
+            self._follow(head, head.cycle_ends)
             self._heads.put_nowait(head)
+
+    def count(self, examples: int) -> None:
+        self._examples_since += examples
+
+    @property
+    def rate(self) -> float:
+        """It counts on from the progress that it last heard, since a small night has few versions to bring news."""
+        schedule = self._schedule
+        progress = schedule.progress + self._examples_since * schedule.progress_per_example
+        return schedule.peak_rate * self._context.recipe.share_of_peak(progress)
 
     async def replica_for(self, slot: Slot) -> tuple[Replica, float]:
         """And how long its step waits for the gradient. Short of memory, legs of different paces share a lane."""
@@ -89,10 +101,14 @@ class ReplicaGroup:
             end()
             following.cancel()
 
+    def _follow(self, schedule: Head | pb.Schedule, cycle_ends: float) -> None:
+        self._schedule, self._cycle_ends = schedule, max(self._cycle_ends, cycle_ends)
+        self._examples_since = sum(replica.unstored_examples for replica in self._lanes.values())
+
     async def _found(self, lane: int) -> None:
         self._pool.replicas[self._key] = len(self._lanes) + 1
         half = await self._worker.compute(self._latest_half)
-        self._lanes[lane] = Replica(half, self._worker, self._pool, lambda: self._rate, shortest_step_s(lane))
+        self._lanes[lane] = Replica(half, self._worker, self._pool, lambda: self.rate, shortest_step_s(lane))
         self._stepping[lane] = self._tasks.create_task(self._lanes[lane].run())
 
     def _drop_idle_lanes(self) -> None:
@@ -111,7 +127,7 @@ class ReplicaGroup:
         has_ended = self._stored_for < self._cycle_ends <= now
         if not (has_ended or is_last_call or now > self._stored_at + 2 * self._cycle_s):
             return
-        examples = {lane: sum(leg.examples for leg in each.unstored.values()) for lane, each in self._lanes.items()}
+        examples = {lane: each.unstored_examples for lane, each in self._lanes.items()}
         awaited = [lane for lane, each in self._lanes.items() if any(slot.is_closing for slot in each.unstored)]
         for lane in lanes_to_store(examples, awaited):
             self._stored_for, self._stored_at = self._cycle_ends if has_ended else self._stored_for, now

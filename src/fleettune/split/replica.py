@@ -96,6 +96,10 @@ class Replica:
             return Change(await self._worker.compute(self._half.take_change), legs)
 
     @property
+    def unstored_examples(self) -> int:
+        return sum(leg.examples for leg in self.unstored.values())
+
+    @property
     def is_idle(self) -> bool:
         return not (self._in_hand or self._waiting or self._awaited or self._returned or self._summed or self.unstored)
 

@@ -249,11 +249,15 @@ class SplitServer:
             raise Refused(Reason.IMPOSSIBLE_GRADIENT, "no label gives a gradient so large")
         if (replica := self._replicas.get(slot)) is None:
             raise Refused(Reason.NO_SEAT, "this leg has ended")
+        group = self._groups[group_of(ticket)]
         gradient = await replica.backward(slot, request.stamp.replica_step, gradient_AD)
         slot.count_step(layout)
+        group.count(len(layout.lengths))
         rank = self._context.recipe.version_rank
         self._flops += layout.positions * server_flops(self._config, ticket.cut, rank, answers / layout.positions)
-        return pb.BackwardReply(stamp=request.stamp, gradient=gradient, server_s=time.monotonic() - started)
+        return pb.BackwardReply(
+            stamp=request.stamp, gradient=gradient, server_s=time.monotonic() - started, rate=group.rate
+        )
 
     async def _close(self, slot: Slot) -> pb.CloseReply:
         started = time.monotonic()

@@ -17,8 +17,10 @@ class Head(msgspec.Struct, frozen=True):
     holds_until: float
     """It has every update that was saved before this time on the ledger's clock."""
     cycle_ends: float
-    rate: float
-    """For the replicas' steps."""
+    peak_rate: float
+    progress: float
+    progress_per_example: float
+    """That one split server trains."""
 
 
 _decode = msgspec.msgpack.Decoder(Head).decode

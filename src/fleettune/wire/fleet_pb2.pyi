@@ -937,6 +937,7 @@ class Ticket(_message.Message):
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
     ROUND_FIELD_NUMBER: _builtins.int
     LINEAGE_FIELD_NUMBER: _builtins.int
+    SCHEDULE_FIELD_NUMBER: _builtins.int
     CYCLE_ENDS_FIELD_NUMBER: _builtins.int
     CYCLE_S_FIELD_NUMBER: _builtins.int
     TURNAROUND_S_FIELD_NUMBER: _builtins.int
@@ -958,6 +959,7 @@ class Ticket(_message.Message):
     """in one step"""
     codec: _builtins.int
     rate: _builtins.float
+    """the highest at which the device may step its own layers"""
     skips: _builtins.int
     """steps in which the device's own layers are not trained, after each in which they are"""
     max_examples: _builtins.int
@@ -974,6 +976,8 @@ class Ticket(_message.Message):
     cycle_s: _builtins.float
     turnaround_s: _builtins.float
     """expected between a step's two trips; 0 if not known yet"""
+    @_builtins.property
+    def schedule(self) -> Global___Schedule: ...
     def __init__(
         self,
         *,
@@ -999,17 +1003,46 @@ class Ticket(_message.Message):
         expires_at: _builtins.float = ...,
         round: _builtins.int = ...,
         lineage: _builtins.int = ...,
+        schedule: Global___Schedule | None = ...,
         cycle_ends: _builtins.float = ...,
         cycle_s: _builtins.float = ...,
         turnaround_s: _builtins.float = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["schedule", b"schedule"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "cycle_ends", b"cycle_ends", "cycle_s", b"cycle_s", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "lineage", b"lineage", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "round", b"round", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "turnaround_s", b"turnaround_s", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "cycle_ends", b"cycle_ends", "cycle_s", b"cycle_s", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "lineage", b"lineage", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "round", b"round", "schedule", b"schedule", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "turnaround_s", b"turnaround_s", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Ticket: _TypeAlias = Ticket  # noqa: Y015
+
+@_typing.final
+class Schedule(_message.Message):
+    """Where a cluster is on tonight's curve of learning rates."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    PEAK_RATE_FIELD_NUMBER: _builtins.int
+    PROGRESS_FIELD_NUMBER: _builtins.int
+    PROGRESS_PER_EXAMPLE_FIELD_NUMBER: _builtins.int
+    peak_rate: _builtins.float
+    progress: _builtins.float
+    progress_per_example: _builtins.float
+    """that one split server trains"""
+    def __init__(
+        self,
+        *,
+        peak_rate: _builtins.float = ...,
+        progress: _builtins.float = ...,
+        progress_per_example: _builtins.float = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["peak_rate", b"peak_rate", "progress", b"progress", "progress_per_example", b"progress_per_example"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Schedule: _TypeAlias = Schedule  # noqa: Y015
 
 @_typing.final
 class Stamp(_message.Message):
@@ -1193,9 +1226,12 @@ class BackwardReply(_message.Message):
     STAMP_FIELD_NUMBER: _builtins.int
     GRADIENT_FIELD_NUMBER: _builtins.int
     SERVER_S_FIELD_NUMBER: _builtins.int
+    RATE_FIELD_NUMBER: _builtins.int
     gradient: _builtins.bytes
     """left out of a step that the device's own layers skip"""
     server_s: _builtins.float
+    rate: _builtins.float
+    """the replica's, which the device follows down"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     def __init__(
@@ -1204,10 +1240,11 @@ class BackwardReply(_message.Message):
         stamp: Global___Stamp | None = ...,
         gradient: _builtins.bytes = ...,
         server_s: _builtins.float = ...,
+        rate: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "server_s", b"server_s", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "rate", b"rate", "server_s", b"server_s", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
