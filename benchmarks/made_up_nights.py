@@ -38,7 +38,7 @@ def enrolment(names: Sequence[str]) -> Batches:
         yield [r.Invite(token, name, False, 1, 3600) for name, token in tokens.items()]
         yield [r.Join(token, name, token) for name, token in tokens.items()]
     founding = regroup([fingerprint_of(seed) for seed in range(64)], {}).founded[0]
-    yield [r.Regroup(0, {}, [founding] * len(CLUSTERS), [], "made up")]
+    yield [r.Regroup(0, {}, [founding] * len(CLUSTERS), "made up")]
 
 
 def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) -> Batches:

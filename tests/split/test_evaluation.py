@@ -40,7 +40,7 @@ async def test_each_version_gives_its_own_losses_and_nothing_else_gets_through(t
 
         def predict(version: int = 7, length: int = 3) -> pb.PredictRequest:
             hidden = encode(np.ones((3, base.config.width), np.float32), Codec.INT8)
-            return pb.PredictRequest(version=version, length=length, answer=1, hidden=hidden)
+            return pb.PredictRequest(version=version, lengths=[length], answers=[1], hidden=hidden)
 
         examples = random_examples(base.config, 6)
         losses = await asyncio.to_thread(losses_under, servers.link("a"), base, ticket(), examples)

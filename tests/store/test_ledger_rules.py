@@ -155,7 +155,7 @@ class Ledgers(RuleBasedStateMachine):
     def start(self):
         self.propose(r.Enroll(list(DEVICES)))
         self.propose(r.OpenRound(1, 100))
-        self.propose(r.Regroup(0, {}, [r.Founding(b"", None)] * 2, [], ""))
+        self.propose(r.Regroup(0, {}, [r.Founding(b"", None)] * 2, ""))
 
     @rule(lag=lags, delayed=rarely, seconds=st.integers(0, 60))
     def open_or_close(self, lag, delayed, seconds):
@@ -235,9 +235,10 @@ class Ledgers(RuleBasedStateMachine):
     def regroup(self, lag, delayed, choice, ends):
         view = self.view(lag)
         parent = pick(view.centres, choice)
-        ended = [parent] if parent and ends else []
-        kept = {name: [b"moved"] for name in view.centres if name not in ended}
-        self.propose(r.Regroup(view.grouping, kept, [r.Founding(b"", parent)], ended, ""), delayed)
+        kept = {name: [b"moved"] for name in view.centres}
+        self.propose(r.Regroup(view.grouping, kept, [r.Founding(b"", parent)], ""), delayed)
+        if ends and parent:
+            self.propose(r.Union(parent, pick(view.centres, choice + 1), 0.5, ""), delayed)
 
     @rule(lag=lags, delayed=rarely, choice=choices, back=st.booleans())
     def renumber(self, lag, delayed, choice, back):

@@ -53,7 +53,7 @@ class Rig:
     async def found_cluster(self) -> None:
         """Its name is c1."""
         change = regroup([fingerprint_of(seed) for seed in range(64)], {})
-        await self.ledger.propose(records.Regroup(0, {}, change.founded[:1], [], "by hand"))
+        await self.ledger.propose(records.Regroup(0, {}, change.founded[:1], "by hand"))
 
     async def store_server_half(self) -> str:
         """One for any number of legs. It is labelled as a leg to come, so that no sweep takes it."""

@@ -15,7 +15,7 @@ class Script:
         self.state = State()
         self.write(r.Enroll(list(devices)))
         self.write(r.OpenRound(1, 1000))
-        self.write(r.Regroup(0, {}, [r.Founding(b"1", None), r.Founding(b"2", None)], [], ""))
+        self.write(r.Regroup(0, {}, [r.Founding(b"1", None), r.Founding(b"2", None)], ""))
 
     def write(self, record: r.AnyRecord, at: float = 0.0) -> rules.Verdict:
         verdict = rules.apply(self.state, self.state.sequence + 1, 0.0, r.Envelope(record, 0, at))

@@ -10,6 +10,7 @@ from dataclasses import asdict, dataclass, field
 
 import numpy as np
 
+from fleettune.aggregator.absorbing import absorb
 from fleettune.aggregator.clipping import clipping
 from fleettune.aggregator.crowd import Crowd
 from fleettune.aggregator.cycle import end_of_cycle
@@ -26,6 +27,7 @@ from fleettune.store.ledger import records
 from fleettune.store.ledger.replica import Ledger
 from fleettune.store.ledger.rules import Rejected
 from fleettune.store.ledger.state import Saved, SavedReplica, Version
+from fleettune.store.ledger.unions import next_to_absorb
 from fleettune.store.versions import read_version
 
 log = logging.getLogger(__name__)
@@ -75,6 +77,9 @@ class Owner:
         cycle, holds_until = self._begin(head.generation, None), ledger.now()
         while self._cluster.head.generation == cycle.parent and self._cluster.term == self._term:
             sequence = ledger.state.sequence
+            if other := next_to_absorb(ledger.state, self._cluster):
+                await absorb(self._context, ledger, self._name, self._term, other)
+                return
             if cycle.round != ledger.state.round.number and not cycle.summed:
                 cycle = self._begin(cycle.parent, None)
             await self._announce(holds_until, cycle)
@@ -108,7 +113,8 @@ class Owner:
         state, cluster = self._ledger.state, self._cluster
         if (now := self._ledger.now()) >= self._announce_again_at and state.legs:
             self._announce_again_at = now + ANNOUNCE_EVERY_S
-            peak_rate = self._context.recipe.peak(cluster.earlier_nights + 1, self._context.base.config.width)
+            width = self._context.base.config.width
+            peak_rate = self._context.recipe.peak(cluster.earlier_nights + 1, width, cluster.examples)
             replicas = cycle.crowd.at_least(Crowd.at_work(state, self._name)).replicas
             schedule = peak_rate, state.progress(self._name, now), replicas / (cluster.examples or math.inf)
             await announce_head(

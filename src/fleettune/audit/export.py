@@ -30,6 +30,7 @@ _Origin = tuple[str, int] | None
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
     records.Publish: "merge",
+    records.Absorption: "union",
     records.Republish: "republish",
     records.Rollback: "rollback",
     records.Revoke: "revoke",
@@ -84,8 +85,9 @@ def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
     """The versions that this record may go back to, by their weights."""
     match record:
         case records.Rollback(name, number) | records.Release(name, number) if name in state.clusters:
-            versions = sorted(state.clusters[name].versions, key=lambda version: version.number == number)
-            return {version.weights: _origin(state, name, version.number) for version in versions}
+            pairs = [(other, version) for other, each in state.clusters.items() for version in each.versions]
+            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))  # heirs go back to their own
+            return {"": None} | {version.weights: _origin(state, other, version.number) for other, version in pairs}
         case records.OpenRound():
             clusters = state.clusters.items()
             return {each.released.weights: _origin(state, name, each.released.number) for name, each in clusters}
@@ -152,9 +154,11 @@ def _happenings(
             yield lines.Closed(why, **place)
         case records.Sighting(device, _, kind, total, cluster, excuse):
             yield lines.Sighting(device, kind, total, cluster, excuse, **place)
-        case records.Regroup(ended=ended, why=why):
+        case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
-            yield lines.Regrouped(founded, ended, why, state.centres, **place)
+            yield lines.Regrouped(founded, [], why, state.centres, **place)
+        case records.Union(cluster, heir, _, why):
+            yield lines.Regrouped([], [cluster], f"it joins {heir}, since {why}", state.centres, heir, **place)
         case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
             steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
             carried = not state.round.open
@@ -192,6 +196,9 @@ def _versions(
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
+            line.dropped = record.dropped
+        elif isinstance(record, records.Absorption):
+            line.absorbed = lines.Absorbed(record.other, record.other_version, record.share, [*record.probe])
             line.dropped = record.dropped
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.

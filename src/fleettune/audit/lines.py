@@ -46,6 +46,8 @@ class Regrouped(Line):
     ended: list[str]
     why: str
     centres: dict[str, list[bytes]]
+    heir: str | None = None
+    """The cluster that the ended one has joined, with all its devices."""
 
 
 class Leg(Line):
@@ -125,7 +127,15 @@ class Arithmetic(msgspec.Struct):
     state_tolerance: float | None
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold"]
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "union"]
+
+
+class Absorbed(msgspec.Struct):
+    cluster: str
+    version: int
+    share: float
+    probe: list[float | None]
+    """Of the mean, as it was published."""
 
 
 class Version(Line):
@@ -143,6 +153,7 @@ class Version(Line):
     dropped: float | None = None
     why: str = ""
     """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
+    absorbed: Absorbed | None = None
 
     @property
     def merged(self) -> list[str]:

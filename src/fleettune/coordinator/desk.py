@@ -15,6 +15,7 @@ from fleettune.coordinator.pacing import LONGEST_AWAY_S, Candidate
 from fleettune.coordinator.planning import Forecast, Pace, Planner
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.slowdowns import Slowdowns
+from fleettune.coordinator.trials import Trials
 from fleettune.coordinator.view import ANY_KIND, View
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import LineCounts, Sighting, Tick
@@ -31,12 +32,13 @@ WASTE_EVERY_S = 2.0
 
 
 class Desk:
-    def __init__(self, view: View, planner: Planner, settings: Settings, lobby: Lobby) -> None:
+    def __init__(self, view: View, planner: Planner, settings: Settings, lobby: Lobby, trials: Trials) -> None:
         self._view = view
         self._ledger = view.ledger
         self._planner = planner
         self._settings = settings
         self._lobby = lobby
+        self._trials = trials
         self._next_tick: asyncio.Task[bool] | None = None
         self._allowance = Allowance(burst=8, every_s=WASTE_EVERY_S)
         self._tick_allowance = Allowance(burst=8, every_s=WASTE_EVERY_S)
@@ -78,8 +80,8 @@ class Desk:
             raise Refused(device.excuse, "its updates were refused too often tonight")
         if request.fingerprint:
             self._view.fingerprints.note(name, request.fingerprint)
-        if centres := clustering.centres_for(request, state):
-            return centres
+        if first := self._trials.answer(name, request) or clustering.centres_for(request, state):
+            return first
         if backlog.total == backlog.position:
             cluster = self._cluster_of(name, request) or device.cluster
             is_news = not device.done or device.excuse or cluster != device.cluster or _has_new_counts(device, request)

@@ -20,7 +20,9 @@ async def review_nights(ledger: Ledger, settings: Settings, leads: Callable[[], 
     began_at: dict[tuple[str, int], float] = {}
     while True:
         await asyncio.sleep(0.1)
-        ready = [name for name, cluster in state.clusters.items() if cluster.measuring and not state.mergeable(cluster)]
+        ready = [
+            name for name, cluster in state.clusters.items() if cluster.measuring and not state.is_unfinished(cluster)
+        ]
         now, night = ledger.now(), state.round.number
         began_at = {(name, night): began_at.get((name, night), now) for name in ready}
         for name in ready if leads() else ():

@@ -13,6 +13,7 @@ from fleettune.coordinator.planning import Planner
 from fleettune.coordinator.regrouping import keep_clusters
 from fleettune.coordinator.reviews import review_nights
 from fleettune.coordinator.settings import Settings
+from fleettune.coordinator.trials import Trials
 from fleettune.coordinator.usher import Usher
 from fleettune.coordinator.view import View
 from fleettune.model.codec import Codec
@@ -39,7 +40,8 @@ async def run(context: Context, settings: Settings) -> None:
             Codec[settings.codec.upper()],
             settings.light_above_kb,
         )
-        desk = Desk(view, planner, settings, lobby)
+        trials = Trials(context, view)
+        desk = Desk(view, planner, settings, lobby, trials)
         usher, lead = Usher(context, view, settings, lobby, desk), Lead(context.name, view, settings)
 
         def describe() -> Member:
@@ -65,7 +67,7 @@ async def run(context: Context, settings: Settings) -> None:
             else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS),
             running(announce(store, describe), view.refresh(), usher.run(), lead.keep_time()),
-            running(view.fingerprints.share(store.bus), keep_clusters(view, lead.leads)),
+            running(view.fingerprints.share(store.bus), keep_clusters(view, lead.leads), trials.run(lead.leads)),
             running(review_nights(ledger, settings, lead.leads)),
         ):
             await context.stopping.wait()

@@ -123,8 +123,9 @@ class Usher:
 
     def _schedule(self, name: str, floor: Floor) -> pb.Schedule:
         state, servers = self._ledger.state, sum(name in table.clusters for table in floor.tables.values())
+        night, width = state.clusters[name].earlier_nights + 1, self._context.base.config.width
         return pb.Schedule(
-            peak_rate=self._recipe.peak(state.clusters[name].earlier_nights + 1, self._context.base.config.width),
+            peak_rate=self._recipe.peak(night, width, self._examples(name)),
             progress=state.progress(name, self._ledger.now()),
             progress_per_example=servers / (self._examples(name) or math.inf),
         )

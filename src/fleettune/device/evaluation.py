@@ -1,11 +1,12 @@
 """Forward passes through a split server under fixed versions, which give a device its losses and move nothing."""
 
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Iterator, Sequence
+
+import numpy as np
 
 from fleettune.model.adapter import VERSION_CODEC, unpack
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Batch
+from fleettune.model.batch import Batch, Tokens
 from fleettune.model.codec import Codec, encode
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import EncodedPrediction, decode_prediction
@@ -19,9 +20,12 @@ TIMEOUT_S = 120.0
 
 
 def losses_under(
-    link: Link, base: BaseModel, sealed: pb.Sealed, examples: Sequence[tuple[Any, ...]]
+    link: Link, base: BaseModel, sealed: pb.Sealed, examples: Sequence[Tokens], max_positions: int = 0
 ) -> list[list[float]]:
-    """For each version of the ticket, each example's mean loss. Raises `Refused` or `TryAgain` if it cannot go on."""
+    """For each version of the ticket, each example's mean loss. Raises `Refused` or `TryAgain` if it cannot go on.
+
+    Examples share a round trip while they fit in `max_positions`.
+    """
     ticket = pb.EvaluationTicket.FromString(sealed.body)
 
     def under(version: pb.FixedVersion) -> list[float]:
@@ -30,20 +34,32 @@ def losses_under(
         with refusing_bad_tensors():
             layers = unpack(opened.adapter, base.config, range(1), version.rank, VERSION_CODEC)
         half = DeviceHalf(base, layers, cut=1, rank=1, rate=0.0, exact=False)
-        return [loss_of(half, Batch.of([example]), version.number) for example in examples]
+        return [loss for batch in _batches(examples, max_positions) for loss in losses_of(half, batch, version.number)]
 
-    def loss_of(half: DeviceHalf, batch: Batch, version: int) -> float:
-        (length,), (answer,) = batch.layout.lengths, batch.layout.answers
-        hidden = encode(half.forward(batch), Codec(ticket.codec))
-        request = pb.PredictRequest(version=version, length=length, answer=answer, hidden=hidden)
+    def losses_of(half: DeviceHalf, batch: Batch, version: int) -> list[float]:
+        layout, hidden = batch.layout, encode(half.forward(batch), Codec(ticket.codec))
+        request = pb.PredictRequest(version=version, lengths=layout.lengths, answers=layout.answers, hidden=hidden)
         reply = link.call(ticket.server_address, calls.PREDICT, request, TIMEOUT_S)
         if reply.version != version:
             raise Refused(Reason.STALE_STAMP, f"version {reply.version} answered in place of {version}")
-        prediction = EncodedPrediction(reply.mean_row, reply.hidden, reply.log_sum_exp)
+        encoded = EncodedPrediction(reply.mean_row, reply.hidden, reply.log_sum_exp)
         with refusing_bad_tensors():
-            return half.loss(decode_prediction(prediction, (answer, base.config.width), Codec.EXACT))[0]
+            prediction = decode_prediction(encoded, (layout.answer_positions, base.config.width), Codec.EXACT)
+        starts = np.cumsum([0, *layout.answers[:-1]])
+        sums = np.add.reduceat([half.losses(prediction) * batch.scored_A, batch.scored_A], starts, axis=1)
+        return (sums[0] / sums[1]).tolist()
 
     try:
         return [under(version) for version in ticket.versions]
     finally:
         link.hang_up("split")  # it holds no slot, so a connection that it kept would be one of a few spare ones
+
+
+def _batches(examples: Sequence[Tokens], max_positions: int) -> Iterator[Batch]:
+    batch: list[Tokens] = []
+    for example in examples:
+        if batch and sum(len(each[0]) - 1 for each in (*batch, example)) > max_positions:
+            yield Batch.of(batch)
+            batch = []
+        batch.append(example)
+    yield Batch.of(batch)

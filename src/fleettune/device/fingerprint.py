@@ -31,6 +31,11 @@ def fingerprint(sketcher: Sketcher, examples: Sequence[Tokens]) -> bytes:
     return wire.encode(sketcher.total(examples, noise_D), len(examples))
 
 
+def upcoming(examples: Examples, first: int) -> list[Tokens]:
+    """Near the end, the last ones."""
+    return _from(examples, max(0, min(first, len(examples) - WINDOW)), WINDOW)
+
+
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
     centres_CD = wire.decode_centres(centres.centres)
     return centres.clusters[int(wire.nearest(sketcher.mean(examples)[None], centres_CD)[0])]
@@ -48,8 +53,7 @@ class Fingerprints:
         if len(examples) >= wire.TELLING:
             request.grouping = self.centres.grouping
             if self.centres.clusters:
-                start = max(0, min(first, len(examples) - WINDOW))
-                request.cluster = choose(self._sketcher, _from(examples, start, WINDOW), self.centres)
+                request.cluster = choose(self._sketcher, upcoming(examples, first), self.centres)
 
     def _latest(self, examples: Examples, first: int) -> bytes:
         """A new one once the next example is in none."""

@@ -37,8 +37,8 @@ class Sketcher:
             total_D[part] += wire.NORMS_D[part] * _unit(rows).sum(axis=0)
             return total_D[part] / wire.NORMS_D[part] / len(examples)
 
-        add(wire.ANSWER_LENGTH, _bumps(answers, _width(wire.ANSWER_LENGTH), per_octave=1.5))
-        add(wire.PROMPT_LENGTH, _bumps(prompts, _width(wire.PROMPT_LENGTH), per_octave=0.9))
+        add(wire.ANSWER_LENGTH, _bumps(answers, _width(wire.ANSWER_LENGTH), shortest=1, per_octave=1.5))
+        add(wire.PROMPT_LENGTH, _bumps(prompts, _width(wire.PROMPT_LENGTH), shortest=4, per_octave=0.9))
         # Centring takes out what the device always writes. The means are the noised ones: a true mean would let one
         # example move every other's vector.
         answer_EA -= add(wire.ANSWERS, answer_EA)
@@ -79,9 +79,9 @@ def _prompt_and_answer(example: Tokens) -> tuple[np.ndarray, np.ndarray]:
     return ids[:-answer], scored[: max(len(scored) - 1, 1)]
 
 
-def _bumps(texts: Sequence[np.ndarray], width: int, per_octave: float) -> np.ndarray:
+def _bumps(texts: Sequence[np.ndarray], width: int, shortest: int, per_octave: float) -> np.ndarray:
     """A soft histogram of each one's length, so that near lengths overlap."""
-    places_E = np.minimum(per_octave * np.log2([len(ids) for ids in texts]), width - 1)
+    places_E = np.clip(per_octave * np.log2([len(ids) / shortest for ids in texts]), 0, width - 1)
     return np.exp(-((places_E[:, None] - np.arange(width)) ** 2) / 1.4)
 
 

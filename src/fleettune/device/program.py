@@ -12,7 +12,7 @@ from fleettune.device.bookmark import Bookmark
 from fleettune.device.disk import Disk, Parcel
 from fleettune.device.download import Download
 from fleettune.device.examples import encoder
-from fleettune.device.fingerprint import Fingerprints
+from fleettune.device.fingerprint import Fingerprints, upcoming
 from fleettune.device.from_version_1 import PositionsByFile
 from fleettune.device.gradient import Sketcher
 from fleettune.device.inventory import Finder
@@ -21,6 +21,7 @@ from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_b
 from fleettune.device.measuring import measure
 from fleettune.device.servers import Servers
 from fleettune.device.sources import Source
+from fleettune.device.trial import try_adapters
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.heap import map_large_blocks, return_freed_memory
@@ -173,7 +174,11 @@ class Device:
                         pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
                     )
             started = time.monotonic()
-            reply = self._check_in(self._describe(backlog, fingerprints))
+            reply = self._check_in(request := self._describe(backlog, fingerprints))
+            while reply.HasField("trial"):
+                examples = upcoming(backlog.examples, self._inventory.position - backlog.first)
+                request.trial_losses[:] = try_adapters(self._link, self._base, reply.trial, examples, self._token_limit)
+                reply = self._check_in(request)
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
                 return reply.finished

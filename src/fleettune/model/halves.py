@@ -39,9 +39,11 @@ class DeviceHalf:
 
     def loss(self, prediction: Prediction) -> tuple[float, Floats]:
         """The mean cross-entropy over the batch's scored positions, and its `gradient`."""
-        label_rows_AD = self._base.head.rows(self._batch.labels_A)
-        losses_A = prediction.log_sum_exp_A - np.vecdot(prediction.hidden_AD, label_rows_AD)
-        return float(losses_A[self._batch.scored_A].mean()), self.gradient(prediction.mean_row_AD)
+        return float(self.losses(prediction)[self._batch.scored_A].mean()), self.gradient(prediction.mean_row_AD)
+
+    def losses(self, prediction: Prediction) -> Floats:
+        """At each of the answers' positions, scored or not."""
+        return prediction.log_sum_exp_A - np.vecdot(prediction.hidden_AD, self._base.head.rows(self._batch.labels_A))
 
     def gradient(self, mean_row_AD: Floats) -> Floats:
         """At the head's input, of the summed loss over the number of answer positions, which a server knows."""

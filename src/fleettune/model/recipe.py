@@ -12,6 +12,8 @@ WARM_FROM, DECAYS_FROM = 0.06, 0.5
 FIRST_SHARE = 0.25
 SETTLED_AFTER_NIGHTS = 9
 """The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
+SMALL_NIGHT, MOST_HASTE = 32_000, 4.0
+"""On its first night, a cluster with fewer examples has few steps to learn in, and takes longer ones."""
 MOST_DEVICE_RANK = 16
 DEVICE_STRIDE = 1.5
 """While its legs each hand in once, a cluster's device layers move by this many times their mean change."""
@@ -33,8 +35,10 @@ class Recipe:
         """The learning rate, `progress` of the way through a cluster's examples on its `night`th night."""
         return self.peak(night, width) * self.share_of_peak(progress)
 
-    def peak(self, night: int, width: int) -> float:
-        return self.peak_rate * min(1.0, TUNED_WIDTH / width) / min(max(night, 1), SETTLED_AFTER_NIGHTS) ** 0.5
+    def peak(self, night: int, width: int, examples: float = 0.0) -> float:
+        """`examples` are the cluster's in that night, if they are known."""
+        haste = min(max(SMALL_NIGHT / examples, 1.0) ** 0.5, MOST_HASTE) if examples and night <= 1 else 1.0
+        return haste * self.peak_rate * min(1.0, TUNED_WIDTH / width) / min(max(night, 1), SETTLED_AFTER_NIGHTS) ** 0.5
 
     def share_of_peak(self, progress: float) -> float:
         warming = FIRST_SHARE + (1 - FIRST_SHARE) * progress / WARM_FROM

@@ -86,14 +86,20 @@ class Evaluator:
         session = self.session_of(device)
         if request.version != (version := session.version).number:
             raise Refused(Reason.STALE_STAMP, f"got activations of version {request.version}, not {version.number}")
-        if not 1 <= request.answer <= request.length < self._context.token_limit:
-            raise Refused(Reason.MALFORMED, "the example is over the token limit, or its answer does not fit in it")
+        layout = Layout(tuple(request.lengths), tuple(request.answers))
+        if not 1 <= len(layout.lengths) == len(layout.answers) <= session.examples_left:
+            raise Refused(
+                Reason.MALFORMED, "each example has a length and an answer, and they must have been asked for"
+            )
+        is_sound = all(1 <= answer <= length for length, answer in zip(layout.lengths, layout.answers, strict=True))
+        if not is_sound or layout.positions >= self._context.token_limit:
+            raise Refused(Reason.MALFORMED, "the examples are over the token limit, or an answer does not fit in one")
         with refusing_bad_tensors():
-            hidden_TD = decode(request.hidden, (request.length, self._config.width), session.codec)
-        session.examples_left, session.heard_at = session.examples_left - 1, time.monotonic()
+            hidden_TD = decode(request.hidden, (layout.positions, self._config.width), session.codec)
+        session.examples_left, session.heard_at = session.examples_left - len(layout.lengths), time.monotonic()
         if not session.examples_left:
             del self._sessions[device]
-        half, layout = (await self._loaded(version)).half, Layout((request.length,), (request.answer,))
+        half = (await self._loaded(version)).half
         prediction, _ = await self._worker.compute(half.forward, hidden_TD, layout, 1, False)
         return pb.PredictReply(version=version.number, **encode_prediction(prediction, Codec.EXACT)._asdict())
 

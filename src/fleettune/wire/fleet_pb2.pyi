@@ -431,24 +431,28 @@ class PredictRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     VERSION_FIELD_NUMBER: _builtins.int
-    LENGTH_FIELD_NUMBER: _builtins.int
-    ANSWER_FIELD_NUMBER: _builtins.int
+    LENGTHS_FIELD_NUMBER: _builtins.int
+    ANSWERS_FIELD_NUMBER: _builtins.int
     HIDDEN_FIELD_NUMBER: _builtins.int
     version: _builtins.int
-    length: _builtins.int
-    answer: _builtins.int
     hidden: _builtins.bytes
+    @_builtins.property
+    def lengths(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """as in a ForwardRequest, and together under the token limit"""
+
+    @_builtins.property
+    def answers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
-        length: _builtins.int = ...,
-        answer: _builtins.int = ...,
+        lengths: _abc.Iterable[_builtins.int] | None = ...,
+        answers: _abc.Iterable[_builtins.int] | None = ...,
         hidden: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "hidden", b"hidden", "length", b"length", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "hidden", b"hidden", "lengths", b"lengths", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -624,6 +628,7 @@ class CheckInRequest(_message.Message):
     LINES_FIELD_NUMBER: _builtins.int
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    TRIAL_LOSSES_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
     round: _builtins.int
@@ -655,6 +660,10 @@ class CheckInRequest(_message.Message):
     def pace(self) -> Global___Pace: ...
     @_builtins.property
     def lines(self) -> Global___LineCounts: ...
+    @_builtins.property
+    def trial_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """for each version of its last trial: on its examples, and on their mismatches"""
+
     def __init__(
         self,
         *,
@@ -671,12 +680,13 @@ class CheckInRequest(_message.Message):
         lines: Global___LineCounts | None = ...,
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
+        trial_losses: _abc.Iterable[_builtins.float] | None = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "pace", b"pace"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round", "trial_losses", b"trial_losses"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015
@@ -806,6 +816,7 @@ class CheckInReply(_message.Message):
     FETCH_LAYERS_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
     CENTRES_FIELD_NUMBER: _builtins.int
+    TRIAL_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
@@ -829,6 +840,10 @@ class CheckInReply(_message.Message):
         """the clusters have changed: choose among these, and check in again"""
 
     @_builtins.property
+    def trial(self) -> Global___Sealed:
+        """an EvaluationTicket: measure those versions, and check in again"""
+
+    @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """with a ticket: the cluster's owner first"""
 
@@ -842,15 +857,16 @@ class CheckInReply(_message.Message):
         fetch_layers: _builtins.int = ...,
         token_limit: _builtins.int = ...,
         centres: Global___Centres | None = ...,
+        trial: Global___Sealed | None = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "trial", b"trial"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "trial", b"trial", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "centres"]  # noqa: Y015
+    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "centres", "trial"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_answer) -> _WhichOneofReturnType_answer | None: ...
 

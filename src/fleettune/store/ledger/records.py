@@ -108,8 +108,32 @@ class Regroup(Record, frozen=True):
     kept: dict[str, list[bytes]]
     """The centres of the clusters that go on."""
     founded: list[Founding]
-    ended: list[str]
     why: str
+
+
+class Union(Record, frozen=True):
+    """Ends a cluster, since its heir's adapter serves its devices nearly as well."""
+
+    cluster: str
+    heir: str
+    share: float
+    """Of its head in the mean of the two."""
+    why: str
+
+
+class Absorption(Record, frozen=True):
+    """A cluster's next version: the weighted mean of its head and that of a cluster which has joined it."""
+
+    cluster: str
+    term: int
+    parent: int
+    weights: str
+    rank: int
+    other: str
+    other_version: int
+    share: float
+    probe: list[float]
+    dropped: float
 
 
 class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -317,7 +341,7 @@ class Restored(Record, frozen=True):
 
 
 AnyRecord = (
-    Tick | Enroll | Revoke | OpenRound | CloseRound | Sighting | Regroup | Seating
+    Tick | Enroll | Revoke | OpenRound | CloseRound | Sighting | Regroup | Union | Absorption | Seating
     | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip

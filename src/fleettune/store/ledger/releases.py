@@ -33,7 +33,7 @@ def begin_measuring(state: State) -> None:
         if is_willing and (device.done or ran_out) and is_drawn(night, name, sizes[device.cluster]):
             drawn[device.cluster].append(name)
     for name, cluster in state.clusters.items():
-        if not cluster.ended and (state.mergeable(cluster) or cluster.head.weights != cluster.released.weights):
+        if not cluster.ended and (state.is_unfinished(cluster) or cluster.head.weights != cluster.released.weights):
             cluster.measuring = Measuring(drawn[name])
 
 
@@ -94,4 +94,6 @@ def name_cluster(state: State, record: NameCluster) -> str | None:
 
 
 def _is_last(state: State, cluster: Cluster, record: Measurement | Review) -> bool:
-    return (record.round, record.weights) == (state.round.number, cluster.head.weights) and not state.mergeable(cluster)
+    return (record.round, record.weights) == (state.round.number, cluster.head.weights) and not state.is_unfinished(
+        cluster
+    )

@@ -9,7 +9,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.store.ledger import enrolment, lineage, recovery, releases
+from fleettune.store.ledger import enrolment, lineage, recovery, releases, unions
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger.answers import Answer
 from fleettune.store.ledger.state import Cluster, Device, Leg, Round, SavedLeg, SavedReplica, State, Version
@@ -59,6 +59,10 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _sight(state, record)
         case r.Regroup():
             return _regroup(state, record)
+        case r.Union():
+            return _rejected_if(unions.unite(state, record))
+        case r.Absorption():
+            return _rejected_if(unions.absorb(state, record))
         case r.Seating():
             return _seat(state, record)
         case r.Update() | r.Refusal():
@@ -156,7 +160,7 @@ def _sight(state: State, record: r.Sighting) -> Verdict:
 
 
 def _regroup(state: State, record: r.Regroup) -> Verdict:
-    named = {*record.kept, *record.ended, *(new.parent for new in record.founded if new.parent)}
+    named = {*record.kept, *(new.parent for new in record.founded if new.parent)}
     if record.grouping != state.grouping or not named <= state.centres.keys():
         return Rejected("the clusters have changed since")
     state.grouping += 1
@@ -168,8 +172,6 @@ def _regroup(state: State, record: r.Regroup) -> Verdict:
         released = state.clusters[new.parent].released if new.parent else start
         cluster = Cluster(head, [new.centre], new.parent, founded_from=start, released=released)
         state.clusters[f"c{len(state.clusters) + 1}"] = cluster
-    for name in record.ended:
-        state.clusters[name].ended = True
     return None
 
 

@@ -124,6 +124,12 @@ class Cluster(Struct):
     """The mean fingerprints of its groups of devices."""
     parent: str | None = None
     ended: bool = False
+    heir: str | None = None
+    """The cluster that it has joined."""
+    absorbed_in: int = 0
+    """The heir's first version that holds what it had learnt."""
+    to_absorb: dict[str, float] = {}
+    """Clusters that have joined it and are not in its head yet, each with its share."""
     owner: str | None = None
     term: int = 0
     pending: dict[int, Saved] = {}
@@ -243,6 +249,10 @@ class State(Struct):
         """Its pending updates, less those that are carried into a round which has not opened."""
         return [saved for saved in cluster.pending.values() if saved.round <= self.round.number]
 
+    def is_unfinished(self, cluster: Cluster) -> bool:
+        """Its head lacks something that its owner can give it."""
+        return bool(cluster.to_absorb or self.mergeable(cluster))
+
     def title(self, cluster: str) -> str:
         """What to call a cluster before a person."""
         return self.clusters[cluster].label or cluster
@@ -267,4 +277,4 @@ class State(Struct):
     @property
     def settled(self) -> bool:
         """The round is closed and has its last versions."""
-        return not self.round.open and not any(self.mergeable(cluster) for cluster in self.clusters.values())
+        return not self.round.open and not any(map(self.is_unfinished, self.clusters.values()))

@@ -1,0 +1,15 @@
+"""Put on PYTHONPATH, this gives each task one cluster from the start. A device's kind is the name of its cluster."""
+
+import os
+
+import numpy as np
+
+from fleettune.coordinator import clustering, usefulness
+from fleettune.store.ledger.records import Founding
+from fleettune.wire.fingerprint import WIDTH, encode_centre
+
+_FIRST = clustering.Regrouping({}, [Founding(encode_centre(np.zeros(WIDTH)), None)] * int(os.environ["TASKS"]))
+
+clustering.regroup = lambda _, centres: None if centres else _FIRST
+clustering.cluster_for = lambda request, centres, *_: request.kind if centres else None
+usefulness.quorum = lambda _: 0

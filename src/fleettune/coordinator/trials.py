@@ -1,0 +1,174 @@
+"""Asks devices to try other clusters' adapters, and proposes a union where one adapter will do for two.
+
+Coordinators tell each other what their callers have found, and keep it only in memory.
+"""
+
+import asyncio
+import logging
+import math
+from collections import Counter
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import permutations
+from typing import NamedTuple, NoReturn
+
+import msgspec
+import numpy as np
+
+from fleettune.coordinator import usefulness
+from fleettune.coordinator.evaluation import evaluation_ticket
+from fleettune.coordinator.usefulness import Finding, Losses
+from fleettune.coordinator.view import View
+from fleettune.store.context import Context
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import Union
+from fleettune.store.ledger.state import State, Version
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.fingerprint import FORM, SAME_FORM, decode_centres, squared_distances
+
+log = logging.getLogger(__name__)
+
+SUBJECT = "trials"
+RIVALS = 12
+"""The most other clusters that a device tries at once, the nearest first."""
+PATIENCE_S = 10.0
+GROWTH = 2.0
+"""Findings are made again once the smaller cluster has learnt so many times as much; hopeless ones, half as often."""
+JUDGE_EVERY_S = 0.2
+
+
+class _Asked(NamedTuple):
+    cluster: str
+    rivals: list[str]
+    at: float
+
+
+class _Report(NamedTuple):
+    device: str
+    cluster: str
+    findings: dict[str, Finding]
+
+
+@dataclass
+class _Evidence:
+    """What one cluster's devices have found of another's adapter."""
+
+    learnt: tuple[float, float]
+    findings: dict[str, Finding] = field(default_factory=dict)
+
+    @property
+    def best(self) -> float:
+        return max(finding.transfer for finding in self.findings.values())
+
+
+class Trials:
+    def __init__(self, context: Context, view: View) -> None:
+        self._context, self._view, self._ledger = context, view, view.ledger
+        self._learnt: dict[str, float] = {}
+        """Of the clusters that are ready to be tried."""
+        self._distances: dict[tuple[str, str], float] = {}
+        self._evidence: dict[tuple[str, str], _Evidence] = {}
+        self._asked: dict[str, _Asked] = {}
+        self._unshared: list[_Report] = []
+        self._tried_at: dict[str, int] = {}
+        """Each device's position at its last trial. It has one a leg at most, so that none is kept from training."""
+
+    def answer(self, device: str, request: pb.CheckInRequest) -> pb.CheckInReply | None:
+        """Takes the losses that a check-in brings, and may ask the device for a trial before it goes on."""
+        if asked := self._asked.pop(device, None):
+            self._unshared.append(_Report(device, asked.cluster, _findings(asked.rivals, request.trial_losses)))
+        own, position = request.cluster, request.backlog.position
+        is_current = request.grouping == self._ledger.state.grouping
+        if not is_current or own not in self._learnt or self._tried_at.get(device) == position:
+            return None
+        rivals = [other for other in self._learnt if other != own and self._is_wanted(own, other, device)]
+        rivals = sorted(rivals, key=lambda other: self._distances[own, other])[:RIVALS]
+        versions = [Version(0, 0), *(self._ledger.state.clusters[name].head for name in (own, *rivals))]
+        if not rivals or not (ticket := evaluation_ticket(self._context, self._view, device, versions)):
+            return None
+        self._asked[device], self._tried_at[device] = _Asked(own, rivals, self._ledger.now()), position
+        return pb.CheckInReply(trial=ticket)
+
+    async def run(self, leads: Callable[[], bool]) -> NoReturn:
+        state, bus, night, grouping = self._ledger.state, self._context.store.bus, 0, 0
+        await bus.subscribe(SUBJECT, lambda data: self._hear(msgspec.msgpack.decode(data, type=_Report)))
+        while True:
+            while self._unshared:
+                await bus.publish(SUBJECT, msgspec.msgpack.encode(self._unshared.pop()))
+            await asyncio.sleep(JUDGE_EVERY_S)
+            if state.round.number != night:
+                night, self._evidence, self._asked, self._tried_at = state.round.number, {}, {}, {}
+            if state.grouping != grouping:
+                grouping, self._distances = state.grouping, _distances(state)
+            self._learnt = _learnt(state) if state.round.open else {}
+            self._evidence = {pair: each for pair, each in self._evidence.items() if self._holds(pair, each)}
+            pairs = sorted(self._evidence, key=self._distances.__getitem__) if leads() else []
+            for union in filter(None, map(self._union, pairs)):
+                log.info("%s joins %s: %s", union.cluster, union.heir, union.why)
+                with suppress(StoreUnavailable):
+                    await self._ledger.propose(union)
+
+    def _hear(self, report: _Report) -> None:
+        for name, finding in report.findings.items():
+            if {report.cluster, name} <= self._learnt.keys():
+                fresh = _Evidence((self._learnt[report.cluster], self._learnt[name]))
+                log.debug("%s of %s tried %s: %s", report.device, report.cluster, name, finding)
+                self._evidence.setdefault((report.cluster, name), fresh).findings[report.device] = finding
+
+    def _is_wanted(self, own: str, other: str, device: str) -> bool:
+        """One device of the smaller cluster tries first, and others only if that is promising."""
+        evidence, reverse = self._evidence.get((own, other)), self._evidence.get((other, own))
+        findings, is_smaller = evidence.findings if evidence else {}, self._learnt[own] <= self._learnt[other]
+        is_promising = any(each and each.best >= usefulness.PROMISING for each in (evidence, reverse))
+        wanted = (usefulness.quorum(self._learnt[own]) if is_promising else 0) + is_smaller
+        since = self._ledger.now() - PATIENCE_S
+        coming = sum(each.cluster == own and other in each.rivals and each.at > since for each in self._asked.values())
+        return device not in findings and len(findings) + coming < wanted
+
+    def _holds(self, pair: tuple[str, str], evidence: _Evidence) -> bool:
+        if not set(pair) <= self._learnt.keys():
+            return False
+        growth = min(map(self._learnt.__getitem__, pair)) / min(evidence.learnt)
+        return growth < (GROWTH**2 if evidence.best < usefulness.HOPELESS else GROWTH)
+
+    def _union(self, pair: tuple[str, str]) -> Union | None:
+        state, (smaller, larger) = self._ledger.state, pair
+        learnt = self._learnt[smaller], self._learnt[larger]
+        if learnt[0] > learnt[1] or not set(pair) <= state.centres.keys() or state.clusters[smaller].to_absorb:
+            return None
+        inward, outward = (self._evidence.get(each) or _Evidence(learnt) for each in (pair, (larger, smaller)))
+        quorums = usefulness.quorum(inward.learnt[0]), usefulness.quorum(outward.learnt[0])
+        findings = list(inward.findings.values()), list(outward.findings.values())
+        if not (why := usefulness.why_unite(*findings, quorums, are_twins=self._distances[pair] < SAME_FORM)):
+            return None
+        self._learnt[larger] = sum(learnt)
+        return Union(smaller, larger, learnt[0] / sum(learnt), why)
+
+
+def _findings(rivals: list[str], losses: Sequence[float]) -> dict[str, Finding]:
+    if len(losses) != 2 * (2 + len(rivals)) or not all(map(math.isfinite, losses)):
+        return {}
+    base, own, *others = map(Losses, losses[::2], losses[1::2])
+    return {name: Finding.of(base, own, other) for name, other in zip(rivals, others, strict=True)}
+
+
+def _learnt(state: State) -> dict[str, float]:
+    """Roughly how many examples are in each cluster's head, if enough to try it. An earlier night counts as tonight."""
+    in_flight: Counter[str] = Counter()
+    for leg in state.legs.values():
+        in_flight[leg.seating.cluster] += leg.stored_examples
+    ready = {}
+    for name, centres in state.centres.items():
+        cluster = state.clusters[name]
+        learnt = cluster.trained + in_flight[name] + cluster.earlier_nights * max(cluster.examples, usefulness.READY)
+        if centres and cluster.head.generation and learnt >= max(min(usefulness.READY, cluster.examples / 2), 1):
+            ready[name] = learnt
+    return ready
+
+
+def _distances(state: State) -> dict[tuple[str, str], float]:
+    """In form, between the nearest centres of each two clusters."""
+    forms = {name: decode_centres(own)[:, FORM] for name, own in state.centres.items() if own}
+    squares = {(one, other): squared_distances(forms[one], forms[other]) for one, other in permutations(forms, 2)}
+    return {pair: float(np.sqrt(np.abs(squares_CC.min()))) for pair, squares_CC in squares.items()}

@@ -1,0 +1,39 @@
+"""Tries other clusters' adapters on a few examples, from which a coordinator learns whether to unite clusters."""
+
+import logging
+from collections.abc import Sequence
+from statistics import fmean
+
+import numpy as np
+
+from fleettune.device.evaluation import losses_under
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Tokens
+from fleettune.model.tokens import DEFAULT_LIMIT
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import Refused, TryAgain
+
+log = logging.getLogger(__name__)
+
+EXAMPLES = 16
+
+
+def try_adapters(
+    link: Link, base: BaseModel, ticket: pb.Sealed, upcoming: Sequence[Tokens], token_limit: int
+) -> list[float]:
+    """For each version, the mean loss on the examples and on their mismatches. Nothing if the server cannot be used."""
+    examples = upcoming[:EXAMPLES]
+    mismatches = list(map(_mismatch, examples, [*examples[1:], examples[0]]))
+    try:
+        losses = losses_under(link, base, ticket, [*examples, *mismatches], min(token_limit, DEFAULT_LIMIT) - 1)
+    except (Refused, TryAgain) as failure:
+        log.info("A trial of other clusters' adapters was given up: %s.", failure)
+        return []
+    return [fmean(half) for each in losses for half in (each[: len(examples)], each[len(examples) :])]
+
+
+def _mismatch(asking: Tokens, answering: Tokens) -> Tokens:
+    """One's prompt with the other's answer, and no longer than the longer of them."""
+    ids = np.concatenate([asking[0][: -asking[1]], answering[0][-answering[1] :]])
+    return ids[-max(len(asking[0]), len(answering[0])) :], *answering[1:]  # type: ignore[return-value]
