@@ -11,6 +11,8 @@ from fleettune.wire.fingerprint import FORM, PAIRING, PROMPTS, SAME_FORM, Points
 
 OTHER_FORM = 0.18
 """Groups this far apart in form are parted. That parts some depots too, which the trial of their adapters mends."""
+OTHER_PAIRING = 0.055
+"""Twins lie 0.08 or more apart in pairing. In a large fleet, depots up to 0.04 apart are beyond luck too."""
 OTHER_PROMPTS = 0.09
 """Groups whose prompts are this far apart are bound to pair them otherwise, and are no twins."""
 SAMPLING = 1.0
@@ -75,8 +77,8 @@ class _Cut(NamedTuple):
         )
 
     def distance(self, part: slice) -> float:
-        """Less what noise adds to it, and what a search of these very values makes of that noise."""
-        excess = self.evidence(part) - _width(part) - (self._search() / 2 if part == FORM else 0)
+        """Less what noise adds to it, and what the search makes of that noise."""
+        excess = self.evidence(part) - _width(part) - self._search() / 2
         return math.sqrt(max(excess, 0) * self._variance(part))
 
     def parts_twins(self) -> bool:
@@ -86,7 +88,7 @@ class _Cut(NamedTuple):
         weaker, stronger = sorted(mean_D @ mean_D - noise for mean_D, noise in zip(means, noises, strict=True))
         is_opposed = weaker > stronger / 9 > 0 and one_D @ other_D < 0
         is_alike_otherwise = self.distance(PROMPTS) < OTHER_PROMPTS and self.distance(FORM) < SAME_FORM
-        return is_opposed and is_alike_otherwise
+        return is_opposed and self.distance(PAIRING) > OTHER_PAIRING and is_alike_otherwise
 
     def _search(self) -> float:
         """Twice the logarithm of the number of such cuts, or the bound from the top singular value if that is less."""
