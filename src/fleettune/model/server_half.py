@@ -5,6 +5,7 @@ LoRA training on their joined batches.
 """
 
 import math
+import time
 from collections import deque
 from statistics import median_high
 from typing import TYPE_CHECKING, NamedTuple
@@ -17,6 +18,7 @@ from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor
+from fleettune.model.footprint import server_flops
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Graph
 from fleettune.model.muon import Muon
@@ -113,11 +115,19 @@ class ServerHalf:
         self._stack.write(untaken + self._anchor)
 
 
-def warm_up(base: BaseModel, rank: int, gpu: "Gpu | None" = None) -> None:
-    """A first pass packs the frozen matrices, or compiles the GPU's layer, which takes longer than a device waits."""
-    half, layout = ServerHalf(base, initial_adapter(base.config, rank), False, gpu), Layout((13, 6), (2, 2))
-    prediction, activations = half.forward(base.embed(np.arange(layout.positions)), layout, 1, True)
-    half.backward(activations, prediction.mean_row_AD)
+def warm_up(base: BaseModel, rank: int, gpu: "Gpu | None" = None) -> float:
+    """A first pass packs the frozen matrices, or compiles the GPU's layer, which takes longer than a device waits.
+
+    Returns the operations a second of another.
+    """
+    half, layout = ServerHalf(base, initial_adapter(base.config, rank), False, gpu), Layout((41,) * 3, (10,) * 3)
+    hidden_TD = np.random.default_rng(0).standard_normal((layout.positions, half.width), np.float32)
+    for _ in range(2):
+        started = time.thread_time()
+        prediction, activations = half.forward(hidden_TD, layout, 1, True)
+        half.backward(activations, prediction.mean_row_AD)
+    flops = layout.positions * server_flops(base.config, 1, rank, layout.answer_positions / layout.positions)
+    return flops / max(time.thread_time() - started, 1e-3)
 
 
 def longest_row(head: Weight) -> float:

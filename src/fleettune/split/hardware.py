@@ -4,10 +4,11 @@ import logging
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from typing import NamedTuple
 
 from fleettune.model.adapter import Adapter
 from fleettune.model.gpu.claim import claim_gpu
-from fleettune.model.server_half import ServerHalf, warm_up
+from fleettune.model.server_half import ServerHalf, longest_row, warm_up
 from fleettune.split.settings import Settings
 from fleettune.store.context import Context
 
@@ -17,7 +18,14 @@ NewHalf = Callable[[Adapter, bool], ServerHalf]
 """From a version, and whether it must be exact."""
 
 
-def prepare(context: Context, settings: Settings) -> tuple[NewHalf, Settings]:
+class Hardware(NamedTuple):
+    new_half: NewHalf
+    flops_per_s: float
+    """A first measure, by which the first cycles are sized."""
+    longest_head_row: float
+
+
+def prepare(context: Context, settings: Settings) -> tuple[Hardware, Settings]:
     """With a GPU, the settings that come back give its free memory as the budget."""
     gpu, number = None, claim_gpu() if settings.gpu else None
     if number is not None:
@@ -28,5 +36,5 @@ def prepare(context: Context, settings: Settings) -> tuple[NewHalf, Settings]:
         log.info("serving on a GPU", extra={"gpu": number, "budget_mb": settings.budget_mb})
     elif settings.gpu:
         log.info("serving on a core: PyTorch is not installed, or no GPU with bfloat16 is free")
-    warm_up(context.base, context.recipe.version_rank, gpu)
-    return partial(ServerHalf, context.base, gpu=gpu), settings
+    flops_per_s = warm_up(context.base, context.recipe.version_rank, gpu)
+    return Hardware(partial(ServerHalf, context.base, gpu=gpu), flops_per_s, longest_row(context.base.head)), settings

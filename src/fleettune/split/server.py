@@ -16,11 +16,11 @@ from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode, encoded_size
 from fleettune.model.footprint import server_flops
 from fleettune.model.heap import keep_freed_memory
-from fleettune.model.server_half import is_possible_gradient, longest_row
-from fleettune.split import hardware
+from fleettune.model.server_half import is_possible_gradient
 from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
 from fleettune.split.evaluation import Evaluator
 from fleettune.split.group import ReplicaGroup
+from fleettune.split.hardware import Hardware, prepare
 from fleettune.split.pool import GroupKey, SlotPool, group_of
 from fleettune.split.replica import Replica
 from fleettune.split.settings import Settings
@@ -48,9 +48,8 @@ HAND_IN_S = 2.0
 async def run(context: Context, settings: Settings) -> None:
     coordinators = await Roster.of(context.store, "coordinator")
     keep_freed_memory()
-    new_half, settings = await asyncio.to_thread(hardware.prepare, context, settings)
-    longest_head_row = await asyncio.to_thread(longest_row, context.base.head)
-    server = SplitServer(context, settings, coordinators, new_half, longest_head_row)
+    hardware, settings = await asyncio.to_thread(prepare, context, settings)
+    server = SplitServer(context, settings, coordinators, hardware)
     await follow_heads(context.store, server.hear)
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
@@ -87,18 +86,11 @@ def pool_for(context: Context, settings: Settings, on_release: Callable[[Slot], 
 
 
 class SplitServer:
-    def __init__(
-        self,
-        context: Context,
-        settings: Settings,
-        coordinators: Roster,
-        new_half: hardware.NewHalf,
-        longest_head_row: float,
-    ) -> None:
+    def __init__(self, context: Context, settings: Settings, coordinators: Roster, hardware: Hardware) -> None:
         self._context = context
         self._config = context.base.config
         self._coordinators = coordinators
-        self._new_half, self._longest_head_row = new_half, longest_head_row
+        self._hardware = hardware
         self.max_positions = max_positions(context.recipe.batch, context.token_limit)
         self.pool = pool_for(context, settings, self._forget)
         self._worker = Worker(lambda: len(self.pool.slots))
@@ -110,7 +102,7 @@ class SplitServer:
         """Where each slot's latest batch went forward."""
         self._stopped_at: dict[int, float] = {}
         self._idle = IdleConnections()
-        self.evaluator = Evaluator(context, self._worker, self._versions, self.pool, coordinators, new_half)
+        self.evaluator = Evaluator(context, self._worker, self._versions, self.pool, coordinators, hardware.new_half)
         self._flops = 0.0
 
     @asynccontextmanager
@@ -185,7 +177,7 @@ class SplitServer:
             stopped=list(self._stopped_at),
             budget_bytes=pool.budget_bytes,
             used_bytes=pool.used_bytes,
-            flops_per_s=self._flops / busy_s if self._flops else 0.0,
+            flops_per_s=self._flops / busy_s if self._flops else self._hardware.flops_per_s,
             busy_s=busy_s,
         )
 
@@ -223,7 +215,7 @@ class SplitServer:
         except StoreUnavailable as error:
             raise TryAgain(f"the version cannot be read: {error}") from None
         if key not in self._groups:
-            parts = self._context, self._worker, self.pool, self._versions, self._writer, self._new_half
+            parts = self._context, self._worker, self.pool, self._versions, self._writer, self._hardware.new_half
             self._groups[key] = ReplicaGroup(*parts, ticket, packed)
             self._new_groups.put_nowait(key)
         self._groups[key].join(ticket)
@@ -245,7 +237,7 @@ class SplitServer:
     async def _backward(self, slot: Slot, layout: Layout, request: pb.BackwardRequest) -> pb.BackwardReply:
         started, ticket, answers = time.monotonic(), slot.ticket, layout.answer_positions
         gradient_AD = decode(request.gradient, (answers, self._config.width), Codec(ticket.codec))
-        if not is_possible_gradient(gradient_AD, self._longest_head_row):
+        if not is_possible_gradient(gradient_AD, self._hardware.longest_head_row):
             raise Refused(Reason.IMPOSSIBLE_GRADIENT, "no label gives a gradient so large")
         if (replica := self._replicas.get(slot)) is None:
             raise Refused(Reason.NO_SEAT, "this leg has ended")
