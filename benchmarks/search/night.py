@@ -60,6 +60,8 @@ class Options:
     velocity_rank: int = 0
     device_rate: float = 0.004
     stride: float = 2.0
+    first_stride: float = 1.0  # times more for the first layer, which no replica trains
+    rotate: int = 0  # each leg trains directions drawn at random, and not the strongest
     device_mu: int = 0
     full_steps: int = 4
     cut1: int = 0
@@ -190,7 +192,9 @@ class Replica:
         for slot in range(self.count % o.turns, len(self.legs), o.turns):
             if self.legs[slot] is None:
                 cut, rank = PLANS[0 if o.cut1 else self.rng.integers(20)]
-                half = DeviceHalf(base, self.version, cut, rank, o.device_rate * share, False)
+                order = self.rng.permutation(32) if o.rotate else np.arange(32)
+                own = {key: Factors(a[order], b[order]) for key, (a, b) in self.version.items() if key[0] < cut}
+                half = DeviceHalf(base, own, cut, rank, o.device_rate * share, False)
                 self.legs[slot] = [half, cut, round(o.leg * self.rng.uniform(0.5, 1.5))]
             half, cut, _ = leg = self.legs[slot]
             batch = Batch.of(draw(self.rng, 16))
@@ -257,6 +261,7 @@ def fleet():
         for key, factors in version.items():
             mean = sum(shared[key] for shared, _ in sums) / o.replicas
             own = sum(own[key] for _, own in sums) * (o.stride / (o.turns * o.devices * o.replicas))
+            own = own * (1 if key[0] else o.first_stride)
             if o.device_mu:
                 mean, own = mean + own, 0
             velocity[key] = o.mu * velocity[key] + mean
