@@ -1,6 +1,5 @@
 """When a cycle ends, who owns a cluster, and which blobs are garbage."""
 
-from fleettune.aggregator.crowd import Crowd
 from fleettune.aggregator.cycle import end_of_cycle, heirs
 from fleettune.aggregator.sweep import garbage
 from fleettune.store.ledger.records import CloseRound, OpenRound, Takeover
@@ -40,23 +39,6 @@ def test_a_late_update_waits_for_the_running_cycle_but_not_past_the_close():
     assert not ends(script, 18)
     script.write(CloseRound(1, ""), at=18)
     assert ends(script, 18)
-
-
-def test_a_server_with_little_of_a_clusters_work_hardly_dilutes_the_others():
-    script = Script("a", "b", "c")
-    assert Crowd.at_work(script.state, "c1").replicas == 1
-    script.seat("a"), script.seat("b", server="s1")
-    assert Crowd.at_work(script.state, "c1").replicas == 2
-    script.seat("c", server="s2", duty=0.01)
-    assert 2 < Crowd.at_work(script.state, "c1").replicas < 2.1
-
-
-def test_the_last_slow_devices_count_for_little_more_than_the_others_did():
-    crowd = Crowd(27, 800)
-    for _ in range(500):  # cycles, in which the last twentieth of the examples is trained
-        crowd = crowd.faded(0.05 / 500).at_least(Crowd(2, 3))
-    assert crowd.replicas > 20 and crowd.legs > 600
-    assert crowd.faded(1.0).replicas == 1
 
 
 def test_a_replicas_blob_is_kept_until_it_is_merged_or_can_never_be():

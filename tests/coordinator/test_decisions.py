@@ -107,6 +107,14 @@ def test_a_cluster_has_as_few_replicas_as_can_carry_its_legs():
     assert len(choices) == 96 and len({(choice.server.name, choice.candidate.cluster) for choice in choices}) == 8
 
 
+def test_a_server_with_little_of_a_clusters_work_hardly_counts_as_a_replica():
+    script = Script("a", "b", "c")
+    script.seat("a"), script.seat("b", server="s1"), script.seat("c", server="s2", duty=0.01)
+    floor = Floor.of(script.state, [Member("split", f"s{index}", "", 1, seats=48) for index in range(4)], (), 0)
+    assert 2 < floor.concurrency("c1").replicas < 2.1 and floor.concurrency("c1").legs == 3
+    assert floor.concurrency("c2").replicas == floor.concurrency("c2").legs == 1
+
+
 def test_a_cluster_borrows_the_servers_that_another_leaves_idle():
     assert len(seated(Script(), {"c1": queue("c1", [0.5] * 99)}, remaining={"c1": 1, "c2": 3})) == 9
 

@@ -51,3 +51,22 @@ def test_an_update_with_no_live_leg_or_another_lineage_is_rejected():
     assert isinstance(verdict(script, script.replica_update(replaced)), rules.Rejected)
     assert isinstance(verdict(script, replace(script.replica_update(live), lineage=9)), rules.Rejected)
     assert not script.state.clusters["c1"].pending
+
+
+def test_the_last_slow_devices_are_averaged_over_nearly_as_many_as_the_others_were():
+    script = Script("first", "last")
+    script.seat("first", examples=10_000, concurrency=r.Concurrency(27, 800))
+    for _ in range(60):  # a twentieth of the examples
+        script.hand_in(script.seat("last", examples=10_000), at=1)
+    for saved in script.state.clusters["c1"].pending.values():
+        assert saved.concurrency.replicas > 20 and saved.concurrency.legs > 600
+    script.hand_in(script.seat("last", examples=10_000), at=1, examples=5000)
+    assert script.state.clusters["c1"].concurrency == r.Concurrency()
+
+
+def test_an_update_that_comes_in_the_next_round_is_averaged_over_the_legs_of_its_own():
+    script = Script("late")
+    leg = script.seat("late", concurrency=r.Concurrency(4, 50))
+    script.write(r.CloseRound(1, "")), script.write(r.OpenRound(2, 1000))
+    script.hand_in(leg, at=1)
+    assert [saved.concurrency for saved in script.state.clusters["c1"].pending.values()] == [r.Concurrency(4, 50)] * 2

@@ -12,7 +12,6 @@ import numpy as np
 
 from fleettune.aggregator.absorbing import absorb
 from fleettune.aggregator.clipping import clipping
-from fleettune.aggregator.crowd import Crowd
 from fleettune.aggregator.cycle import end_of_cycle
 from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.merge import Merge, Merged
@@ -40,9 +39,6 @@ ANNOUNCE_EVERY_S = 1.0
 class Cycle:
     parent: int
     """The generation that it is merged into."""
-    round: int
-    crowd: Crowd
-    progress: float
     summed: dict[int, Saved] = field(default_factory=dict)
     weights: dict[int, float] = field(default_factory=dict)
     summed_until: float = 0.0
@@ -74,32 +70,22 @@ class Owner:
     async def _merge_from(self, head: Version) -> None:
         """Publishes version after version, until the head is one that this owner did not make."""
         ledger, merge = self._ledger, await self._load(head)
-        cycle, holds_until = self._begin(head.generation, None), ledger.now()
+        cycle, holds_until = Cycle(head.generation), ledger.now()
         while self._cluster.head.generation == cycle.parent and self._cluster.term == self._term:
             sequence = ledger.state.sequence
             if other := next_to_absorb(ledger.state, self._cluster):
                 await absorb(self._context, ledger, self._name, self._term, other)
                 return
-            if cycle.round != ledger.state.round.number and not cycle.summed:
-                cycle = self._begin(cycle.parent, None)
-            await self._announce(holds_until, cycle)
+            await self._announce(holds_until)
             await self._sum_pending(merge, cycle)
             if why := self._judge(cycle):
                 if not await self._publish(merge, cycle, why):
                     return
                 holds_until, self._announce_again_at = cycle.summed_until, 0.0
-                cycle = self._begin(cycle.parent + 1, cycle)
+                cycle = Cycle(cycle.parent + 1)
             else:
                 await asyncio.sleep(0.005)
                 await ledger.changed(sequence, 0.05 if cycle.summed else 1.0)
-
-    def _begin(self, parent: int, last: Cycle | None) -> Cycle:
-        state = self._ledger.state
-        crowd, progress = Crowd(), state.progress(self._name, self._ledger.now())
-        if last and last.round == state.round.number:
-            progress = max(progress, last.progress)
-            crowd = last.crowd.faded(progress - last.progress)
-        return Cycle(parent, state.round.number, crowd, progress)
 
     def _judge(self, cycle: Cycle) -> str | None:
         """It reads every leg, so it gets a twentieth of the time at most."""
@@ -109,13 +95,13 @@ class Owner:
         self._judge_again_at = now + 20 * (self._ledger.now() - now)
         return why
 
-    async def _announce(self, holds_until: float, cycle: Cycle) -> None:
+    async def _announce(self, holds_until: float) -> None:
         state, cluster = self._ledger.state, self._cluster
         if (now := self._ledger.now()) >= self._announce_again_at and state.legs:
             self._announce_again_at = now + ANNOUNCE_EVERY_S
             width = self._context.base.config.width
             peak_rate = self._context.recipe.peak(cluster.earlier_nights + 1, width, cluster.examples)
-            replicas = cycle.crowd.at_least(Crowd.at_work(state, self._name)).replicas
+            replicas = cluster.concurrency.replicas
             schedule = peak_rate, state.progress(self._name, now), replicas / (cluster.examples or math.inf)
             await announce_head(
                 self._context.store, Head(self._name, cluster.head, holds_until, cluster.cycle_ends, *schedule)
@@ -134,8 +120,6 @@ class Owner:
                 for saved in self._ledger.state.mergeable(self._cluster)
                 if saved.number not in cycle.summed and self._unreadable_until.get(saved.number, 0) < now
             ]
-            if any(isinstance(saved, SavedReplica) for saved in waiting) or (waiting and not cycle.summed):
-                cycle.crowd = cycle.crowd.at_least(Crowd.at_work(self._ledger.state, self._name))
             waiting.sort(key=self._cache.has, reverse=True)
             at_once = self._cache.capacity
             with self._intake.giving_way(len(waiting)):
@@ -156,13 +140,14 @@ class Owner:
 
         def add_all() -> None:
             for saved, change in readable:
-                merge.add(change, weight := _weight(saved, change, merge.version, cycle))
+                merge.add(change, weight := _weight(saved, change, merge.version))
                 cycle.summed[saved.number], cycle.weights[saved.number] = saved, weight
 
         await in_turn(add_all)
 
     async def _publish(self, merge: Merge, cycle: Cycle, why: str) -> bool:
-        merged = await asyncio.to_thread(merge.finish, outer_momentum(cycle.crowd.replicas))
+        replicas = max(saved.concurrency.replicas for saved in cycle.summed.values())
+        merged = await asyncio.to_thread(merge.finish, outer_momentum(replicas))
         blobs, label = self._context.store.blobs, str(Label(VERSION + self._name, cycle.parent + 1))
         weights, rank = await blobs.put(label, merged.version), self._context.recipe.version_rank
         verdict = await self._ledger.propose(
@@ -177,14 +162,14 @@ class Owner:
         return True
 
 
-def _weight(saved: Saved, change: Adapter, version: Adapter, cycle: Cycle) -> float:
+def _weight(saved: Saved, change: Adapter, version: Adapter) -> float:
     """Replicas are averaged, and so are the legs that run at once."""
     if isinstance(saved, SavedReplica):
-        return 1 / cycle.crowd.replicas
+        return 1 / saved.concurrency.replicas
     seating = saved.leg.seating
     own_steps = math.ceil(saved.update.work.steps / (1 + seating.plan.skips))
     clipped = clipping(change, version, seating.rate, own_steps)
-    return leg_weight(cycle.crowd.legs, cycle.crowd.replicas) * clipped
+    return leg_weight(saved.concurrency.legs, saved.concurrency.replicas) * clipped
 
 
 def _arithmetic(merged: Merged) -> records.Arithmetic:

@@ -11,7 +11,7 @@ from itertools import accumulate, cycle
 from typing import NamedTuple
 
 from fleettune.coordinator.planning import SLOW_TIMES, Forecast
-from fleettune.store.ledger.records import Plan
+from fleettune.store.ledger.records import Concurrency, Plan
 from fleettune.store.ledger.state import State
 from fleettune.store.presence import Member
 
@@ -52,7 +52,8 @@ class Table:
     server: Member
     taken: int
     load: float = 0.0
-    clusters: set[str] = field(default_factory=set)
+    clusters: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
+    """Each one's part of the load."""
     lot: float = field(default_factory=random.random)
 
 
@@ -64,6 +65,7 @@ class Floor:
     loads: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     peers: Counter[str] = field(default_factory=Counter)
     """Each cluster's legs that are stepping, less those of slow devices, which train little in a cycle."""
+    all_legs: Counter[str] = field(default_factory=Counter)
     plans: Counter[tuple[int, int]] = field(default_factory=Counter)
     """Legs by cut and rank."""
 
@@ -90,10 +92,16 @@ class Floor:
     def add(self, table: Table, cluster: str, plan: Plan, duty: float, is_peer: bool) -> None:
         table.load += duty
         table.taken += 1
-        table.clusters.add(cluster)
+        table.clusters[cluster] += duty
+        self.all_legs[cluster] += 1
         self.loads[cluster] += duty
         self.peers[cluster] += is_peer
         self.plans[plan.cut, plan.rank] += 1
+
+    def concurrency(self, cluster: str) -> Concurrency:
+        loads = [table.clusters.get(cluster, 0.0) for table in self.tables.values()]
+        squares = sum(load**2 for load in loads)
+        return Concurrency(sum(loads) ** 2 / squares if squares else 1.0, max(self.all_legs[cluster], 1))
 
     def leave_to_peers(self, name: str, peers: Collection[str], load: float) -> None:
         """Deals the servers out among the coordinators. Otherwise all propose for each vacancy, and one succeeds."""

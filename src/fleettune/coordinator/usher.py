@@ -122,7 +122,7 @@ class Usher:
         return census.examples.get(name, 0.0) if census.round == self._ledger.state.round.number else 0.0
 
     def _schedule(self, name: str, floor: Floor) -> pb.Schedule:
-        state, servers = self._ledger.state, sum(name in table.clusters for table in floor.tables.values())
+        state, servers = self._ledger.state, floor.concurrency(name).replicas
         night, width = state.clusters[name].earlier_nights + 1, self._context.base.config.width
         return pb.Schedule(
             peak_rate=self._recipe.peak(night, width, self._examples(name)),
@@ -164,6 +164,7 @@ class Usher:
             seen=state.sequence,
             examples=self._examples(name),
             rate=rate,
+            concurrency=floor.concurrency(name),
             gave_up=bool(last and last_table and last_table.server.boot == last.seating.server_boot),
             is_slow=choice.is_slow,
         )

@@ -147,6 +147,20 @@ class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Steps in which the device's own layers are not trained, after each in which they are."""
 
 
+class Concurrency(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How many share a cluster's work, which is what their updates are averaged over."""
+
+    replicas: float = 1.0
+    """As equally busy servers. One that has only a few of the legs counts for little."""
+    legs: float = 1.0
+
+    def at_least(self, other: "Concurrency") -> "Concurrency":
+        return Concurrency(max(self.replicas, other.replicas), max(self.legs, other.legs))
+
+    def faded(self, kept: float) -> "Concurrency":
+        return Concurrency(max(1.0, kept * self.replicas), max(1.0, kept * self.legs))
+
+
 class Seating(Record, frozen=True):
     """Starts a leg. The rules, not the proposer, say which version it gets."""
 
@@ -171,6 +185,7 @@ class Seating(Record, frozen=True):
     examples: float = 0.0
     """The cluster's, in this round, trained or not."""
     rate: float = 0.0
+    concurrency: Concurrency = Concurrency()
     gave_up: bool = False
     """The device has left its last leg unfinished, although that leg's server is still running."""
     is_slow: bool = False

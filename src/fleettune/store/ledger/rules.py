@@ -16,6 +16,8 @@ from fleettune.store.ledger.state import Cluster, Device, Leg, Round, SavedLeg, 
 from fleettune.wire.refusals import OWN_LIMITS, Reason
 
 KEPT_ROUNDS = 14
+FADES_IN = 0.2
+"""The share of a night's examples in which a cluster's past concurrency falls to about a third."""
 MAX_STRIKES = 3
 MAX_ABANDONED = 8
 """An abandoned leg's examples are trained again, so the server half sees them twice. This bounds that."""
@@ -123,6 +125,7 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
     for cluster in state.clusters.values():
         cluster.earlier_nights += cluster.trained > 0
         cluster.trained, cluster.examples, cluster.cycle_ends = 0, 0.0, 0.0
+        cluster.concurrency = r.Concurrency()
     releases.set_held_aside(state)
     return None
 
@@ -197,6 +200,7 @@ def _seat(state: State, record: r.Seating) -> Verdict:
         device.abandoned += 1
         device.excuse = Reason.LEG_VOID if device.abandoned >= MAX_ABANDONED else None
     cluster.cycle_s, cluster.examples = record.cycle_s, record.examples
+    cluster.concurrency = cluster.concurrency.at_least(record.concurrency)
     if not cluster.cycle_ends or state.time > cluster.cycle_ends + 2 * cluster.cycle_s:
         cluster.cycle_ends = state.time + cluster.cycle_s
     leg = Leg(state.number, record, cluster.head, state.time, min(state.time + record.leg_s, state.round.last_call))
@@ -235,7 +239,9 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
         why = f"{leg.stored_steps} of its {record.work.steps} steps are in updates of the server half"
         return Answer(now.number, reason=Reason.LEG_VOID, why=why)
 
-    cluster.pending[leg.number] = SavedLeg(leg, record, now.merging_in, state.time)
+    concurrency = cluster.concurrency.at_least(leg.seating.concurrency)
+    cluster.pending[leg.number] = SavedLeg(leg, record, now.merging_in, state.time, concurrency)
+    cluster.concurrency = cluster.concurrency.faded(1 - record.work.examples / (FADES_IN * cluster.examples + 1))
     cluster.trained += record.work.examples
     device.position, device.bookmark = leg.seating.position + record.work.examples, record.bookmark
     device.strikes = device.abandoned = 0
@@ -256,7 +262,8 @@ def _save_replica(state: State, record: r.ReplicaUpdate) -> Verdict:
     for leg, each in live:
         leg.stored_steps += len(each.steps)
         leg.stored_examples += each.examples
-    cluster.pending[state.number] = SavedReplica(state.number, record, state.round.merging_in, state.time)
+    concurrency = cluster.concurrency.at_least(live[0][0].seating.concurrency)
+    cluster.pending[state.number] = SavedReplica(state.number, record, state.round.merging_in, state.time, concurrency)
     state.last_stored[record.server_boot] = state.round.number, record.index
     return None
 

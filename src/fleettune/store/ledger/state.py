@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from fleettune.store.ledger.answers import Answers
 from fleettune.store.ledger.records import (
+    Concurrency,
     LineCounts,
     Measurement,
     ReplicaUpdate,
@@ -87,6 +88,7 @@ class SavedLeg(Struct, frozen=True, tag=True, gc=False):
     update: Update
     round: int
     saved_at: float
+    concurrency: Concurrency = Concurrency()
 
     @property
     def number(self) -> int:
@@ -102,6 +104,7 @@ class SavedReplica(Struct, frozen=True, tag=True, gc=False):
     update: ReplicaUpdate
     round: int
     saved_at: float
+    concurrency: Concurrency = Concurrency()
 
     @property
     def devices(self) -> list[str]:
@@ -138,6 +141,9 @@ class Cluster(Struct):
     cycle_s: float = 0.0
     examples: float = 0.0
     """In this round, trained or not, by the latest estimate."""
+    concurrency: Concurrency = Concurrency()
+    """The most of late. It fades with the examples trained, and not with time: otherwise the last few slow devices
+    would each count for hundreds of the earlier ones, and undo the night."""
     trained: int = 0
     """Examples acknowledged in this round."""
     earlier_nights: int = 0
