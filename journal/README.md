@@ -5,6 +5,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 ## Keeping the promises
 
 - [One log](one-log.md): why the ledger is a single log that every reader judges, and not a key for each fact.
+- [Examples by their content](examples-by-content.md): each trained once, with 250 bytes in the ledger and no way to test a guess.
 - [Versions of the rules](rules-versions.md): how to upgrade a ledger, and stop a release that knows nothing of versions.
 - [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node is held back.
 - [The store's client](store-client.md): reading by number, and when to send again.
@@ -49,6 +50,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 
 ## Security and operation
 
+- [Real data on a scanner](real-data.md): chat templates without marks, long examples, and a tokenizer that doubled the memory.
 - [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
 - [Hostile devices](hostile-devices.md): what one can do to the servers.
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.

@@ -66,7 +66,12 @@ def test_every_device_has_an_outcome(nights):
         "absent": "did not call while the round was open",
     }
     whole = {"cluster": "c1", "cut": 1, "rank": 4, "examples_usable": 40, "examples_merged": 40, "finished_s": 9.0}
-    assert nights[0]["devices"]["whole"] == whole | {"outcome": "merged", "examples_held_back": 0}
+    assert nights[0]["devices"]["whole"] == whole | {
+        "outcome": "merged",
+        "examples_held_back": 0,
+        "bytes_up": 0,
+        "bytes_down": 0,
+    }
     coverage = nights[0]["coverage"]
     assert (coverage["normal_in_full"], coverage["slow_in_part"], coverage["examples"]) == (0.25, 1.0, 0.7)
 

@@ -21,7 +21,7 @@ from tests.support.scripted import Script
 
 @pytest.fixture
 def script():
-    """After 20 s, 100 examples are merged and 300 are left."""
+    """After 20 s, 100 examples are merged and 400 are left, 100 of them on a device that cannot train."""
     script = Script(dict.fromkeys(("done", "training", "waiting", "silent", "refused", "unheard"), "scanner"))
     script.open(window_s=100)
     script.found()
@@ -45,7 +45,7 @@ def test_it_says_what_the_round_waits_for(script, watch_of):
         "1 device silent past the end of a leg",
         "1 device not heard from in this round",
     ]
-    assert (view.examples_saved, view.examples_left, view.refusals) == (100, 300, {"too_small": 1})
+    assert (view.examples_saved, view.examples_left, view.refusals) == (100, 400, {"too_small": 1})
     assert all(explain_device(watch_of(script), name).facts["stage"] == name for name in script.kinds)
 
 

@@ -10,6 +10,8 @@ from fleettune.console.overview import stage_of
 from fleettune.device import limits as limits_module
 from fleettune.device import servers as servers_module
 from fleettune.device.limits import Limits
+from fleettune.device.memory import resident_bytes
+from fleettune.split.slot import Slot
 from fleettune.store.ledger import records
 from fleettune.wire import calls, identity
 from fleettune.wire import fleet_pb2 as pb
@@ -36,7 +38,7 @@ async def test_a_byte_cap_holds_across_a_restart_and_the_rest_is_trained_on_late
         await night(device)
         await servers.until(lambda: state.devices["a"].excuse == Reason.BYTE_CAP)
         saved = state.devices["a"].position
-        assert 0 < saved < 400
+        assert 0 < saved < 400 and state.devices["a"].unsaved == 400 - saved
         replies = sum(reply.ByteSize() for reply in messages)
         assert replies < first.down < 1.3 * replies
         assert sum(line.get("bytes_down", 0) for line in history(servers, "a", "trained", "finished")) == first.down
@@ -79,6 +81,26 @@ async def test_not_now_hands_in_what_is_done_and_goes_on_later(tmp_path, monkeyp
         await servers.until(lambda: state.settled)
         assert (state.devices["a"].position, state.devices["a"].sighting.pause) == (100, "")
         assert not history(servers, "a", "abandoned", "refused")
+
+
+async def test_what_the_process_already_holds_is_not_offered_for_training(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "b"])
+        for name, more in (("a", 0), ("b", 1 << 30)):
+            await night(limited(servers, name, 20, process_bytes=resident_bytes() + more)[0])
+        assert [line["reason"] for line in history(servers, "a", "refused")] == ["too_small"]
+        assert history(servers, "b", "acked")
+
+
+async def test_a_leg_that_runs_far_over_its_time_hands_in_the_steps_that_it_took(tmp_path, monkeypatch):
+    monkeypatch.setattr(Slot, "_is_out_of_time", lambda slot, now: slot.receipt.steps >= 2)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        async with asyncio.timeout(100):
+            await night(servers.device("a", sums(60)))
+        assert history(servers, "a", "sent")[0]["steps"] == 2 and not history(servers, "a", "abandoned")
 
 
 @pytest.mark.parametrize("years", [-11, 1])

@@ -70,9 +70,7 @@ def explain_device(watch: Watch, name: str) -> Explanation:
     sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
     if home := device.cluster and state.title(device.cluster):
         sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")
-    sentences.append(
-        f"{plural(saved, 'example')} of its own have been saved in all, and {device.remaining:,} are left."
-    )
+    sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {device.unsaved:,} are left.")
     if device.sighting:
         sentences += device_in_words(device.sighting.lines)
     if leg:
@@ -89,7 +87,7 @@ def explain_device(watch: Watch, name: str) -> Explanation:
         "cluster": device.cluster,
         "highest_version": device.highest_version,
         "examples_saved": saved,
-        "examples_left": device.remaining,
+        "examples_left": device.unsaved,
         "lines": device.sighting and msgspec.structs.asdict(device.sighting.lines),
         "leg": leg and {"leg": leg.number, "server": leg.seating.server, **msgspec.structs.asdict(leg.seating.plan)},
         "unmerged": unmerged,

@@ -122,7 +122,7 @@ def overview(watch: Watch) -> Overview:
         waiting_for=_waiting_for(state, stages, left, servers),
         warnings=_warnings(watch, servers) + _unreleased(state),
         examples_saved=sum(cluster.trained for cluster in state.clusters.values()),
-        examples_left=left,
+        examples_left=sum(device.unsaved for device in devices.values()),
         examples_per_s=pace,
         data_problems=problems(state),
         stages=stages,

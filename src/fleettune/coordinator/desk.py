@@ -150,7 +150,8 @@ class Desk:
 
     def _cut_to_fetch_for(self, request: pb.CheckInRequest) -> int:
         """A device downloads more layers before it takes a seat, and only once a leg has shown that it is fit to."""
-        return self._forecast(request, 0).plan.cut if request.layers and request.pace.flops_per_s else 0
+        may_fetch = request.layers and request.pace.flops_per_s and not request.has_byte_cap
+        return self._forecast(request, 0).plan.cut if may_fetch else 0
 
     def _cluster_of(self, name: str, request: pb.CheckInRequest) -> str:
         state = self._ledger.state

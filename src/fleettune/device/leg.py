@@ -59,7 +59,12 @@ class Leg:
 
     def _train(self, half: DeviceHalf, batches: Iterable[Batch], least_steps: int, ends_at: float) -> pb.HandInRequest:
         for batch in batches:
-            self.step(half, batch)
+            try:
+                self.step(half, batch)
+            except Refused as refusal:
+                if refusal.reason != Reason.OVER_TICKET or not self.step_s:
+                    raise
+                break  # its steps were far slower than was guessed, and those that it has taken still count
             if len(self.step_s) >= least_steps and time.monotonic() + fmean(self.step_s) / 2 > ends_at:
                 break
         return self.close(half)

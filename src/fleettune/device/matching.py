@@ -72,7 +72,7 @@ class _Known:
     def claim_runs(self, file: Lines, is_free: np.ndarray) -> None:
         """As after old lines were erased, or files were cut, joined or edited."""
         digests, passed = file["digest"], 0
-        for row in np.flatnonzero(is_free & np.isin(digests, self._digests[self.free])).tolist():
+        for row in np.flatnonzero(is_free & (self._copies(digests) > 0)).tolist():
             if row >= passed:
                 start, count = self._longest_run(digests[row:], self.free)
                 is_overlap = row == 0 and (count == len(file) or start + count in self._bounds)
@@ -90,6 +90,8 @@ class _Known:
 
     def claim_scattered(self, file: Lines, is_free: np.ndarray) -> int:
         """As after a file was sorted or filtered. Returns how many matches were put down to chance instead."""
+        if not self._copies(file["digest"][is_free]).any():
+            return 0
         available = self.free & is_settled(self._lines)
         rows, known_rows = _pairs(file["digest"], is_free, self._digests, available)
         if not len(rows):

@@ -93,7 +93,7 @@ class Device:
                 raise
             if refusal.reason == Reason.BYTE_CAP:
                 self._servers.say_stopped(pb.CheckInRequest(round=self._night, kind=self._kind, at_byte_cap=True))
-            log.warning("Round %d: stopped: %s.", self._night, refusal.why)
+            log.warning("Round %d: stopped with %d examples saved: %s.", self._night, self._saved, refusal.why)
             why = refusal.reason
         finally:
             self._link.hang_up()
@@ -210,6 +210,8 @@ class Device:
                 "To train them, start once with --retrain-unsure.",
                 unsure,
             )
+        if not backlog.counts["usable"] and backlog.counts["broken"] + backlog.counts["skipped"]:
+            why = "none of its new lines could be used"
         left = backlog.total - self._inventory.position + unsure
         held = f", {count} held back to measure with," if (count := backlog.counts["held_back"]) else ""
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
@@ -224,6 +226,7 @@ class Device:
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
             layers=self._download.layers,
+            has_byte_cap=self._limits.bytes_a_night is not None,
             measures=self._will_measure,
             backlog=backlog.summary(),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),

@@ -629,6 +629,7 @@ class CheckInRequest(_message.Message):
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     TRIAL_LOSSES_FIELD_NUMBER: _builtins.int
+    HAS_BYTE_CAP_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
     round: _builtins.int
@@ -649,6 +650,8 @@ class CheckInRequest(_message.Message):
     """of the centres that it holds; unset if it has too few examples to choose by"""
     cluster: _builtins.str
     """the one whose centre is nearest to its next examples"""
+    has_byte_cap: _builtins.bool
+    """so it is not asked to download more layers"""
     pause: _builtins.str
     """A check-in with either of these only says why the device has stopped.
     the application's reason; it will call again when it may
@@ -681,12 +684,13 @@ class CheckInRequest(_message.Message):
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
         trial_losses: _abc.Iterable[_builtins.float] | None = ...,
+        has_byte_cap: _builtins.bool = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "pace", b"pace"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round", "trial_losses", b"trial_losses"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round", "trial_losses", b"trial_losses"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015

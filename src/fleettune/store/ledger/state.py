@@ -204,6 +204,11 @@ class Device(Struct, gc=False):
         return max(0, seen.total - self.position)
 
     @property
+    def unsaved(self) -> int:
+        """Unlike `remaining`, this has the examples that it will not train in this round."""
+        return max(0, seen.total - self.position) + seen.lines.unsure if (seen := self.sighting) else 0
+
+    @property
     def done(self) -> bool:
         return self.revoked or (self.sighting is not None and self.remaining == 0 and not self.sighting.pause)
 
