@@ -61,6 +61,7 @@ def night(clean: Path, folder: Path, case: str, servers: list[str]) -> dict:
     hostile = sorted(report["devices"])[::ONE_IN]
     return {
         "losses": {task: round(row["loss"], 4) for task, row in scores["tasks"].items()},
+        "clustered_rightly": report["clustering"]["accuracy"],
         "seconds": round(report["seconds"]),
         "examples_merged": report["examples_merged"],
         "hostile_examples_merged": sum(report["devices"][name]["examples_merged"] for name in hostile),
