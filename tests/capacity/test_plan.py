@@ -59,6 +59,13 @@ def test_bytes_follow_the_examples_and_store_nodes_follow_the_writes():
     assert tight["store_nodes"] == 3 < usual["store_nodes"]
 
 
+def test_a_common_instruction_saves_servers_and_bytes_and_its_tokens_still_count():
+    plain, instructed = small(), small("--instruction", 40)
+    assert instructed["tokens"] == pytest.approx(plain["tokens"])
+    assert instructed["servers"] < 0.7 * plain["servers"]
+    assert instructed["kinds"]["scanner"]["mb"] < 0.8 * plain["kinds"]["scanner"]["mb"]
+
+
 @pytest.mark.parametrize(
     ("arguments", "words"),
     [

@@ -24,6 +24,7 @@ _GPU_GFLOPS = 200_000.0
 @click.option("--slow", type=click.FloatRange(0, 1), default=0.15, help="The share of scanners ten times slower.")
 @click.option("--examples", type=click.IntRange(min=1), default=3000, help="A device's, on an average night.")
 @click.option("--tokens", type=(click.IntRange(min=1),) * 2, default=(64, 16), metavar="PROMPT COMPLETION")
+@click.option("--instruction", type=_COUNT, default=0, help="The tokens with which every prompt begins alike.")
 @click.option(
     "--link",
     "links",
@@ -56,6 +57,7 @@ def plan(
     slow: float,
     examples: int,
     tokens: tuple[int, int],
+    instruction: int,
     links: tuple[tuple[str, float, float], ...],
     device_gflops: float,
     window_s: float,
@@ -91,6 +93,8 @@ def plan(
     from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
     from fleettune.split.settings import Settings
 
+    if instruction >= tokens[0]:
+        raise UserError("--instruction is a part of the prompt: make it shorter than the first of --tokens.")
     folder, name = model or SMALL_MODEL, str(model or "the small model")
     config, token_limit = ModelConfig.load(folder), max(DEFAULT_LIMIT, sum(tokens))
     planner = Planner(config, Recipe(), token_limit, Codec.INT8)
@@ -102,7 +106,7 @@ def plan(
     else:
         counts = {"scanner": scanners, "tablet": tablets, "box": boxes}
         named = {kind: (rtt, rate) for kind, rtt, rate in links}
-        if not (fleet := list(fleets.described(counts, slow, examples, tokens, device_gflops, named))):
+        if not (fleet := list(fleets.described(counts, slow, examples, tokens, instruction, device_gflops, named))):
             raise UserError("The fleet has no devices: give --scanners, --tablets or --boxes.")
     core_gflops = server_gflops or (_SMALL_MODEL_GFLOPS if config.is_small else _CORE_GFLOPS)
     cores = Site(window_s, core_gflops * 1e9, Settings(slots), store_mb_s, scale, servers, shared_cores)

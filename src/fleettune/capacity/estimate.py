@@ -7,10 +7,10 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from fleettune.capacity.fleets import Group
+from fleettune.capacity.fleets import Group, usual_pace
 from fleettune.capacity.hardware import Site, recomputing, slots_of
 from fleettune.capacity.schedule import CLUSTERS, Job, Schedule, Servers, schedule
-from fleettune.coordinator.planning import Forecast, Planner, step_bytes
+from fleettune.coordinator.planning import Forecast, Pace, Planner, step_bytes
 from fleettune.errors import UserError
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec
@@ -88,12 +88,13 @@ class _Share(NamedTuple):
     bytes: float = 0.0
 
 
-def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
+def estimate(fleet: Sequence[Group], planner: Planner, site: Site) -> Estimate:
     config, recipe = planner.config, planner.recipe
     usable_s = max(Round(window_s=site.window_s).last_call - START_S, 1e-3)
     if site.shares_cores:
         fleet = [group.on_cores_of(site.server_flops_per_s / DEVICE_SLOWER) for group in fleet]
-    planned = [(group, _plan(planner, site, group, usable_s)) for group in fleet]
+    usual = usual_pace(fleet)
+    planned = [(group, _plan(planner, site, group, usual, usable_s)) for group in fleet]
     if not (trained := [(group, forecast) for group, forecast in planned if forecast]):
         raise UserError("No device of this fleet has the memory for one layer: choose a smaller model.")
 
@@ -160,11 +161,11 @@ def estimate(fleet: Iterable[Group], planner: Planner, site: Site) -> Estimate:
     )
 
 
-def _plan(planner: Planner, site: Site, group: Group, left_s: float) -> Forecast | None:
+def _plan(planner: Planner, site: Site, group: Group, usual: Pace, left_s: float) -> Forecast | None:
     backlog = pb.Backlog(total=group.examples, mean_positions=group.positions, mean_answer=group.answer)
     try:
         return planner.plan(
-            int(site.bytes_per_mb * group.memory_mb), group.pace, backlog, left_s, site.server_flops_per_s
+            int(site.bytes_per_mb * group.memory_mb), group.pace, backlog, left_s, site.server_flops_per_s, usual=usual
         )
     except Refused:
         return None
@@ -173,7 +174,9 @@ def _plan(planner: Planner, site: Site, group: Group, left_s: float) -> Forecast
 def _job(planner: Planner, site: Site, group: Group, forecast: Forecast) -> Job:
     config, plan, pace = planner.config, forecast.plan, group.pace
     positions = group.examples * group.positions / forecast.steps
-    device_s = DEVICE_SLOWER * positions * device_flops(config, plan.cut, plan.rank) / site.server_flops_per_s
+    device_s = (
+        DEVICE_SLOWER * positions * device_flops(config, plan.cut, plan.rank, plan.skips) / site.server_flops_per_s
+    )
     server_s = forecast.server_s * recomputing(planner, site, forecast, positions)
     talking_s = TRIPS_A_LEG * pace.round_trip_s + _leg_bytes(planner, forecast) / pace.bytes_per_s + STORING_S
     steps = forecast.steps + 0.5  # the last batch is half empty, and takes its round trips all the same

@@ -1,8 +1,10 @@
 """Fleets to plan for, as groups of like devices: from a few numbers, or from a workload."""
 
 import math
-from collections.abc import Iterator, Mapping
+from bisect import bisect_left
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import accumulate
 from statistics import NormalDist, fmean
 
 from fleettune.coordinator.planning import Pace
@@ -11,6 +13,8 @@ from fleettune.device.sources import jsonl_source
 from fleettune.emulator.spec import Workload
 from fleettune.emulator.workloads.fleet import LINKS, MEMORY_MB, SIZE_SPREAD, SLOWDOWN
 from fleettune.errors import UserError
+from fleettune.model.batch import Batch
+from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import Encoder
 
 SIZES = 20
@@ -25,17 +29,25 @@ class Group:
     pace: Pace
     examples: int
     positions: float
-    """In an example, on average; and of those, the ones that are scored."""
+    """Computed and sent for an example, on average; of those, the scored ones; and those that shared text saves."""
     answer: float
+    shared: float
     slowdown: float
 
     @property
     def tokens(self) -> float:
         """Of all its devices."""
-        return self.count * self.examples * (self.positions + 1)
+        return self.count * self.examples * (self.positions + self.shared + 1)
 
     def on_cores_of(self, flops_per_s: float) -> "Group":
         return replace(self, pace=self.pace._replace(flops_per_s=flops_per_s / self.slowdown))
+
+
+def usual_pace(fleet: Sequence[Group]) -> Pace:
+    """Of the device in the middle, by its link."""
+    ordered = sorted(fleet, key=lambda group: group.pace.bytes_per_s)
+    counted = list(accumulate(group.count for group in ordered))
+    return ordered[bisect_left(counted, counted[-1] / 2)].pace
 
 
 def pace_of(gflops: float, rtt_ms: float, mbit_s: float, slowdown: float) -> Pace:
@@ -47,6 +59,7 @@ def described(
     slow: float,
     examples: int,
     tokens: tuple[int, int],
+    instruction: int,
     gflops: float,
     links: Mapping[str, tuple[float, float]],
 ) -> Iterator[Group]:
@@ -54,13 +67,14 @@ def described(
     spread = NormalDist(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD)
     sizes = [max(1, round(examples * math.exp(spread.inv_cdf((index + 0.5) / SIZES)))) for index in range(SIZES)]
     prompt, completion = tokens
+    shared = instruction * (1 - 1 / Recipe().batch)
+    lengths = prompt + completion - 1 - shared, completion, shared
     for kind, count in counts.items():
         slow_count = count * slow if kind == "scanner" else 0
         for name, members, slowdown in (kind, count - slow_count, 1), (f"slow {kind}", slow_count, SLOWDOWN):
             pace = pace_of(gflops, *{**LINKS, **links}[kind], slowdown)
             for size in sizes if members else ():
-                positions = prompt + completion - 1
-                yield Group(name, members / SIZES, MEMORY_MB[kind], pace, size, positions, completion, slowdown)
+                yield Group(name, members / SIZES, MEMORY_MB[kind], pace, size, *lengths, slowdown)
 
 
 def of_workload(workload: Workload, encoder: Encoder, gflops: float) -> Iterator[Group]:
@@ -73,6 +87,9 @@ def of_workload(workload: Workload, encoder: Encoder, gflops: float) -> Iterator
         raise UserError(f"{workload.folder} has no examples for night 1: name a workload with its data.")
     positions = fmean(shelf.mean_positions for shelf in shelves.values())
     answer = fmean(shelf.mean_answer for shelf in shelves.values())
+    firsts = [[shelf[row] for row in range(min(len(shelf), Recipe().batch))] for shelf in shelves.values()]
+    shared = fmean(fmean(Batch.as_tree(batch).layout.shared) for batch in firsts)
+    lengths = positions - shared, answer, shared
     for device in workload.devices:
         if sizes.get(device.id):
             with files[device.id].open("rb") as file:
@@ -81,4 +98,4 @@ def of_workload(workload: Workload, encoder: Encoder, gflops: float) -> Iterator
                 examples = max(1, round(examples * device.silent_at))
             kind = f"slow {device.kind}" if device.slowdown > 1 else device.kind
             pace = pace_of(gflops, device.rtt_ms, device.mbit_s, device.slowdown)
-            yield Group(kind, 1, device.memory_mb, pace, examples, positions, answer, device.slowdown)
+            yield Group(kind, 1, device.memory_mb, pace, examples, *lengths, device.slowdown)
