@@ -12,38 +12,16 @@ from collections.abc import Callable
 from pathlib import Path
 
 import click
-import numpy as np
 import torch
 from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForCausalLM
 
 from benchmarks.llama_shape import write_model
+from benchmarks.step import ANSWER, EXAMPLES, LAYOUT, PROMPT, RANK, flops_a_pass, stepper
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Layout
-from fleettune.model.codec import Codec, decode, encode
-from fleettune.model.footprint import server_flops
 from fleettune.model.gpu.engine import Gpu
-from fleettune.model.prediction import encode_prediction
 from fleettune.model.server_half import ServerHalf
-
-EXAMPLES, PROMPT, ANSWER, RANK = 16, 64, 16, 32
-LAYOUT = Layout((PROMPT + ANSWER - 1,) * EXAMPLES, (ANSWER,) * EXAMPLES)
-
-
-def our_step(base: BaseModel, device: str, passes: int) -> Callable[[], None]:
-    half, width = ServerHalf(base, initial_adapter(base.config, RANK), gpu=Gpu(base, device)), base.config.width
-    shapes = (LAYOUT.positions, width), (LAYOUT.answer_positions, width)
-    hidden, gradient = (encode(np.random.default_rng(0).standard_normal(x, np.float32), Codec.INT8) for x in shapes)
-
-    def step() -> None:
-        forward = [half.forward(decode(hidden, shapes[0], Codec.INT8), LAYOUT, 1, True) for _ in range(passes)]
-        for prediction, activations in forward:
-            encode_prediction(prediction, Codec.INT8)
-            encode(half.backward(activations, decode(gradient, shapes[1], Codec.INT8)), Codec.INT8)
-        half.step(1e-4)
-
-    return step
 
 
 def peft_step(base: BaseModel, device: str, passes: int) -> Callable[[], None]:
@@ -80,12 +58,12 @@ def main(folder: Path, passes: int, steps: int, device: str) -> None:
     if device == "cuda" and not torch.cuda.is_available():
         raise click.ClickException("PyTorch sees no GPU: install its CUDA build")
     base = BaseModel(write_model(folder))
-    sides = {"ours": our_step(base, device, passes), "peft": peft_step(base, device, passes)}
+    half = ServerHalf(base, initial_adapter(base.config, RANK), gpu=Gpu(base, device))
+    sides = {"ours": stepper(half, passes), "peft": peft_step(base, device, passes)}
     warm_up_s = {name: round(seconds(step, 1)) for name, step in sides.items()}
     turns = [{name: passes * LAYOUT.tokens / seconds(step, steps) for name, step in sides.items()} for _ in range(3)]
     rates = {name: sorted(round(turn[name]) for turn in turns) for name in sides}
-    flops = server_flops(base.config, 1, RANK, LAYOUT.answer_positions / LAYOUT.positions)
-    tflops = round(rates["ours"][1] * flops / 1e12, 1)
+    tflops = round(rates["ours"][1] / LAYOUT.tokens * flops_a_pass(base) / 1e12, 1)
     click.echo(json.dumps({"tokens_per_s": rates, "our_useful_tflops": tflops, "warm_up_s": warm_up_s}))
 
 

@@ -29,10 +29,8 @@ def workload(folder: Path, *options: str) -> Path:
     return folder
 
 
-def emulate(
-    workload: Path, run: Path, cores: Sequence[int], python: object = sys.executable, options: Sequence[str] = ()
-) -> subprocess.Popen:
-    command = fleettune("emulate", workload, f"--out={run}", "--no-capture", *options, python=python)
+def emulate(workload: Path, run: Path, cores: Sequence[int], python: object = sys.executable) -> subprocess.Popen:
+    command = fleettune("emulate", workload, f"--out={run}", "--no-capture", python=python)
     return subprocess.Popen(["taskset", "-c", ",".join(map(str, cores)), *command], stdout=sys.stderr)
 
 

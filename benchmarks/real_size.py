@@ -2,12 +2,10 @@
 
     python -m benchmarks.real_size FOLDER      (2.5 GB of random weights are written there, and kept)
 
-Their batches are as full as a ticket allows, so that each meets its peak. A scanner's night is then worked out from
-the sizes that both ends enforce. On CPUs this takes six cores and about ten minutes.
+Their batches are as full as a ticket allows, so that each meets its peak. It takes six cores and a few minutes.
 """
 
 import json
-import math
 import random
 import subprocess
 import tempfile
@@ -17,38 +15,16 @@ from pathlib import Path
 import click
 
 from benchmarks.llama_shape import WORDS, write_model
-from fleettune.coordinator.cycles import FEWEST_STEPS
 from fleettune.coordinator.planning import Planner, Rung
 from fleettune.device.memory import SHARE
 from fleettune.emulator.meter import status_bytes
 from fleettune.emulator.sizing import free_ports
 from fleettune.emulator.workloads.fleet import MEMORY_MB
-from fleettune.model.adapter import VERSION_CODEC, packed_size
-from fleettune.model.codec import Codec, encoded_size
+from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
-from fleettune.model.footprint import device_flops
-from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import DEFAULT_LIMIT
-from fleettune.wire.tensors import update_codec
 from tests.support.site import FLEETTUNE, Site, until
-
-EXAMPLES, PROMPT, COMPLETION = 3000, 64, 16
-
-
-def night(config: ModelConfig, rung: Rung, codec: Codec) -> dict:
-    """In the shortest legs that a fleet is given, which fetch the most versions."""
-    positions, answers = EXAMPLES * (PROMPT + COMPLETION), EXAMPLES * (COMPLETION + 1)  # the eos is scored too
-    every, scored = (encoded_size((rows, config.width), codec) for rows in (positions, answers))
-    legs, layers = math.ceil(EXAMPLES / (FEWEST_STEPS * rung.batch)), range(rung.cut)
-    sizes = {
-        "steps_up_mb": every + scored,
-        "steps_down_mb": every + prediction_size((answers, config.width), codec),
-        "updates_up_mb": legs * packed_size(config, layers, 2 * rung.rank, update_codec(codec)),
-        "versions_down_mb": legs * packed_size(config, layers, Recipe().version_rank, VERSION_CODEC),
-    }
-    tflop = round(positions * device_flops(config, rung.cut, rung.rank) / 1e12, 1)
-    return {name: round(size / 1e6) for name, size in sizes.items()} | {"legs": legs, "tflop": tflop}
 
 
 def train(site: Site, examples: int, planner: Planner) -> dict[str, dict]:
@@ -106,9 +82,7 @@ def main(folder: Path, examples: int) -> None:
         finally:
             for name in reversed(list(site.processes)):
                 site.stop(name)
-    plan = results["scanner"]["plan"]
-    nights = {codec.name.lower(): night(config, plan, codec) for codec in (Codec.INT8, Codec.INT4)}
-    print(json.dumps(results | {"a_scanners_night": nights}))
+    print(json.dumps(results))
 
 
 if __name__ == "__main__":

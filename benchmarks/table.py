@@ -3,7 +3,7 @@
 Name CASES to run only those. `ours`, `float32`, `flower` and `eager` share one workload and 8 cores, and so does `old`,
 which needs --old. `slowest` and `size` use the whole machine, and `size` needs about 50 GB. Run nothing else meanwhile.
 
-`real`, `real-instruction` and `real-flower` need --model, such as SmolLM2's folder, and also run on 8 cores.
+`real`, `real-instruction` and `real-flower` need --model, such as SmolLM2's folder, and run on 4 cores.
 Their prompts have no instruction, except that in `real-instruction` half of each example is a common one.
 """
 
@@ -25,15 +25,14 @@ import nights
 import slowest
 from nights import Figures
 
-from fleettune.model import kernels
-
 ROOT = Path(__file__).parent.parent
 CORES, DEVICES, EXAMPLES = 8, 200, 200
 CASES = "ours", "flower", "float32", "eager", "slowest", "size"
 REAL_CASES = "real", "real-instruction", "real-flower"
-REAL_FLEET = "--devices=160", "--examples=256", "--tasks=damage=8,chat=1,route=1", "--drift=0", "--window=3600"
-REAL_FLOWER = "--bfloat16 --batch=32 --clients=32"
-"""Its best on a processor with bfloat16 (journal/one-fast-path.md). A fifth of the devices shows its rate."""
+REAL_CORES = 4
+REAL_FLEET = "--devices=100", "--examples=128", "--tasks=damage=8,chat=1,route=1", "--drift=0", "--window=3600"
+REAL_FLOWER = "--batch=32 --clients=20" + " --bfloat16" * ("_bf16" in Path("/proc/cpuinfo").read_text())
+"""Its best (journal/one-fast-path.md). A fifth of the devices shows its rate."""
 RATE, FINISH = "tokens a second", "normal devices finish"
 RATIOS = [
     *(("ours", other, RATE) for other in ("flower", "eager", "old")),
@@ -47,30 +46,15 @@ Samples = dict[tuple[str, str], list[float]]
 
 
 @contextmanager
-def eight_cores() -> Iterator[list[int]]:
+def pinned(count: int) -> Iterator[list[int]]:
     """Every second one if there are enough: whether twin hyperthreads are numbered side by side or not, it has none."""
     usable = sorted(os.sched_getaffinity(0))
-    chosen = usable[:: 2 if len(usable) >= 4 * CORES else 1][:CORES]
+    chosen = usable[:: 2 if len(usable) >= 4 * count else 1][:count]
     os.sched_setaffinity(0, chosen)
     try:
         yield chosen
     finally:
         os.sched_setaffinity(0, usable)
-
-
-def ours(workload: Path, run: Path, float32: bool) -> Figures:
-    measured = night.measure(workload, run, (), float32)
-    rates, shares = measured["float32_gflops"], measured["useful_share_of_float32_rate"]
-    return {
-        RATE: measured["tokens_per_s"],
-        f"{RATE} for each server core": measured["tokens_per_s_per_server_core"],
-        "in int8": int(bool(kernels.int8_build) and not float32),
-        **{f"% of the cores, {role}": 100 * share for role, share in measured["share_of_cores"].items()},
-        "split server's useful GFLOP/s": measured["split_useful_gflops"],
-        **{f"fp32 GFLOP/s, {which}": rate for which, rate in rates.items()},
-        **{f"useful % of the {which} fp32 rate": 100 * share for which, share in shares.items()},
-        **nights.checks(workload, run, measured["cores"]),
-    }
 
 
 def learning(run: Path) -> Figures:
@@ -88,33 +72,15 @@ def flower(workload: Path, *options: str) -> Figures:
     return {RATE: summary["tokens_per_second"], "tokens": summary["tokens"]}
 
 
-def earlier(workload: Path, run: Path, cores: list[int], python: Path) -> Figures:
-    if nights.emulate(workload, run, cores, python).wait():
-        raise click.ClickException("the old version's night failed")
-    figures = nights.night_of(run)
-    return {RATE: figures["tokens_merged"] / figures["seconds"], "tokens": figures["tokens_merged"]}
-
-
 def real(case: str, folder: Path, run: Path, seed: int, model: Path, flower_options: str) -> Figures:
     instruction = "long" if case == "real-instruction" else "none"
     if not (workload := folder / f"{instruction}-instruction-{seed}").exists():
         options = *REAL_FLEET, *nights.UNHINDERED, f"--instruction={instruction}", f"--seed={seed}"
         subprocess.run(nights.fleettune("workload", workload, *options), check=True, stdout=sys.stderr)
-    with eight_cores() as cores:
+    with pinned(REAL_CORES):
         if case == "real-flower":
             return flower(workload, f"--model={model}", *flower_options.split())
-        if nights.emulate(workload, run, cores, options=[f"--model={model}"]).wait():
-            raise click.ClickException("the night failed")
-    night = nights.night_of(run)
-    return {
-        RATE: night["tokens_merged"] / night["seconds"],
-        "tokens": night["tokens_merged"],
-        **{
-            f"% of the cores, {role}": 100 * s / night["seconds"] / len(cores)
-            for role, s in night["cpu_seconds"].items()
-        },
-        "audits failed": int(subprocess.run(nights.fleettune("audit", run), stdout=sys.stderr).returncode != 0),
-    }
+        return night.measure(workload, run, [f"--model={model}"])
 
 
 def measure(case: str, folder: Path, seed: int, old: Path, model: Path, flower_options: str) -> dict[str, Figures]:
@@ -127,12 +93,13 @@ def measure(case: str, folder: Path, seed: int, old: Path, model: Path, flower_o
         return {f"{devices} devices": fleet_size.measure(scratch, seed, devices) for devices in (320, 3200)}
     size = f"--devices={DEVICES}", f"--examples={EXAMPLES}", f"--seed={seed}"
     workload = nights.workload(folder / f"workload-{seed}", *size, *nights.UNHINDERED)
-    with eight_cores() as cores:
+    with pinned(CORES) as cores:
         if case == "old":
-            return {case: earlier(workload, scratch / "run", cores, old)}
+            return {case: night.measure(workload, scratch / "run", python=old)}
         if case in ("flower", "eager"):
             return {case: flower(workload, *["--eager"] * (case == "eager"))}
-        figures = ours(workload, scratch / "run", case == "float32")
+        figures = night.measure(workload, scratch / "run", float32=case == "float32")
+        figures |= nights.checks(workload, scratch / "run", len(cores))
     return {case: figures | learning(scratch / "run")}
 
 
