@@ -5,7 +5,7 @@ import pytest
 
 from fleettune.aggregator.absorbing import weighted_mean
 from fleettune.aggregator.lowrank import product
-from fleettune.coordinator.usefulness import Finding, Losses, quorum, why_unite
+from fleettune.coordinator.usefulness import Evidence, Finding, Losses, quorum, why_unite
 from fleettune.model.adapter import Factors
 from tests.support.emulation import calm_workload, start, succeed
 
@@ -17,23 +17,28 @@ def test_transfer_is_the_share_of_the_own_adapters_gain_and_none_if_that_has_gai
     assert Finding.of(Losses(7, 7), Losses(7, 7), Losses(4, 4)).transfer == 0
 
 
+def found(learnt: float, *findings: Finding) -> Evidence:
+    return Evidence(learnt, 0, {f"device {index}": finding for index, finding in enumerate(findings)})
+
+
 @pytest.mark.parametrize(
-    ("of_smaller", "of_larger", "are_twins", "unites"),
+    ("one", "other", "are_twins", "unites"),
     [
-        ([SAME], [SAME] * 3, False, True),
-        ([SAME], [SAME] * 2, False, False),
-        ([SAME, SAME], [], False, True),
-        ([SAME, SAME], [Finding(0.1, 0, 0)] * 3, False, False),
-        ([], [SAME] * 3, False, False),
-        ([OTHER], [SAME] * 3, False, False),
-        ([SAME], [Finding(1.2, 9, 0), OTHER, OTHER], False, False),
-        ([TWIN, TWIN], [TWIN] * 3, False, False),
-        ([SAME], [SAME] * 3, True, True),
-        ([Finding(0.95, 0, 0)], [Finding(0.95, 0, 0)] * 3, True, False),
+        (found(300, SAME), found(9000, SAME, SAME, SAME), False, True),
+        (found(300, SAME), found(9000, SAME, SAME), False, False),
+        (found(300, SAME), found(300, SAME), False, False),
+        (found(300, SAME, SAME), found(9000), False, False),
+        (found(2000, SAME, SAME), found(9000), False, True),
+        (found(2000, SAME), found(9000), False, False),
+        (found(2000, SAME, SAME), found(900, OTHER), False, False),
+        (found(300, SAME), found(9000, Finding(1.0, 9, 0), OTHER, OTHER), False, False),
+        (found(2000, TWIN, TWIN), found(2000, TWIN), False, False),
+        (found(2000, SAME), found(2000, SAME), True, True),
+        (found(2000, Finding(0.95, 0, 0)), found(2000, Finding(0.95, 0, 0)), True, False),
     ],
 )
-def test_clusters_unite_only_on_enough_devices_word_that_one_adapter_will_do(of_smaller, of_larger, are_twins, unites):
-    assert bool(why_unite(of_smaller, of_larger, (1, 3), are_twins)) == unites
+def test_clusters_unite_only_on_enough_devices_word_that_one_adapter_will_do(one, other, are_twins, unites):
+    assert bool(why_unite(one, other, are_twins)) == unites
 
 
 def test_a_cluster_with_more_to_lose_needs_more_devices():
@@ -51,7 +56,7 @@ def test_the_mean_of_two_adapters_is_that_of_their_products():
 
 def test_real_devices_that_were_wrongly_parted_are_united_and_another_task_is_not(tmp_path):
     """Half of one task's devices put a long note before each prompt, which changes the form of their fingerprints."""
-    workload = calm_workload(tmp_path / "workload", devices=12, examples=700, tasks={"damage": 2, "chat": 1})
+    workload = calm_workload(tmp_path / "workload", devices=24, examples=600, tasks={"damage": 2, "chat": 1})
     rows = [line.split(",") for line in (workload / "truth.csv").read_text().splitlines()[1:]]
     damage = [device for device, _, task, _ in rows if task == "damage"]
     for path in (workload / "data" / device / "night-1.jsonl" for device in damage[::2]):

@@ -4,7 +4,7 @@ import os
 
 import numpy as np
 
-from fleettune.coordinator import clustering, usefulness
+from fleettune.coordinator import clustering, trials
 from fleettune.store.ledger.records import Founding
 from fleettune.wire.fingerprint import WIDTH, encode_centre
 
@@ -12,4 +12,4 @@ _FIRST = clustering.Regrouping({}, [Founding(encode_centre(np.zeros(WIDTH)), Non
 
 clustering.regroup = lambda _, centres: None if centres else _FIRST
 clustering.cluster_for = lambda request, centres, *_: request.kind if centres else None
-usefulness.quorum = lambda _: 0
+trials.Trials.answer = lambda *_: None

@@ -9,8 +9,8 @@ import numpy as np
 
 from fleettune.wire.fingerprint import FORM, PAIRING, PROMPTS, SAME_FORM, Points, principal_axes, squared_distances
 
-OTHER_FORM = 0.18
-"""Groups this far apart in form are parted. That parts some depots too, which the trial of their adapters mends."""
+FAR_FORM = 0.18
+"""Large groups are parted beyond `SAME_FORM`. Small ones, which may each be a depot, only this far apart."""
 OTHER_PAIRING = 0.055
 """Twins lie 0.08 or more apart in pairing. In a large fleet, depots up to 0.04 apart are beyond luck too."""
 OTHER_PROMPTS = 0.09
@@ -40,7 +40,7 @@ def divide(group: Points, fewest: int, most: int) -> list[Points]:
     todo = [group]
     while todo and len(done) + len(todo) < most:
         piece = todo.pop(0)
-        if cuts := [cut for cut in _cuts(piece, FORM, fewest) if cut.distance(FORM) > OTHER_FORM]:
+        if cuts := [cut for cut in _cuts(piece, FORM, fewest) if cut.parts_forms()]:
             todo += max(cuts, key=lambda cut: cut.evidence(FORM))
         else:
             done.append(piece)
@@ -80,6 +80,9 @@ class _Cut(NamedTuple):
         """Less what noise adds to it, and what the search makes of that noise."""
         excess = self.evidence(part) - _width(part) - self._search() / 2
         return math.sqrt(max(excess, 0) * self._variance(part))
+
+    def parts_forms(self) -> bool:
+        return self.distance(FORM) > min(SAME_FORM * math.sqrt(1 + 16 / min(map(len, self))), FAR_FORM)
 
     def parts_twins(self) -> bool:
         """Both sides pair their answers with their prompts, about as strongly, and in opposite ways."""

@@ -12,11 +12,21 @@ from itertools import chain, combinations
 
 import numpy as np
 
-from fleettune.coordinator.bisection import OTHER_FORM, divide, mean_of, twins
+from fleettune.coordinator.bisection import divide, mean_of, twins
 from fleettune.store.ledger.records import Founding
 from fleettune.store.ledger.state import State
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.fingerprint import FORM, PAIRING, TELLING, Points, decode, decode_centres, encode_centre, nearest
+from fleettune.wire.fingerprint import (
+    FORM,
+    PAIRING,
+    SAME_FORM,
+    TELLING,
+    Points,
+    decode,
+    decode_centres,
+    encode_centre,
+    nearest,
+)
 
 Centres = Mapping[str, Sequence[bytes]]
 """Those of each cluster."""
@@ -26,8 +36,6 @@ SAMPLE = 5000
 """Devices that one regrouping looks at."""
 STILL = 0.05
 """How far a centre may be out of date."""
-BLEND = 0.15
-"""A fingerprint this near to the line between two centres is of a device that went from one's work to the other's."""
 LOYALTY = 20
 """How many times likelier a device is to be in its last cluster than that cluster's size alone would make it."""
 
@@ -113,7 +121,7 @@ def _part_by_form(centre: _Centre, members: Points, fewest: int) -> list[_Centre
     if len(members) < fewest:
         return []
     means = sorted(map(mean_of, divide(members, fewest, MOST_CENTRES)), key=lambda D: _apart(D, centre.mean_D))
-    if centre.is_new or _apart(means[0], centre.mean_D) < OTHER_FORM:
+    if centre.is_new or _apart(means[0], centre.mean_D) < SAME_FORM:
         centre.mean_D = means.pop(0)
     return [_Centre(mean_D, centre.cluster, is_new=True) for mean_D in means]
 
@@ -132,20 +140,21 @@ def _without_blends(centres: list[_Centre], fleet: Points, fewest: int) -> list[
     kept = list(centres)
     for centre, members in sorted(_members(centres, fleet), key=lambda pair: len(pair[1])):
         if centre.is_new and (others := [other.mean_D for other in kept if other is not centre]):
-            is_near = min(_apart(centre.mean_D, other_D) for other_D in others) < OTHER_FORM
+            is_near = min(_apart(centre.mean_D, other_D) for other_D in others) < SAME_FORM
             if is_near or len(members) < fewest or _are_blends(members[np.arange(len(members))[:32]], others):
                 kept.remove(centre)
     return kept
 
 
 def _are_blends(members: Points, centres: list[np.ndarray]) -> bool:
+    """Near the line between two centres lie the devices that went from one's work to the other's."""
     if len(centres) < 2:
         return False
     starts_LD, ends_LD = np.array(list(combinations(centres, 2)))[..., FORM].swapaxes(0, 1)
     offsets_NLD, lines_LD = members.means_ND[:, None, FORM] - starts_LD, ends_LD - starts_LD
     along_NL = np.clip(np.vecdot(offsets_NLD, lines_LD) / np.maximum(np.vecdot(lines_LD, lines_LD), 1e-9), 0, 1)
     squares_N = np.sum((offsets_NLD - along_NL[..., None] * lines_LD) ** 2, axis=2).min(axis=1)
-    return bool(np.median(squares_N - np.sum(members.noise_ND[:, FORM] ** 2, axis=1)) < BLEND**2)
+    return bool(np.median(squares_N - np.sum(members.noise_ND[:, FORM] ** 2, axis=1)) < SAME_FORM**2)
 
 
 def _without_spares(centres: list[_Centre], fleet: Points) -> list[_Centre]:

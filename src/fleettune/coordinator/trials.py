@@ -9,7 +9,6 @@ import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
 from itertools import permutations
 from typing import NamedTuple, NoReturn
 
@@ -18,7 +17,7 @@ import numpy as np
 
 from fleettune.coordinator import usefulness
 from fleettune.coordinator.evaluation import evaluation_ticket
-from fleettune.coordinator.usefulness import Finding, Losses
+from fleettune.coordinator.usefulness import Evidence, Finding, Losses
 from fleettune.coordinator.view import View
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
@@ -33,7 +32,7 @@ SUBJECT = "trials"
 RIVALS = 12
 """The most other clusters that a device tries at once, the nearest first."""
 PATIENCE_S = 10.0
-GROWTH = 2.0
+GROWTH = 1.5
 """Findings are made again once the smaller cluster has learnt so many times as much; hopeless ones, half as often."""
 JUDGE_EVERY_S = 0.2
 
@@ -41,25 +40,15 @@ JUDGE_EVERY_S = 0.2
 class _Asked(NamedTuple):
     cluster: str
     rivals: list[str]
+    learnt: dict[str, float]
     at: float
 
 
 class _Report(NamedTuple):
     device: str
     cluster: str
+    learnt: dict[str, float]
     findings: dict[str, Finding]
-
-
-@dataclass
-class _Evidence:
-    """What one cluster's devices have found of another's adapter."""
-
-    learnt: tuple[float, float]
-    findings: dict[str, Finding] = field(default_factory=dict)
-
-    @property
-    def best(self) -> float:
-        return max(finding.transfer for finding in self.findings.values())
 
 
 class Trials:
@@ -68,7 +57,7 @@ class Trials:
         self._learnt: dict[str, float] = {}
         """Of the clusters that are ready to be tried."""
         self._distances: dict[tuple[str, str], float] = {}
-        self._evidence: dict[tuple[str, str], _Evidence] = {}
+        self._evidence: dict[tuple[str, str], Evidence] = {}
         self._asked: dict[str, _Asked] = {}
         self._unshared: list[_Report] = []
         self._tried_at: dict[str, int] = {}
@@ -77,7 +66,8 @@ class Trials:
     def answer(self, device: str, request: pb.CheckInRequest) -> pb.CheckInReply | None:
         """Takes the losses that a check-in brings, and may ask the device for a trial before it goes on."""
         if asked := self._asked.pop(device, None):
-            self._unshared.append(_Report(device, asked.cluster, _findings(asked.rivals, request.trial_losses)))
+            findings = _findings(asked.rivals, request.trial_losses)
+            self._unshared.append(_Report(device, asked.cluster, asked.learnt, findings))
         own, position = request.cluster, request.backlog.position
         is_current = request.grouping == self._ledger.state.grouping
         if not is_current or own not in self._learnt or self._tried_at.get(device) == position:
@@ -87,7 +77,7 @@ class Trials:
         versions = [Version(0, 0), *(self._ledger.state.clusters[name].head for name in (own, *rivals))]
         if not rivals or not (ticket := evaluation_ticket(self._context, self._view, device, versions)):
             return None
-        self._asked[device], self._tried_at[device] = _Asked(own, rivals, self._ledger.now()), position
+        self._asked[device], self._tried_at[device] = _Asked(own, rivals, self._learnt, self._ledger.now()), position
         return pb.CheckInReply(trial=ticket)
 
     async def run(self, leads: Callable[[], bool]) -> NoReturn:
@@ -112,37 +102,35 @@ class Trials:
     def _hear(self, report: _Report) -> None:
         for name, finding in report.findings.items():
             if {report.cluster, name} <= self._learnt.keys():
-                fresh = _Evidence((self._learnt[report.cluster], self._learnt[name]))
+                fresh = Evidence(report.learnt[report.cluster], report.learnt[name], {})
                 log.debug("%s of %s tried %s: %s", report.device, report.cluster, name, finding)
                 self._evidence.setdefault((report.cluster, name), fresh).findings[report.device] = finding
 
     def _is_wanted(self, own: str, other: str, device: str) -> bool:
-        """One device of the smaller cluster tries first, and others only if that is promising."""
+        """One device tries first, and others only if that is promising."""
         evidence, reverse = self._evidence.get((own, other)), self._evidence.get((other, own))
-        findings, is_smaller = evidence.findings if evidence else {}, self._learnt[own] <= self._learnt[other]
+        findings = evidence.findings if evidence else {}
         is_promising = any(each and each.best >= usefulness.PROMISING for each in (evidence, reverse))
-        wanted = (usefulness.quorum(self._learnt[own]) if is_promising else 0) + is_smaller
+        wanted = max(usefulness.quorum(self._learnt[own]), 2) if is_promising else not reverse
         since = self._ledger.now() - PATIENCE_S
         coming = sum(each.cluster == own and other in each.rivals and each.at > since for each in self._asked.values())
         return device not in findings and len(findings) + coming < wanted
 
-    def _holds(self, pair: tuple[str, str], evidence: _Evidence) -> bool:
+    def _holds(self, pair: tuple[str, str], evidence: Evidence) -> bool:
         if not set(pair) <= self._learnt.keys():
             return False
-        growth = min(map(self._learnt.__getitem__, pair)) / min(evidence.learnt)
+        growth = min(map(self._learnt.__getitem__, pair)) / min(evidence.learnt, evidence.other_learnt)
         return growth < (GROWTH**2 if evidence.best < usefulness.HOPELESS else GROWTH)
 
     def _union(self, pair: tuple[str, str]) -> Union | None:
-        state, (smaller, larger) = self._ledger.state, pair
+        state, (smaller, larger) = self._ledger.state, sorted(pair, key=self._learnt.__getitem__)
+        if not set(pair) <= state.centres.keys() or state.clusters[smaller].to_absorb:
+            return None
+        both = self._evidence[pair], self._evidence.get((pair[1], pair[0])) or Evidence(0, 0, {})
+        if not (why := usefulness.why_unite(*both, are_twins=self._distances[pair] < SAME_FORM)):
+            return None
         learnt = self._learnt[smaller], self._learnt[larger]
-        if learnt[0] > learnt[1] or not set(pair) <= state.centres.keys() or state.clusters[smaller].to_absorb:
-            return None
-        inward, outward = (self._evidence.get(each) or _Evidence(learnt) for each in (pair, (larger, smaller)))
-        quorums = usefulness.quorum(inward.learnt[0]), usefulness.quorum(outward.learnt[0])
-        findings = list(inward.findings.values()), list(outward.findings.values())
-        if not (why := usefulness.why_unite(*findings, quorums, are_twins=self._distances[pair] < SAME_FORM)):
-            return None
-        self._learnt[larger] = sum(learnt)
+        self._learnt = self._learnt | {larger: sum(learnt)}
         return Union(smaller, larger, learnt[0] / sum(learnt), why)
 
 
@@ -162,7 +150,7 @@ def _learnt(state: State) -> dict[str, float]:
     for name, centres in state.centres.items():
         cluster = state.clusters[name]
         learnt = cluster.trained + in_flight[name] + cluster.earlier_nights * max(cluster.examples, usefulness.READY)
-        if centres and cluster.head.generation and learnt >= max(min(usefulness.READY, cluster.examples / 2), 1):
+        if centres and cluster.head.generation and learnt >= max(min(usefulness.READY, 0.7 * cluster.examples), 1):
             ready[name] = learnt
     return ready
 

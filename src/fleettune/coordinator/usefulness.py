@@ -9,16 +9,14 @@ from collections.abc import Sequence
 from statistics import median_low
 from typing import NamedTuple
 
-BOTH_WAYS, ONE_WAY = 0.7, 0.85
-"""The least transfer for a union, if the devices of both clusters have shown it, and if only those of the smaller."""
+BOTH_WAYS, BOTH_WAYS_IF_YOUNG, ONE_WAY = 0.62, 0.77, 0.85
+"""For a union: the geometric mean of the transfers in the two directions, or one alone if the other is not known."""
 HOPELESS, PROMISING = 0.35, 0.5
-MOST_TRANSFER = 1.2
-"""More is a sign of a device in the wrong cluster."""
 MISLEADS = -0.1
 LEAST_GAIN = 0.2
 """Nats a token. A smaller gain is no measure of another."""
-READY = 200
-"""Examples that a cluster must have learnt to be tried, unless it has few."""
+READY, GROWN, MATURE = 250, 450, 1000
+"""Examples learnt before a cluster is tried (unless it has few), is no longer young, and has its word taken alone."""
 
 
 class Losses(NamedTuple):
@@ -42,10 +40,22 @@ class Finding(NamedTuple):
     def of(cls, base: Losses, own: Losses, other: Losses) -> "Finding":
         gain = base.plain - own.plain
         return cls(
-            min((base.plain - other.plain) / gain, MOST_TRANSFER) if gain > LEAST_GAIN else 0.0,
+            min((base.plain - other.plain) / gain, 1.0) if gain > LEAST_GAIN else 0.0,
             other.reading,
             own.reading,
         )
+
+
+class Evidence(NamedTuple):
+    """What one cluster's devices have found of another's adapter, and how much the two had learnt by then."""
+
+    learnt: float
+    other_learnt: float
+    findings: dict[str, Finding]
+
+    @property
+    def best(self) -> float:
+        return max((finding.transfer for finding in self.findings.values()), default=0.0)
 
 
 def transfer(findings: Sequence[Finding], are_twins: bool) -> float:
@@ -64,20 +74,15 @@ def quorum(learnt: float) -> int:
     return min(1 + 2 * int(math.log10(max(learnt / 1000, 1)) + 0.5), 7)
 
 
-def why_unite(
-    of_smaller: Sequence[Finding], of_larger: Sequence[Finding], quorums: tuple[int, int], are_twins: bool
-) -> str | None:
-    """From what each cluster's devices found of the other's adapter."""
-    if len(of_smaller) < quorums[0]:
-        return None
-    inward = transfer(of_smaller, are_twins)
-    if len(of_larger) >= quorums[1]:
-        # An adapter that has had more examples gains more both at home and away. In the product, that cancels.
-        both = math.sqrt(max(inward, 0) * max(transfer(of_larger, are_twins), 0))
-        if both >= BOTH_WAYS:
-            return f"each one's adapter gains the other's devices {both:.0%} of what their own does"
-        if both <= HOPELESS:
+def why_unite(one: Evidence, other: Evidence, are_twins: bool) -> str | None:
+    """A young cluster's word alone is not enough: any adapter does as well as one that has learnt little."""
+    heard = [each for each in (one, other) if len(each.findings) >= quorum(each.learnt)]
+    transfers = [max(transfer([*each.findings.values()], are_twins), 0) for each in heard]
+    if len(heard) == 2 and max(one.learnt, other.learnt) >= GROWN:
+        enough = BOTH_WAYS if min(one.learnt, other.learnt) >= GROWN else BOTH_WAYS_IF_YOUNG
+        if (both := math.sqrt(math.prod(transfers))) < enough:
             return None
-    if len(of_smaller) > quorums[0] and inward >= ONE_WAY:
-        return f"the larger one's adapter gains the smaller one's devices {inward:.0%} of what their own does"
+        return f"each one's adapter gains the other's devices {both:.0%} of what their own does"
+    if len(heard) == 1 and heard[0].learnt >= MATURE and len(heard[0].findings) > 1 and transfers[0] >= ONE_WAY:
+        return f"one's adapter gains the other's devices {transfers[0]:.0%} of what their own does"
     return None

@@ -30,7 +30,7 @@ MU = 0.5
 MOST_EXAMPLES = 512
 TELLING = 16
 """A device with fewer examples founds no cluster, and does not choose its own."""
-SAME_FORM = 0.15
+SAME_FORM = 0.125
 """Centres this close in form are twins: only the pairing tells them apart."""
 
 _STEPS = 64
