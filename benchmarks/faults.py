@@ -1,8 +1,9 @@
-"""The independent check of the promises: seeded random faults under load, each role alone, then poisoning.
+"""The independent check of the promises: seeded random faults under load, in the emulator and through
+the real commands; then each role alone; then poisoning.
 
     python -m benchmarks.faults FOLDER
 
-It takes about 40 minutes on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
+It takes about an hour on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
 A run that is already in FOLDER is checked again, and not run again.
 Real text needs `fleettune workload --text`'s packages.
 """
@@ -15,17 +16,22 @@ from subprocess import CalledProcessError
 
 import click
 
+from fleettune.audit.verdict import audit_run
 from tests.promises import liveness, poisoning
 from tests.promises.checker import breaches
+from tests.promises.commands_trial import CommandsTrial
 from tests.promises.record import Record
 from tests.promises.trials import Trial, fail_each_role_at_peak
 
 LEAST_FAULTS = 200
-TRIALS = {seed: Trial(seed, devices=80, examples=400, faults=44, window_s=600) for seed in (1, 2, 3, 5, 6, 7)}
+TRIALS: dict[int, Trial | CommandsTrial] = {}
+TRIALS |= {seed: Trial(seed, devices=80, examples=400, faults=44, window_s=600) for seed in (1, 2, 3, 5, 6, 7)}
 TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=50, nights=3, window_allows=False) for seed in (4, 8)}
 TRIALS |= {seed: Trial(seed, 60, 400, 30, window_s=600, converges=True) for seed in (9, 14)}
 RARE_CRASHES = (("kill", "regrouped"), ("kill", "closing"), ("pause", "closing"), ("kill", "closed"))
 TRIALS[15] = Trial(15, 60, 400, 16, window_s=30, nights=4, window_allows=False, coordinator_crashes=RARE_CRASHES)
+TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=600, spoils_steps=True) for seed in (16, 17)}
+TRIALS |= {seed: CommandsTrial(seed, devices=12, examples=6000, nights=4) for seed in (20, 21)}
 
 
 @click.command(help=__doc__)
@@ -51,14 +57,15 @@ def main(folder: Path, seeds: tuple[int, ...], at_once: int, peak: bool, poison:
     sys.exit(bool(broken))
 
 
-def run_and_check(trial: Trial, folder: Path) -> tuple[Record | None, list[str]]:
+def run_and_check(trial: Trial | CommandsTrial, folder: Path) -> tuple[Record | None, list[str]]:
     try:
         if not folder.exists():
             trial.run(folder)
         record = Record(folder / "workload", folder / "run")
-    except (CalledProcessError, FileNotFoundError):
-        return None, [f"seed {trial.seed} did not finish: see {folder / 'emulate.log'}"]
-    found = breaches(record, trial.window_allows)
+    except (CalledProcessError, FileNotFoundError, AssertionError, TimeoutError) as error:
+        return None, [f"seed {trial.seed} did not finish ({error!r}): see the logs in {folder}"]
+    found = breaches(record, trial.window_allows) if isinstance(trial, Trial) else breaches(record, emulated=False)
+    found += [f"audit: {breach.what}" for verdict in audit_run(record.run) for breach in verdict.breaches]
     print(f"seed {trial.seed}: {len(record.faults)} faults, {len(found)} breaches", flush=True)
     return record, [f"seed {trial.seed}: {breach}" for breach in found]
 
@@ -80,6 +87,8 @@ def summarise(records: list[Record]) -> None:
     show("refused", Counter(line["reason"] for record in records for line in record.lines("refusal")))
     show("clusters", Counter(change for line in regroupings for change in ("founded", "ended") for _ in line[change]))
     show("seats left behind", Counter("freed" if ok else "kept" for r in records for _, ok in liveness.left_seats(r)))
+    late = sum(line["late"] for record in records for line in record.events("trained"))
+    print(f"{sum(len(record.replica_updates()) for record in records)} updates of replicas; {late} late gradients")
     acknowledged = sum(len({line["update"] for line in record.events("acked")}) for record in records)
     carried, examples = (sum(line[field] for line in updates) for field in ("carried", "examples"))
     print(f"{acknowledged} updates acknowledged; {len(updates)} saved, {carried} of them carried; {examples} examples")

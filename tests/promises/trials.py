@@ -13,6 +13,8 @@ from pathlib import Path
 from tests.support.emulation import add_faults
 
 BEHAVIOURS = "duplicate=0.05,late=0.04,replay=0.05,nan=0.03,huge=0.03"
+SPOILT_STEPS = "nan_activations", "nan_gradients", "huge_activations", "huge_gradients", "made_up_gradients"
+STEP_BEHAVIOURS = ",".join([*(f"{name}=0.02" for name in SPOILT_STEPS), "replay=0.1"])
 DRIFTS = (
     ("--drift", 0.3, "--drift-to", "repair"),  # founds a cluster
     ("--drift", 1, "--drift-to", "repair"),  # founds one and empties the others
@@ -34,10 +36,12 @@ class Trial:
     window_allows: bool = True  # otherwise it is too short on purpose, so that updates race the close
     converges: bool = False  # each night the tasks blend into one, so that clusters end under load
     coordinator_crashes: tuple[tuple[str, str], ...] = ()  # an action and a point for each night: chance misses these
+    spoils_steps: bool = False  # devices spoil or hold up the steps that they share, and the store's disks are slow
 
     def write(self, workload: Path) -> None:
         sizes = ("--devices", self.devices, "--examples", self.examples, "--nights", self.nights)
-        trouble = ("--slow", 0.15, "--silent", 0.1, "--behaviours", BEHAVIOURS, *DRIFTS[self.seed % len(DRIFTS)])
+        behaviours = STEP_BEHAVIOURS if self.spoils_steps else BEHAVIOURS
+        trouble = ("--slow", 0.15, "--silent", 0.1, "--behaviours", behaviours, *DRIFTS[self.seed % len(DRIFTS)])
         fleettune("workload", workload, "--easy", "--seed", self.seed, "--window", self.window_s, *sizes, *trouble)
         for night, (action, point) in enumerate(self.coordinator_crashes, 1):
             crash = {"role": "coordinator", "count": 2, "action": action, "point": point, "for_s": 10}
@@ -45,6 +49,11 @@ class Trial:
         if self.converges:
             _blend_tasks(workload, random.Random(self.seed))
         _trouble_devices(workload, random.Random(self.seed))
+        if self.spoils_steps:
+            _make_gradients_late(workload, random.Random(self.seed))
+            for night in range(1, self.nights + 1):
+                slow = {"role": "store", "action": "slow_disk", "for_s": 40, "alone": True}
+                add_faults(workload, {"night": night, "at": 0.3} | slow)
 
     def run(self, folder: Path) -> None:
         folder.mkdir(parents=True)
@@ -102,6 +111,12 @@ def _trouble_devices(workload: Path, dice: random.Random) -> None:
             if float(row["slowdown"]) > 1:
                 for night in (workload / "data" / row["id"]).glob("*.jsonl"):
                     night.write_bytes(b"".join(night.read_bytes().splitlines(keepends=True)[:SLOW_EXAMPLES]))
+
+
+def _make_gradients_late(workload: Path, dice: random.Random) -> None:
+    with rewrite_devices(workload) as rows:
+        for row in rows[::3]:
+            row |= {"silent_at": round(dice.uniform(0, 0.8), 2), "silent_for_s": round(dice.uniform(0.3, 10), 1)}
 
 
 def _a_trouble(dice: random.Random) -> dict[str, object]:

@@ -64,7 +64,6 @@ def apply_late_gradients():
     def _(sound, replica, slot, step, gradient):
         if slot in missed:
             replica._awaited[slot] = missed.pop(slot)
-            replica._awaited[slot].step = replica.step
         return sound(replica, slot, replica.step, gradient)
 
 
