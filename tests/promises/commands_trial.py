@@ -25,7 +25,7 @@ from tests.promises.trials import fleettune
 HOUR_S = 3600
 SKEWS_S = (5 * HOUR_S, -5 * HOUR_S, 20 * HOUR_S, 400 * 24 * HOUR_S)
 ACTIONS = ("slow_disk", "wrong_clock", "power_cut", "empty_disk", "kill", "pause", "pause_machine", "restart", "outage")
-MEMORY_MB = {"scanner": 16, "tablet": 128, "box": 384}
+MEMORY_MB = {"scanner": 160, "tablet": 320, "box": 640}
 GRACE_S = 15
 DEVICES_RESTARTED = 0.15
 """With each fault."""
@@ -38,7 +38,7 @@ class CommandsTrial:
     examples: int
     nights: int
     actions: tuple[str, ...] = ACTIONS
-    """Each is dealt once before any comes again, one at a time, for as long as rounds are open."""
+    """Each is dealt once before any comes again, one at a time: at least one a night, and more while its round is open."""
 
     def run(self, folder: Path) -> None:
         workload, dice = folder / "workload", random.Random(self.seed)
@@ -70,10 +70,11 @@ class Saboteur:
     def night(self, night: int, deck: Iterator[str]) -> None:
         self.faults.append(faults := [])
         waiting = self._site.start(f"night-{night}", "open", "--wait", "--window", "20m")
+        self._site.wait_for(f"night-{night}", "is open")
         while True:
             time.sleep(self._dice.uniform(2, 6))
             leader = self._deployment.store_leader()
-            if waiting.poll() is not None:
+            if faults and waiting.poll() is not None:
                 assert waiting.returncode == 0, self._site.log(f"night-{night}")
                 return
             self._restart_devices(night)
