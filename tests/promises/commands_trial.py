@@ -38,7 +38,7 @@ class CommandsTrial:
     examples: int
     nights: int
     actions: tuple[str, ...] = ACTIONS
-    """Each is dealt once before any comes again, one at a time: at least one a night, and more while its round is open."""
+    """Each is dealt once before any comes again: one a night, and more while its round is open."""
 
     def run(self, folder: Path) -> None:
         workload, dice = folder / "workload", random.Random(self.seed)
