@@ -40,7 +40,8 @@ def spoil_field(message: Message, dice: random.Random) -> None:
         spoil_field(value, dice)
     elif field.is_repeated:
         start = dice.randrange(len(value) + 1)
-        value[start : start + dice.choice((0, 1, 1, 9))] = dice.choices(_INTEGERS, k=dice.choice((0, 1, 1, 1, 300)))
+        odd = _FLOATS if field.type == Field.TYPE_FLOAT else _INTEGERS
+        value[start : start + dice.choice((0, 1, 1, 9))] = dice.choices(odd, k=dice.choice((0, 1, 1, 1, 300)))
     else:
         setattr(message, field.name, _spoil_value(field, value, dice))
 
@@ -53,6 +54,8 @@ def _spoil_value(field: Field, value, dice: random.Random):
             return dice.choice(_STRINGS)
         case Field.TYPE_FLOAT:
             return dice.choice(_FLOATS)
+        case Field.TYPE_BOOL:
+            return not value
     limit = 2**32 if field.type == Field.TYPE_UINT32 else 2**64
     return dice.choice((*_INTEGERS, -1, limit // 2, value - 1, value + 1)) % limit
 

@@ -16,10 +16,22 @@ from fleettune.store.ledger import records
 from fleettune.wire import calls, fingerprint
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
+from fleettune.wire.seal import Seal
 from fleettune.wire.serving import CALLS_AT_ONCE
 from tests.security.scene import NAMES, with_rig
 from tests.security.spoiling import spoil_field, spoiled
-from tests.support.light import CONFIG, GRADIENT, OK, REFUSED, TOO_LARGE, UNAVAILABLE, check_in, fingerprint_of, framed
+from tests.support.light import (
+    CONFIG,
+    GRADIENT,
+    OK,
+    REFUSED,
+    TOO_LARGE,
+    UNAVAILABLE,
+    check_in,
+    fingerprint_of,
+    framed,
+    noise,
+)
 from tests.support.rig import store_answers
 
 USUAL = pb.Pace(flops_per_s=2e10, round_trip_s=0.002, bytes_per_s=1e7)
@@ -221,6 +233,34 @@ async def test_any_check_in_that_is_well_formed_gets_an_answer(rig):
     await asyncio.gather(*map(pester, NAMES[2:]))
     leg = await rig.light("ann").get_ticket(check_in())
     await leg.hand_in(leg.update(await leg.train()))
+
+
+@with_rig
+async def test_any_request_to_measure_or_fetch_a_version_gets_an_answer(rig):
+    eve, dice, split = rig.light("eve"), random.Random(0), rig.address("split-1")
+    leg = await eve.get_ticket(check_in())
+    await leg.hand_in(leg.update(await leg.train()))
+    await rig.ledger.propose(records.CloseRound(1, "by hand"))
+    await rig.until(lambda: rig.ledger.state.reviewed)
+    head, codec = rig.ledger.state.clusters["c1"].head, leg.ticket.codec
+    versions = [pb.FixedVersion(number=head.number, weights=head.weights, rank=head.rank)]
+    ticket = pb.EvaluationTicket(device="eve", versions=versions, server="split-1", codec=codec, expires_at=1e18)
+    evaluate = pb.EvaluateRequest(ticket=Seal(rig.authority.seal_key).sign(ticket), version=head.number, examples=256)
+    predict = pb.PredictRequest(version=head.number, lengths=[5, 7], answers=[2, 1], hidden=noise(12, codec, 1.0))
+    measure = pb.MeasureRequest(round=1, version=head.number, nights=[1], losses=[1], released_losses=[1])
+    for address, call, good, reasons in (
+        (eve.coordinator, calls.MEASURE, measure, {"not_finite"}),
+        (eve.coordinator, calls.ADAPTER, pb.AdapterRequest(sha256=bytes.fromhex(head.weights[-64:]), offset=1), set()),
+        (split, calls.EVALUATE, evaluate, {"forged", "over_ticket"}),
+        (split, calls.PREDICT, predict, {"stale_stamp", "not_finite"}),
+    ):
+        outcomes = set()
+        for message in islice(spoiled(good, lambda _: False, dice), 1000):
+            if call == calls.PREDICT:
+                await eve.call(split, calls.EVALUATE, evaluate)
+            status, details, _ = await eve.send(address, call, message)
+            outcomes.add(details.partition(":")[0] if status == REFUSED else status)
+        assert outcomes - {TOO_LARGE} == {OK, "malformed", *reasons}, call.name
 
 
 @with_rig
