@@ -6,6 +6,7 @@ Coordinators tell each other what their callers have found, and keep it only in 
 import asyncio
 import logging
 import math
+import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -82,16 +83,19 @@ class Trials:
 
     async def run(self, leads: Callable[[], bool]) -> NoReturn:
         state, bus, night, grouping = self._ledger.state, self._context.store.bus, 0, 0
+        pause_s = JUDGE_EVERY_S
         await bus.subscribe(SUBJECT, lambda data: self._hear(msgspec.msgpack.decode(data, type=_Report)))
         while True:
             while self._unshared:
                 await bus.publish(SUBJECT, msgspec.msgpack.encode(self._unshared.pop()))
-            await asyncio.sleep(JUDGE_EVERY_S)
+            await asyncio.sleep(pause_s)
             if state.round.number != night:
                 night, self._evidence, self._asked, self._tried_at = state.round.number, {}, {}, {}
             if state.grouping != grouping:
                 grouping, self._distances = state.grouping, _distances(state)
+            started = time.thread_time()
             self._learnt = _learnt(state) if state.round.open else {}
+            pause_s = max(JUDGE_EVERY_S, 50 * (time.thread_time() - started))  # it reads every leg
             self._evidence = {pair: each for pair, each in self._evidence.items() if self._holds(pair, each)}
             pairs = sorted(self._evidence, key=self._distances.__getitem__) if leads() else []
             for union in filter(None, map(self._union, pairs)):
