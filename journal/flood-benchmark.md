@@ -48,3 +48,39 @@ anyone looks at it. So each server now takes a bounded number of connections. Wi
 
 The later run gave 1.9 and 1.1. That is bounded and within budget, and over 1.25 times. The 300 never fill the connections. A lower cap would meet the
 ratio, and would shut out honest devices while those that have just left still hold their lines.
+
+## Fewer connections
+
+A split server was at 1.3 times its calm memory in a flood and 1.9 in a barge, against a bar of 1.25. A bare server with 768 connections
+showed where it goes:
+
+| Each connection sends | Added memory |
+| --- | --- |
+| 10 bytes | 87 MB |
+| 150 KB, refused unread | 100 MB |
+| The same, with gRPC's window, read chunks or socket buffer cut to 4-32 KB | 113 to 116 MB |
+| 150 KB as an `Open`, which must be read to be judged | 241 MB |
+| 192 connections, the first, second and fourth of those | 24, 30 and 48 MB |
+
+I had blamed the 128 KB that a caller may send ahead. But a connection costs 113 KB before it sends anything, so only their number matters.
+I also tried reading only eight `Open`s at a time. That made it worse, 66 MB against 48, since those that wait keep their buffers.
+
+The cap was four connections for each slot and 256 more, because a device kept its line for 10 s after each leg. Now it is one for each slot and 64 more.
+Up to 32 devices may stay between legs, which spares a small fleet its handshakes, and `CloseReply` asks the others to hang up.
+
+On the shared server half, at `60fcfb8`, one run on a crowded machine ([raw](../benchmarks/results/flood.json)):
+
+| A split server's peak | 300 devices | 12,000 | Ratio |
+| --- | --- | --- | --- |
+| A night, to the last device | 699 MB | 808 MB | **1.16** |
+| A barge | 139 MB | 154 MB | **1.11** |
+| A barge, with the old cap | 160 MB | 289 MB | 1.80 |
+| A calm night, and a barge on top of it | 699 MB | 714 MB | **1.02** |
+
+All 12,000 were served, at 0.90 of the calm rate. The night's ratios are helped by a calm peak that has grown, and the barge's by 300 devices now filling
+the connections too. Against a server at rest, 106 MB, a barge is 1.45 times; it adds 47 MB where it added 183. In the flooded night the aggregator
+reached 1.8 times its calm peak and the coordinator 4.7. These runs came before [copies of a fingerprint counted once](hostile-devices.md), so
+the light devices may have been parted into more clusters than one.
+
+What is left: a barge that stays on the line takes every connection for 10 s, under either cap, and devices with tickets wait that long. A hostile device may
+make an `Open` as large as a step's tensor, since gRPC has one size limit for all calls.

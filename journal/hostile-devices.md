@@ -86,3 +86,8 @@ server would have lost its work in the same way, and retried into the same limit
 
 The limit protects two things, and now each has its own rule. A leg past it may begin no step but its first, which protects the arithmetic. It keeps
 its slot unless the server is half full, which protects the room. A longer limit would only have moved the failure to a slower machine. The test is unchanged.
+
+With that mended the test failed on its memory check, on any number of cores: the aggregator grew from 150 to 290 MB. I guessed at malloc's arenas, and
+one arena did lower every reading, but they still rose. Then I guessed at cycles of garbage, and there were hardly any. `tracemalloc` showed a velocity for
+each of a dozen clusters, where there should have been one. The fuzzer's 600 devices share 64 fingerprints, and the new clustering took each set of copies
+for a tight group far beyond luck: 11 to 17 clusters in four replays, and 1 or 2 once copies count once. Cloned devices would have done the same.

@@ -116,10 +116,16 @@ def test_devices_with_too_little_to_tell_found_nothing_and_go_to_the_likeliest_c
     assert places(40, {other: 9}, last=other).keys() == {chat}
 
 
+def test_copies_of_a_fingerprint_are_no_task_of_their_own():
+    centres = regrouped(calm())
+    assert len(regrouped(Random(0).choices(calm(), k=1000), centres)) == len(centres)
+
+
 def test_no_fleet_gets_more_centres_than_the_most():
     rng = np.random.default_rng(0)
     means = wire.NORMS_D * rng.normal(0, 0.07, (3 * MOST_CENTRES, wire.WIDTH))
-    centres = regrouped([("", wire.encode(500 * mean_D, 500), []) for mean_D in means for _ in range(4)])
+    sums = [500 * mean_D + rng.normal(0, wire.noise(500)) for mean_D in means for _ in range(4)]
+    centres = regrouped([("", wire.encode(sum_D, 500), []) for sum_D in sums])
     assert MOST_CENTRES / 2 < len(centres) <= MOST_CENTRES
 
 

@@ -91,6 +91,8 @@ def first_centres(state: State, fingerprints: Mapping[str, bytes]) -> dict[str, 
 
 def regroup(fingerprints: Sequence[bytes], centres: Centres) -> Regrouping | None:
     """From each device's latest fingerprint, of which there is at least one. None leaves things as they are."""
+    # Equal fingerprints share their noise, as those of cloned devices do, and so are one piece of evidence.
+    fingerprints = list(dict.fromkeys(fingerprints))
     chosen = np.random.default_rng(0).permutation(len(fingerprints))[:SAMPLE]
     everyone = decode([fingerprints[index] for index in chosen])
     fleet, fewest = everyone[everyone.examples_N >= TELLING], 2 if len(everyone) < 300 else 3
