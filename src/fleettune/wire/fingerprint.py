@@ -12,7 +12,7 @@ from itertools import accumulate, pairwise, starmap
 import numpy as np
 
 _WIDTHS = (40, 10, 6, 12, 120)
-_NORMS = (0.55, 0.5, 0.3, 0.35, 0.7)
+_NORMS = (0.6, 0.5, 0.15, 0.35, 0.7)
 """What each part of one example's vector is clipped to."""
 _DIAMETERS = (2, 2**0.5, 2**0.5, 2, 2)
 """How far apart two unit vectors of each part can be. The histograms of lengths are never negative."""
