@@ -5,44 +5,51 @@ import pytest
 
 from fleettune.aggregator.absorbing import weighted_mean
 from fleettune.aggregator.lowrank import product
-from fleettune.coordinator.usefulness import Evidence, Finding, Losses, quorum, why_unite
+from fleettune.coordinator.usefulness import Evidence, Finding, Losses, Standing, why_unite
 from fleettune.model.adapter import Factors
 from tests.support.emulation import calm_workload, start, succeed
 
-SAME, OTHER, TWIN = Finding(0.85, 0.3, 0.4), Finding(0.3, 0.0, 0.4), Finding(0.95, -0.2, 0.4)
+SAME, OTHER, TWIN = Finding(0.85, 2, 1, 1.5), Finding(0.3, 9, 0, 1.5), Finding(0.95, 1, -0.8, 1.5)
+UNREAD, TAUGHT_BY_DRIFTERS = Finding(0.95, 1, 0, 0), Finding(0.88, 6, 0, 1.5)
+FLEET = 60_000
 
 
 def test_transfer_is_the_share_of_the_own_adapters_gain_and_none_if_that_has_gained_nothing():
-    assert Finding.of(Losses(7, 7), Losses(1, 3), Losses(4, 4.5)) == (0.5, 0.5, 2)
+    assert Finding.of(Losses(30, 30), Losses(12, 14), Losses(21, 21.5)) == (0.5, 8, 0.5, 2)
     assert Finding.of(Losses(7, 7), Losses(7, 7), Losses(4, 4)).transfer == 0
 
 
-def found(learnt: float, *findings: Finding) -> Evidence:
-    return Evidence(learnt, 0, {f"device {index}": finding for index, finding in enumerate(findings)})
+def found(learnt: float, *findings: Finding, examples: float = 2000) -> Evidence:
+    by_device = {f"device {index}": finding for index, finding in enumerate(findings)}
+    return Evidence(Standing(learnt, examples), Standing(learnt, examples), by_device)
 
 
 @pytest.mark.parametrize(
-    ("one", "other", "are_twins", "unites"),
+    ("evidence", "are_twins", "unites"),
     [
-        (found(300, SAME), found(9000, SAME, SAME, SAME), False, True),
-        (found(300, SAME), found(9000, SAME, SAME), False, False),
-        (found(300, SAME), found(300, SAME), False, False),
-        (found(300, SAME, SAME), found(9000), False, False),
-        (found(2000, SAME, SAME), found(9000), False, True),
-        (found(2000, SAME), found(9000), False, False),
-        (found(2000, SAME, SAME), found(900, OTHER), False, False),
-        (found(300, SAME), found(9000, Finding(1.0, 9, 0), OTHER, OTHER), False, False),
-        (found(2000, TWIN, TWIN), found(2000, TWIN), False, False),
-        (found(2000, SAME), found(2000, SAME), True, True),
-        (found(2000, Finding(0.95, 0, 0)), found(2000, Finding(0.95, 0, 0)), True, False),
+        ([found(300, SAME), found(9000, SAME, SAME, SAME)], False, True),
+        ([found(300, SAME), found(9000, SAME, SAME)], False, False),
+        ([found(300, SAME), found(300, SAME)], False, False),
+        ([found(300, SAME, SAME)], False, False),
+        ([found(2000, SAME, SAME)], False, True),
+        ([found(2000, SAME)], False, False),
+        ([found(2000, SAME, SAME), found(900, OTHER)], False, False),
+        ([found(300, SAME), found(9000, Finding(1, 0, 9, 0), OTHER, OTHER)], False, False),
+        ([found(2000, TWIN)] * 2, False, False),
+        ([found(2000, SAME)] * 2, True, True),
+        ([found(2000, UNREAD)] * 2, True, False),
+        ([found(2000, TAUGHT_BY_DRIFTERS)] * 2, False, False),
+        ([found(3000, SAME, examples=20_000)] * 2, False, False),
+        ([found(3000, UNREAD, examples=20_000)] * 2, False, True),
+        ([found(1000, UNREAD, examples=20_000)] * 2, False, False),
     ],
 )
-def test_clusters_unite_only_on_enough_devices_word_that_one_adapter_will_do(one, other, are_twins, unites):
-    assert bool(why_unite(one, other, are_twins)) == unites
+def test_clusters_unite_only_on_enough_devices_word_that_one_adapter_will_do(evidence, are_twins, unites):
+    assert bool(why_unite(evidence, FLEET, are_twins)) == unites
 
 
 def test_a_cluster_with_more_to_lose_needs_more_devices():
-    assert [quorum(learnt) for learnt in (1, 1e3, 1e4, 1e5, 1e9)] == [1, 1, 3, 5, 7]
+    assert [Standing(learnt, 0).quorum for learnt in (1, 1e3, 1e4, 1e5, 1e9)] == [1, 1, 3, 5, 7]
 
 
 def test_the_mean_of_two_adapters_is_that_of_their_products():

@@ -6,6 +6,7 @@ Coordinators tell each other what their callers have found, and keep it only in 
 import asyncio
 import logging
 import math
+import random
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -18,7 +19,7 @@ import numpy as np
 
 from fleettune.coordinator import usefulness
 from fleettune.coordinator.evaluation import evaluation_ticket
-from fleettune.coordinator.usefulness import Evidence, Finding, Losses
+from fleettune.coordinator.usefulness import Evidence, Finding, Losses, Standing
 from fleettune.coordinator.view import View
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
@@ -32,6 +33,8 @@ log = logging.getLogger(__name__)
 SUBJECT = "trials"
 RIVALS = 12
 """The most other clusters that a device tries at once, the nearest first."""
+DRAWN = 100
+"""About how many of a cluster's devices may be asked in a night."""
 PATIENCE_S = 10.0
 GROWTH = 1.5
 """Findings are made again once the smaller cluster has learnt so many times as much; hopeless ones, half as often."""
@@ -41,21 +44,21 @@ JUDGE_EVERY_S = 0.2
 class _Asked(NamedTuple):
     cluster: str
     rivals: list[str]
-    learnt: dict[str, float]
+    standings: dict[str, Standing]
     at: float
 
 
 class _Report(NamedTuple):
     device: str
     cluster: str
-    learnt: dict[str, float]
+    standings: dict[str, Standing]
     findings: dict[str, Finding]
 
 
 class Trials:
     def __init__(self, context: Context, view: View) -> None:
         self._context, self._view, self._ledger = context, view, view.ledger
-        self._learnt: dict[str, float] = {}
+        self._standings: dict[str, Standing] = {}
         """Of the clusters that are ready to be tried."""
         self._distances: dict[tuple[str, str], float] = {}
         self._evidence: dict[tuple[str, str], Evidence] = {}
@@ -68,17 +71,19 @@ class Trials:
         """Takes the losses that a check-in brings, and may ask the device for a trial before it goes on."""
         if asked := self._asked.pop(device, None):
             findings = _findings(asked.rivals, request.trial_losses)
-            self._unshared.append(_Report(device, asked.cluster, asked.learnt, findings))
+            self._unshared.append(_Report(device, asked.cluster, asked.standings, findings))
         own, position = request.cluster, request.backlog.position
         is_current = request.grouping == self._ledger.state.grouping
-        if not is_current or own not in self._learnt or self._tried_at.get(device) == position:
+        if not is_current or own not in self._standings or self._tried_at.get(device) == position:
             return None
-        rivals = [other for other in self._learnt if other != own and self._is_wanted(own, other, device)]
+        if not self._is_drawn(device, own):
+            return None
+        rivals = [other for other in self._standings if other != own and self._is_wanted(own, other, device)]
         rivals = sorted(rivals, key=lambda other: self._distances[own, other])[:RIVALS]
         versions = [Version(0, 0), *(self._ledger.state.clusters[name].head for name in (own, *rivals))]
         if not rivals or not (ticket := evaluation_ticket(self._context, self._view, device, versions)):
             return None
-        self._asked[device], self._tried_at[device] = _Asked(own, rivals, self._learnt, self._ledger.now()), position
+        self._asked[device], self._tried_at[device] = _Asked(own, rivals, self._standings, self._ledger.now()), position
         return pb.CheckInReply(trial=ticket)
 
     async def run(self, leads: Callable[[], bool]) -> NoReturn:
@@ -94,7 +99,7 @@ class Trials:
             if state.grouping != grouping:
                 grouping, self._distances = state.grouping, _distances(state)
             started = time.thread_time()
-            self._learnt = _learnt(state) if state.round.open else {}
+            self._standings = _standings(state) if state.round.open else {}
             pause_s = max(JUDGE_EVERY_S, 50 * (time.thread_time() - started))  # it reads every leg
             self._evidence = {pair: each for pair, each in self._evidence.items() if self._holds(pair, each)}
             pairs = sorted(self._evidence, key=self._distances.__getitem__) if leads() else []
@@ -105,8 +110,8 @@ class Trials:
 
     def _hear(self, report: _Report) -> None:
         for name, finding in report.findings.items():
-            if {report.cluster, name} <= self._learnt.keys():
-                fresh = Evidence(report.learnt[report.cluster], report.learnt[name], {})
+            if {report.cluster, name} <= self._standings.keys():
+                fresh = Evidence(report.standings[report.cluster], report.standings[name], {})
                 log.debug("%s of %s tried %s: %s", report.device, report.cluster, name, finding)
                 self._evidence.setdefault((report.cluster, name), fresh).findings[report.device] = finding
 
@@ -114,28 +119,39 @@ class Trials:
         """One device tries first, and others only if that is promising."""
         evidence, reverse = self._evidence.get((own, other)), self._evidence.get((other, own))
         findings = evidence.findings if evidence else {}
-        is_promising = any(each and each.best >= usefulness.PROMISING for each in (evidence, reverse))
-        wanted = max(usefulness.quorum(self._learnt[own]), 2) if is_promising else not reverse
+        is_promising = any(each and each.is_promising(self._fleet_examples) for each in (evidence, reverse))
+        wanted = max(self._standings[own].quorum, 2) if is_promising else not reverse
         since = self._ledger.now() - PATIENCE_S
         coming = sum(each.cluster == own and other in each.rivals and each.at > since for each in self._asked.values())
         return device not in findings and len(findings) + coming < wanted
 
     def _holds(self, pair: tuple[str, str], evidence: Evidence) -> bool:
-        if not set(pair) <= self._learnt.keys():
+        if not set(pair) <= self._standings.keys():
             return False
-        growth = min(map(self._learnt.__getitem__, pair)) / min(evidence.learnt, evidence.other_learnt)
-        return growth < (GROWTH**2 if evidence.best < usefulness.HOPELESS else GROWTH)
+        growth = min(self._standings[name].age for name in pair) / min(evidence.own.age, evidence.other.age)
+        return growth < (GROWTH if evidence.is_promising(self._fleet_examples) else GROWTH**2)
 
     def _union(self, pair: tuple[str, str]) -> Union | None:
-        state, (smaller, larger) = self._ledger.state, sorted(pair, key=self._learnt.__getitem__)
+        state, (smaller, larger) = self._ledger.state, sorted(pair, key=self._standings.__getitem__)
         if not set(pair) <= state.centres.keys() or state.clusters[smaller].to_absorb:
             return None
-        both = self._evidence[pair], self._evidence.get((pair[1], pair[0])) or Evidence(0, 0, {})
-        if not (why := usefulness.why_unite(*both, are_twins=self._distances[pair] < SAME_FORM)):
+        evidence = [self._evidence[each] for each in permutations(pair) if each in self._evidence]
+        if not (why := usefulness.why_unite(evidence, self._fleet_examples, self._distances[pair] < SAME_FORM)):
             return None
-        learnt = self._learnt[smaller], self._learnt[larger]
-        self._learnt = self._learnt | {larger: sum(learnt)}
-        return Union(smaller, larger, learnt[0] / sum(learnt), why)
+        one, other = self._standings[smaller], self._standings[larger]
+        united = Standing(one.learnt + other.learnt, one.examples + other.examples)
+        self._standings = self._standings | {larger: united}
+        return Union(smaller, larger, one.learnt / united.learnt, why)
+
+    def _is_drawn(self, device: str, cluster: str) -> bool:
+        """By lot, so that a few devices which call often cannot make a quorum."""
+        state = self._ledger.state
+        members = len(state.devices) * self._standings[cluster].examples / max(self._fleet_examples, 1)
+        return random.Random(f"{device} {state.round.opened_at}").random() * members < DRAWN
+
+    @property
+    def _fleet_examples(self) -> float:
+        return sum(self._view.census.examples.values())
 
 
 def _findings(rivals: list[str], losses: Sequence[float]) -> dict[str, Finding]:
@@ -145,8 +161,8 @@ def _findings(rivals: list[str], losses: Sequence[float]) -> dict[str, Finding]:
     return {name: Finding.of(base, own, other) for name, other in zip(rivals, others, strict=True)}
 
 
-def _learnt(state: State) -> dict[str, float]:
-    """Roughly how many examples are in each cluster's head, if enough to try it. An earlier night counts as tonight."""
+def _standings(state: State) -> dict[str, Standing]:
+    """Of the clusters that are ready to be tried. An earlier night counts as much as tonight."""
     in_flight: Counter[str] = Counter()
     for leg in state.legs.values():
         in_flight[leg.seating.cluster] += leg.stored_examples
@@ -154,8 +170,13 @@ def _learnt(state: State) -> dict[str, float]:
     for name, centres in state.centres.items():
         cluster = state.clusters[name]
         learnt = cluster.trained + in_flight[name] + cluster.earlier_nights * max(cluster.examples, usefulness.READY)
-        if centres and cluster.head.generation and learnt >= max(min(usefulness.READY, 0.7 * cluster.examples), 1):
-            ready[name] = learnt
+        standing = Standing(learnt, cluster.examples)
+        if (
+            centres
+            and cluster.head.generation
+            and standing.age >= max(min(usefulness.READY, 0.7 * cluster.examples), 1)
+        ):
+            ready[name] = standing
     return ready
 
 

@@ -1,22 +1,23 @@
 """Whether two clusters are worth keeping apart, judged by losses on examples that neither has trained. No I/O.
 
-A device *tries* the adapters of other clusters. An adapter's *transfer* is how much it lowers the device's loss from
-the base model's, as a share of what its own cluster's does. Depots of one task show about 0.8, and tasks 0 to 0.6.
+A device *tries* the adapters of other clusters. Two unite only if each one's adapter passes two tests on the other's
+devices. Its *transfer*, what it gains over the base model as a share of what their own gains, must be large. And its
+*excess*, its loss less that of their own, must be small. Losses are in nats for a whole answer.
 """
 
 import math
 from collections.abc import Sequence
-from statistics import median_low
+from statistics import fmean, median_low
 from typing import NamedTuple
 
-BOTH_WAYS, BOTH_WAYS_IF_YOUNG, ONE_WAY = 0.62, 0.77, 0.85
-"""For a union: the geometric mean of the transfers in the two directions, or one alone if the other is not known."""
-HOPELESS, PROMISING = 0.35, 0.5
-MISLEADS = -0.1
-LEAST_GAIN = 0.2
-"""Nats a token. A smaller gain is no measure of another."""
-READY, GROWN, MATURE = 250, 450, 1000
-"""Examples learnt before a cluster is tried (unless it has few), is no longer young, and has its word taken alone."""
+TRANSFER, TRANSFER_IF_YOUNG, TRANSFER_ONE_WAY = 0.55, 0.77, 0.85
+"""The least geometric mean of the two directions, or the least of one if the other is not known."""
+PROMISING = 0.5
+EXCESS = 1 / 12
+"""The share of their own loss that is allowed, beside the allowance of a small cluster."""
+MISLEADS, LEAST_GAIN = -0.3, 0.5
+READY, GROWN, MATURE = 250, 500, 1000
+"""The ages at which a cluster is tried (unless it has few examples), is no longer young, and is believed alone."""
 
 
 class Losses(NamedTuple):
@@ -33,56 +34,81 @@ class Losses(NamedTuple):
 
 class Finding(NamedTuple):
     transfer: float
+    excess: float
+    """Beyond the share that `EXCESS` allows."""
     reading: float
     own_reading: float
 
     @classmethod
     def of(cls, base: Losses, own: Losses, other: Losses) -> "Finding":
         gain = base.plain - own.plain
-        return cls(
-            min((base.plain - other.plain) / gain, 1.0) if gain > LEAST_GAIN else 0.0,
-            other.reading,
-            own.reading,
-        )
+        transfer = min(max((base.plain - other.plain) / gain, 0.0), 1.0) if gain > LEAST_GAIN else 0.0
+        return cls(transfer, max(other.plain - own.plain * (1 + EXCESS), 0.0), other.reading, own.reading)
+
+
+class Standing(NamedTuple):
+    """How far a cluster has got."""
+
+    learnt: float
+    """Roughly how many examples are in its head."""
+    examples: float
+    """Tonight's, trained or not."""
+
+    @property
+    def age(self) -> float:
+        """What it has learnt, in the examples of a small cluster, whose steps are shorter and whose rate is higher."""
+        return self.learnt / max(1.0, math.sqrt(self.examples / 2000), self.examples / 10_000)
+
+    @property
+    def quorum(self) -> int:
+        """How many of its devices must be heard. More as it has more to lose."""
+        return min(1 + 2 * int(math.log10(max(self.learnt / 1000, 1)) + 0.5), 7)
 
 
 class Evidence(NamedTuple):
-    """What one cluster's devices have found of another's adapter, and how much the two had learnt by then."""
+    """What one cluster's devices have found of another's adapter, and where the two stood then."""
 
-    learnt: float
-    other_learnt: float
+    own: Standing
+    other: Standing
     findings: dict[str, Finding]
 
+    def is_promising(self, fleet_examples: float) -> bool:
+        most = allowance(self.own, self.other, fleet_examples)
+        return any(each.transfer >= PROMISING and each.excess <= 2 * most for each in self.findings.values())
+
     @property
-    def best(self) -> float:
-        return max((finding.transfer for finding in self.findings.values()), default=0.0)
+    def typical(self) -> Finding:
+        """The median over devices, so that no one of them decides."""
+        return Finding(*map(median_low, zip(*self.findings.values(), strict=True)))
 
 
-def transfer(findings: Sequence[Finding], are_twins: bool) -> float:
-    """The median over devices, so that no one of them decides.
-
-    Twins share all that an adapter learns first, such as which answers there are. So it counts for nothing if the
-    prompt misleads the other's adapter; nor, between known twins, until the prompt is seen to help it.
-    """
-    typical = Finding(*map(median_low, zip(*findings, strict=True)))
-    least_reading = max(typical.own_reading / 2, LEAST_GAIN) if are_twins else MISLEADS
-    return typical.transfer if typical.reading >= least_reading else min(typical.transfer, HOPELESS)
+def allowance(one: Standing, other: Standing, fleet_examples: float) -> float:
+    """The excess to put up with. The smaller a cluster's share of the fleet, the more it stands to gain by a union."""
+    return math.log(max(fleet_examples / max(min(one.examples, other.examples), 1), 1))
 
 
-def quorum(learnt: float) -> int:
-    """How many of a cluster's devices must be heard. More as it has more to lose."""
-    return min(1 + 2 * int(math.log10(max(learnt / 1000, 1)) + 0.5), 7)
+def why_unite(evidence: Sequence[Evidence], fleet_examples: float, are_twins: bool) -> str | None:
+    """From one or both directions. A union cannot be undone, so doubt keeps clusters apart."""
+    if not (heard := [each for each in evidence if len(each.findings) >= each.own.quorum]):
+        return None
+    typical, ages = [each.typical for each in heard], [each.own.age for each in heard]
+    if len(heard) == 2 and max(ages) >= GROWN:
+        enough = TRANSFER if min(ages) >= GROWN else TRANSFER_IF_YOUNG
+    elif ages[0] >= MATURE and len(heard[0].findings) > 1:
+        enough = TRANSFER_ONE_WAY
+    else:
+        return None  # any adapter does as well as one that has learnt little
+    transfer = math.prod(each.transfer for each in typical) ** (1 / len(typical))
+    excess = fmean(each.excess for each in typical)
+    if transfer < enough or excess > allowance(heard[0].own, heard[0].other, fleet_examples):
+        return None
+    if not all(_reads_alike(each, are_twins) for each in typical):
+        return None
+    return (
+        f"one's adapter gains the other's devices {transfer:.0%} of what their own does, with an excess of {excess:.1f}"
+    )
 
 
-def why_unite(one: Evidence, other: Evidence, are_twins: bool) -> str | None:
-    """A young cluster's word alone is not enough: any adapter does as well as one that has learnt little."""
-    heard = [each for each in (one, other) if len(each.findings) >= quorum(each.learnt)]
-    transfers = [max(transfer([*each.findings.values()], are_twins), 0) for each in heard]
-    if len(heard) == 2 and max(one.learnt, other.learnt) >= GROWN:
-        enough = BOTH_WAYS if min(one.learnt, other.learnt) >= GROWN else BOTH_WAYS_IF_YOUNG
-        if (both := math.sqrt(math.prod(transfers))) < enough:
-            return None
-        return f"each one's adapter gains the other's devices {both:.0%} of what their own does"
-    if len(heard) == 1 and heard[0].learnt >= MATURE and len(heard[0].findings) > 1 and transfers[0] >= ONE_WAY:
-        return f"one's adapter gains the other's devices {transfers[0]:.0%} of what their own does"
-    return None
+def _reads_alike(finding: Finding, are_twins: bool) -> bool:
+    """Twins share all that an adapter learns first. So a prompt must not mislead it; for known twins, must help."""
+    return finding.reading >= (max(finding.own_reading / 2, LEAST_GAIN) if are_twins else MISLEADS)

@@ -2,13 +2,12 @@
 
 import logging
 from collections.abc import Sequence
-from statistics import fmean
 
 import numpy as np
 
 from fleettune.device.evaluation import losses_under
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Tokens
+from fleettune.model.batch import Batch, Tokens
 from fleettune.model.tokens import DEFAULT_LIMIT
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
@@ -22,15 +21,16 @@ EXAMPLES = 16
 def try_adapters(
     link: Link, base: BaseModel, ticket: pb.Sealed, upcoming: Sequence[Tokens], token_limit: int
 ) -> list[float]:
-    """For each version, the mean loss on the examples and on their mismatches. Nothing if the server cannot be used."""
+    """For each version, the mean loss of a whole answer in the examples and in their mismatches; or nothing."""
     examples = upcoming[:EXAMPLES]
-    mismatches = list(map(_mismatch, examples, [*examples[1:], examples[0]]))
+    tried = [*examples, *map(_mismatch, examples, [*examples[1:], examples[0]])]
     try:
-        losses = losses_under(link, base, ticket, [*examples, *mismatches], min(token_limit, DEFAULT_LIMIT) - 1)
+        losses_VE = np.array(losses_under(link, base, ticket, tried, min(token_limit, DEFAULT_LIMIT) - 1))
     except (Refused, TryAgain) as failure:
         log.info("A trial of other clusters' adapters was given up: %s.", failure)
         return []
-    return [fmean(half) for each in losses for half in (each[: len(examples)], each[len(examples) :])]
+    scored_E = [Batch.of([example]).scored_A.sum() for example in tried]
+    return (losses_VE * scored_E).reshape(-1, len(examples)).mean(axis=1).tolist()
 
 
 def _mismatch(asking: Tokens, answering: Tokens) -> Tokens:
