@@ -55,6 +55,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [Hostile devices](hostile-devices.md): what one can do to the servers.
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.
 - [Outages and clocks](outages-and-clocks.md): two ways in which a round closed with hours left.
+- [The morning](the-morning.md): held-back examples, which nights are held, and an honest forecast.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Operating](operating.md): restarts, restores and monitors.

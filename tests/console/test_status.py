@@ -68,9 +68,12 @@ def test_a_large_round_is_read_from_its_last_snapshot_but_one(script, watch_of):
 
 def test_it_says_when_the_round_will_end(script, watch_of):
     # 40 s for the two at work, and the grace for the two that are not.
-    assert overview(watch_of(script)).outlook == "Round 1 should end in about 70 s, with 10 s to spare."
+    assert overview(watch_of(script)).outlook.startswith("Round 1 should end in about 70 s, with 10 s to spare.")
     script.sight("unheard", 300, "c1")
-    assert overview(watch_of(script)).outlook == "Round 1 will end in 80 s, at this pace 100 examples short."
+    assert overview(watch_of(script)).outlook == (
+        "Round 1 will end in 80 s, at this pace 100 examples short. "
+        "It may take longer: the speed of 3 devices is not known yet."
+    )
     script.now += 20
     assert "4 of 6 devices are unfinished. That looks like an outage" in overview(watch_of(script)).outlook
     script.propose(r.Revoke("unheard")), script.propose(r.Revoke("waiting"))
@@ -95,6 +98,9 @@ def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(wa
     view = overview(watch_of(script, waiting=1))
     assert view.examples_left / view.examples_per_s < 1
     assert view.ends_in_s == pytest.approx(100) and "1 slow device will be the last" in view.outlook
+    script.seat("slow", "c1")
+    script.now += 5
+    assert overview(watch_of(script, waiting=1)).ends_in_s == pytest.approx(95)
 
 
 def test_it_follows_an_update_through_its_life(script, watch_of):

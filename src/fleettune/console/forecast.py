@@ -14,12 +14,18 @@ class Forecast(NamedTuple):
     """Those that will still be at work when the servers could have finished."""
 
 
-def forecast(left: Mapping[str, int], rates: Mapping[str, float], pace: float, window_s: float) -> Forecast:
-    """`left` is each working device's examples. `rates` is what each did a second in its legs, and `pace` the fleet.
+def forecast(
+    unsaved: Mapping[str, int], in_leg_s: Mapping[str, float], rates: Mapping[str, float], pace: float, window_s: float
+) -> Forecast:
+    """For each working device: its unsaved examples, how long its present leg has run, and its examples a second.
 
-    A device that has finished no leg is taken to be a usual one.
+    `pace` is the fleet's. A device that has finished no leg is taken to be a usual one.
     """
     usual = median_low(rates.values()) if rates else pace
+    left = {
+        device: max(1.0, examples - rates.get(device, 0.0) * in_leg_s.get(device, 0.0))
+        for device, examples in unsaved.items()
+    }
     own_s = {device: examples / rates.get(device, usual) for device, examples in left.items()}
     fleet_s = sum(left.values()) / pace
     beyond_devices = sum(

@@ -166,8 +166,11 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -
         return window_s, f"Round {this.number} will end within {duration(window_s)}. Nothing has been merged lately."
     at_work = [name for name, each in state.devices.items() if stage_of(state, each, now) in ("training", "waiting")]
     left = {name: state.devices[name].remaining for name in at_work}
-    ends_s, short, slow = forecast(left, watch.trends.rates, pace, window_s)
+    in_leg_s, rates = {leg.seating.device: now - leg.seated_at for leg in state.legs.values()}, watch.trends.rates
+    ends_s, short, slow = forecast(left, in_leg_s, rates, pace, window_s)
     tail = f" {plural(slow, 'slow device')} will be the last." if 0 < slow < len(left) / 2 else ""
+    if unknown := len(left.keys() - rates.keys()):
+        tail += f" It may take longer: the speed of {plural(unknown, 'device')} is not known yet."
     if ends_s >= window_s:
         return window_s, (
             f"Round {this.number} will end in {duration(window_s)}, at this pace {count(short)} examples short.{tail}"
