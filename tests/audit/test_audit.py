@@ -50,9 +50,9 @@ def eventful_run() -> Script:
     kept = script.state.clusters[first].head.number
     script.open()
     script.publish(first)
-    for record in (r.Rollback(first, kept), r.Restored(1)):
+    for record, left in ((r.Rollback(first, kept), 50), (r.Restored(1), 42)):
         script.propose(record)
-        script.sight("a", 50, first)
+        script.sight("a", left, first)
         script.leg("a", first, 8)
         script.publish(first)
     script.sight("c", 50, first)
@@ -101,6 +101,11 @@ def train_the_same_examples(script):
     line(script, lines.Update, 1, device="a").position = event(script, "a", "sent", 1)["position"] = 15
 
 
+def forget_what_was_trained(script):
+    history, second = script.histories["a"], event(script, "a", "sent", 1)
+    history.insert(history.index(second), event(script, "a", "read", 0) | {"position": second["position"]})
+
+
 def call_it_in_time(script):
     line(script, lines.Update, carried=True).carried = event(script, "b", "acked", -1)["carried"] = False
 
@@ -123,6 +128,7 @@ def merge_across_a_rollback(script):
 
 
 FAULTS = [
+    (1, "queued a second time", forget_what_was_trained),
     (1, "is in 0 versions", lambda s: s.lines.remove(merge(s, -1))),
     (1, "is in 2 versions", lambda s: s.lines.append(replace(merge(s, -1), version=10**11))),
     (1, "saved more than once", lambda s: s.lines.append(replace(line(s, lines.Update)))),

@@ -177,7 +177,9 @@ class Device:
             reply = self._check_in(request := self._describe(backlog, fingerprints))
             while reply.HasField("trial"):
                 examples = upcoming(backlog.examples, self._inventory.position - backlog.first)
-                request.trial_losses[:] = try_adapters(self._link, self._base, reply.trial, examples, self._token_limit)
+                request.trial_losses[:] = try_adapters(
+                    self._link, self._base, reply.trial, examples, self._token_limit, self._limits
+                )
                 reply = self._check_in(request)
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from fleettune.device.evaluation import losses_under
+from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
 from fleettune.model.tokens import DEFAULT_LIMIT
@@ -19,11 +20,13 @@ EXAMPLES = 16
 
 
 def try_adapters(
-    link: Link, base: BaseModel, ticket: pb.Sealed, upcoming: Sequence[Tokens], token_limit: int
+    link: Link, base: BaseModel, ticket: pb.Sealed, upcoming: Sequence[Tokens], token_limit: int, limits: Limits
 ) -> list[float]:
     """For each version, the mean loss of a whole answer in the examples and in their mismatches; or nothing."""
     examples = upcoming[:EXAMPLES]
     tried = [*examples, *map(_mismatch, examples, [*examples[1:], examples[0]])]
+    if not limits.affords(measuring_bytes(base.config, pb.EvaluationTicket.FromString(ticket.body), tried)):
+        return []
     try:
         losses_VE = np.array(losses_under(link, base, ticket, tried, min(token_limit, DEFAULT_LIMIT) - 1))
     except (Refused, TryAgain) as failure:

@@ -45,12 +45,15 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
         if (update := evidence.updates.get(name or "")) is None or update.device != device:
             yield Breach(f"{name} was acknowledged, but the ledger has not saved it for this device", [ack])
     queues: dict[str | None, range | None] = {}
-    queue = None
+    queue, ends = None, dict[int, int]()
     for event in history:
         if event.event == "read":
             queue = range(event.position or 0, (event.position or 0) + event.usable)
         elif event.event == "sent":
             queues.setdefault(event.update, queue)
+            # A night's file does not change, so a queue that grows has taken trained examples for new.
+            if queue and queue.stop > ends.setdefault(event.night, queue.stop):
+                yield Breach(f"{event.update} comes of examples that were queued a second time", [event])
     for update in evidence.updates_of.get(device, []):
         if (sending := sent.get(update.update)) is None:
             unsent = Breach(f"{update.update} was saved, but its device never sent it", [update])
