@@ -52,4 +52,4 @@ times with a request of its own, since a gate of the last release fails on a rep
   `restart` refuses to take another node down.
 - A node that has restarted on a slow disk may restart again, at doubling intervals, for serving no reads. That cost no writes.
 - The emulator still cannot set a store node's clock. Go reads it without a system call, so no filter sees that, and Linux's time
-  namespaces leave the wall clock alone. The ledger's tests give the rules wrong store times directly.
+  namespaces leave the wall clock alone. The trial of the real commands (`tests/promises/deployment.py`) runs an altered copy of the server instead.

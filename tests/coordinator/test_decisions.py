@@ -7,9 +7,8 @@ import pytest
 
 from fleettune.capacity.hardware import LLAMA_1B
 from fleettune.coordinator import cycles, pacing, rounds
-from fleettune.coordinator.allowance import Allowance
 from fleettune.coordinator.census import Census
-from fleettune.coordinator.pacing import Candidate, Demand, Floor
+from fleettune.coordinator.pacing import Candidate, Demand, FleetLoad
 from fleettune.coordinator.planning import (
     LONGEST_STEP_S,
     Forecast,
@@ -19,6 +18,7 @@ from fleettune.coordinator.planning import (
     smallest_plan_bytes,
     step_bytes,
 )
+from fleettune.coordinator.rate_limiter import RateLimiter
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.slowdowns import Slowdowns
 from fleettune.model.base import SMALL_MODEL
@@ -89,9 +89,9 @@ def queue(cluster: str, duties: list[float], avoid: str = "") -> list[Candidate]
 
 def seated(script: Script, queues: dict, now: float = 0, servers: int = 4, seats: int = 48, remaining=None):
     members = [Member("split", f"s{index}", "", 1, seats=seats) for index in range(servers)]
-    floor = Floor.of(script.state, members, (), now)
+    fleet = FleetLoad.of(script.state, members, (), now)
     demands = {name: Demand(queue, 999, 1.0) for name, queue in queues.items()}
-    return list(pacing.choose(floor, demands, remaining or dict.fromkeys(queues, 1), 1.5))
+    return list(pacing.choose(fleet, demands, remaining or dict.fromkeys(queues, 1), 1.5))
 
 
 def test_the_fewest_legs_that_keep_each_server_busy_are_seated_in_order():
@@ -110,9 +110,9 @@ def test_a_cluster_has_as_few_replicas_as_can_carry_its_legs():
 def test_a_server_with_little_of_a_clusters_work_hardly_counts_as_a_replica():
     script = Script("a", "b", "c")
     script.seat("a"), script.seat("b", server="s1"), script.seat("c", server="s2", duty=0.01)
-    floor = Floor.of(script.state, [Member("split", f"s{index}", "", 1, seats=48) for index in range(4)], (), 0)
-    assert 2 < floor.concurrency("c1").replicas < 2.1 and floor.concurrency("c1").legs == 3
-    assert floor.concurrency("c2").replicas == floor.concurrency("c2").legs == 1
+    fleet = FleetLoad.of(script.state, [Member("split", f"s{index}", "", 1, seats=48) for index in range(4)], (), 0)
+    assert 2 < fleet.concurrency("c1").replicas < 2.1 and fleet.concurrency("c1").legs == 3
+    assert fleet.concurrency("c2").replicas == fleet.concurrency("c2").legs == 1
 
 
 def test_a_cluster_borrows_the_servers_that_another_leaves_idle():
@@ -138,8 +138,8 @@ def test_a_leg_stops_counting_as_load_when_its_server_says_so_or_long_after_its_
     waiting = {"c1": queue("c1", [0.5])}
     assert not seated(script, waiting, now=15, servers=1)
     assert seated(script, waiting, now=41, servers=1)
-    floor = Floor.of(script.state, [Member("split", "s0", "", 1, seats=48, stopped=[leg.number])], (), 5)
-    assert (floor.legs, floor.loads["c1"], floor.peers["c1"]) == (1, 0, 0)
+    fleet = FleetLoad.of(script.state, [Member("split", "s0", "", 1, seats=48, stopped=[leg.number])], (), 5)
+    assert (fleet.legs, fleet.loads["c1"], fleet.peers["c1"]) == (1, 0, 0)
 
 
 def test_a_device_is_kept_from_the_server_that_failed_it():
@@ -157,8 +157,8 @@ def test_cycles_last_a_few_steps_and_lengthen_to_fit_the_store():
 
 def test_a_small_cluster_gets_few_legs_however_many_servers_are_idle():
     assert cycles.most_legs(500, Recipe()) == 2
-    floor = Floor.of(Script().state, [Member("split", "s0", "", 1, seats=48)], (), 0)
-    assert len(list(pacing.choose(floor, {"c1": Demand(queue("c1", [0.1] * 9), 2, 1.0)}, {"c1": 500}, 1.5))) == 2
+    fleet = FleetLoad.of(Script().state, [Member("split", "s0", "", 1, seats=48)], (), 0)
+    assert len(list(pacing.choose(fleet, {"c1": Demand(queue("c1", [0.1] * 9), 2, 1.0)}, {"c1": 500}, 1.5))) == 2
 
 
 def test_legs_differ_in_length_and_lengthen_to_fit_the_store_and_leave_no_scraps():
@@ -172,13 +172,13 @@ def test_coordinators_fill_different_vacancies_and_any_of_them_an_idle_server():
     members = [Member("split", f"s{index}", "", 1, seats=48) for index in range(4)]
 
     def filled(name: str, peers: list[str], load: float) -> set[str]:
-        floor = Floor.of(Script().state, members, (), 0)
-        for table in floor.tables.values():
-            floor.add(table, "c1", PLAN, load, True)
-        floor.leave_to_peers(name, peers, 1.0)
+        fleet = FleetLoad.of(Script().state, members, (), 0)
+        for server in fleet.servers.values():
+            fleet.add(server, "c1", PLAN, load, True)
+        fleet.leave_to_peers(name, peers, 1.0)
         return {
             each.server.name
-            for each in pacing.choose(floor, {"c1": Demand(queue("c1", [0.1] * 99), 99, 1)}, {"c1": 1}, 1.0)
+            for each in pacing.choose(fleet, {"c1": Demand(queue("c1", [0.1] * 99), 99, 1)}, {"c1": 1}, 1.0)
         }
 
     assert (filled("a", ["a", "b"], 0.9), filled("b", ["a"], 0.9)) == ({"s0", "s2"}, {"s1", "s3"})
@@ -233,10 +233,10 @@ def test_the_schedule_opens_one_round_a_night_for_what_is_left_of_its_window():
 
 
 def test_a_device_may_cause_a_burst_of_records_and_then_only_a_trickle():
-    allowance = Allowance(burst=3, every_s=2)
-    assert [allowance.take("a", 0) for _ in range(4)] == [True, True, True, False]
-    assert allowance.take("b", 0)
-    assert [allowance.take("a", 2) for _ in range(2)] == [True, False]
+    limiter = RateLimiter(burst=3, every_s=2)
+    assert [limiter.take("a", 0) for _ in range(4)] == [True, True, True, False]
+    assert limiter.take("b", 0)
+    assert [limiter.take("a", 2) for _ in range(2)] == [True, False]
 
 
 def test_a_step_of_many_minutes_gets_a_smaller_batch():
@@ -253,8 +253,8 @@ def test_a_leg_counts_against_its_clusters_cap_unless_its_device_is_slow():
     script = Script("late", "slow")
     script.seat("late", leg_s=40)
     script.seat("slow", leg_s=40, is_slow=True)
-    floor = Floor.of(script.state, [Member("split", "s0", "", 1, seats=48)], (), 0)
-    assert (floor.legs, floor.peers["c1"]) == (2, 1)
+    fleet = FleetLoad.of(script.state, [Member("split", "s0", "", 1, seats=48)], (), 0)
+    assert (fleet.legs, fleet.peers["c1"]) == (2, 1)
 
 
 def test_a_high_token_limit_costs_only_devices_with_long_examples_and_is_lowered_to_what_fits():

@@ -7,7 +7,7 @@ import pytest
 
 from fleettune.coordinator import rounds
 from fleettune.coordinator.census import Census
-from fleettune.coordinator.lead import Lead
+from fleettune.coordinator.leader import Leader
 from fleettune.coordinator.settings import Settings
 from fleettune.store.ledger import records as r
 from fleettune.store.ledger import rules
@@ -70,7 +70,7 @@ async def test_a_quiet_ledger_is_told_the_time():
     script.write(r.CloseRound(1, ""))
     view = Mock(ledger=Mock(state=script.state, now=lambda: 20 * HOUR_S))
     view.ledger.propose = AsyncMock(side_effect=lambda _: ticked.set())
-    lead = Lead("k", view, Settings())
+    lead = Leader("k", view, Settings())
     lead.leads, lead._busy_until = lambda: True, lambda now: now
     keeping = asyncio.create_task(lead.keep_time())
     async with asyncio.timeout(10):

@@ -3,7 +3,7 @@
 import random
 from collections.abc import Sequence
 
-from fleettune.coordinator.view import View
+from fleettune.coordinator.fleet_view import FleetView
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context
 from fleettune.store.ledger.state import Version
@@ -12,7 +12,7 @@ from fleettune.wire import fleet_pb2 as pb
 LIFETIME_S = 900.0
 
 
-def evaluation_ticket(context: Context, view: View, device: str, versions: Sequence[Version]) -> pb.Sealed | None:
+def evaluation_ticket(context: Context, view: FleetView, device: str, versions: Sequence[Version]) -> pb.Sealed | None:
     """None while there is no split server."""
     if not view.servers:
         return None

@@ -4,8 +4,8 @@ import math
 from collections.abc import Awaitable, Callable
 
 from fleettune.coordinator.evaluation import evaluation_ticket
+from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.judging import history, trusted_nights
-from fleettune.coordinator.view import View
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import Measurement
@@ -20,7 +20,7 @@ LONGEST_WAIT_S = 20.0
 
 
 class Measurements:
-    def __init__(self, context: Context, view: View, enrolled: Callable[[str], Awaitable[Device]]) -> None:
+    def __init__(self, context: Context, view: FleetView, enrolled: Callable[[str], Awaitable[Device]]) -> None:
         self._context = context
         self._view = view
         self._ledger = view.ledger

@@ -19,8 +19,8 @@ HAND_IN_CYCLES = 3
 """How long after its end a leg is still taken to hold its slot. So if the aggregators fall behind, the fleet slows."""
 IDLE_SHARE = 0.5
 """A server with less than this share of its load takes any cluster's legs."""
-LIGHT_SEATS = 0.75
-"""The share of a server's seats that may go to legs too slow to keep it busy, while quicker ones wait."""
+LIGHT_SLOTS = 0.75
+"""The share of a server's slots that may go to legs too slow to keep it busy, while quicker ones wait."""
 COURTESY = 0.2
 """The share of a server's load that only one coordinator fills."""
 LONGEST_AWAY_S = 240
@@ -46,22 +46,30 @@ class Choice(NamedTuple):
 
 
 @dataclass(eq=False)
-class Table:
-    """One split server's slots."""
+class ServerLoad:
+    """One split server's slots and load."""
 
-    server: Member
+    member: Member
     taken: int
     load: float = 0.0
     clusters: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Each one's part of the load."""
-    lot: float = field(default_factory=random.random)
+    tie_break: float = field(default_factory=random.random)
+
+    def add(self, cluster: str, duty: float) -> None:
+        self.load += duty
+        self.taken += 1
+        self.clusters[cluster] += duty
+
+    def reserve(self, load: float) -> None:
+        self.load += load
 
 
 @dataclass
-class Floor:
+class FleetLoad:
     """The slots in use, by server and by cluster."""
 
-    tables: dict[str, Table]
+    servers: dict[str, ServerLoad]
     loads: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     peers: Counter[str] = field(default_factory=Counter)
     """Each cluster's legs that are stepping, less those of slow devices, which train little in a cycle."""
@@ -70,48 +78,46 @@ class Floor:
     """Legs by cut and rank."""
 
     @classmethod
-    def of(cls, state: State, servers: Sequence[Member], waiting: Collection[str], now: float) -> "Floor":
+    def of(cls, state: State, servers: Sequence[Member], waiting: Collection[str], now: float) -> "FleetLoad":
         """A device that is waiting again has given up whatever leg the ledger still has for it."""
-        floor = cls({server.name: Table(server, server.overdue) for server in servers})
+        fleet = cls({server.name: ServerLoad(server, server.overdue) for server in servers})
         stopped = {leg for server in servers for leg in server.stopped}
         for leg in state.legs.values():
             seating = leg.seating
-            table = floor.tables.get(seating.server)
+            server = fleet.servers.get(seating.server)
             if (
-                table
+                server
                 and now < leg.ends + HAND_IN_CYCLES * seating.cycle_s
-                and table.server.boot == seating.server_boot
+                and server.member.boot == seating.server_boot
                 and seating.device not in waiting
             ):
                 is_stepping = leg.number not in stopped
-                floor.add(
-                    table, seating.cluster, seating.plan, seating.duty * is_stepping, is_stepping > seating.is_slow
+                fleet.add(
+                    server, seating.cluster, seating.plan, seating.duty * is_stepping, is_stepping > seating.is_slow
                 )
-        return floor
+        return fleet
 
-    def add(self, table: Table, cluster: str, plan: Plan, duty: float, is_peer: bool) -> None:
-        table.load += duty
-        table.taken += 1
-        table.clusters[cluster] += duty
+    def add(self, server: ServerLoad, cluster: str, plan: Plan, duty: float, is_peer: bool) -> None:
+        server.add(cluster, duty)
         self.all_legs[cluster] += 1
         self.loads[cluster] += duty
         self.peers[cluster] += is_peer
         self.plans[plan.cut, plan.rank] += 1
 
     def concurrency(self, cluster: str) -> Concurrency:
-        loads = [table.clusters.get(cluster, 0.0) for table in self.tables.values()]
+        loads = [server.clusters.get(cluster, 0.0) for server in self.servers.values()]
         squares = sum(load**2 for load in loads)
         return Concurrency(sum(loads) ** 2 / squares if squares else 1.0, max(self.all_legs[cluster], 1))
 
     def leave_to_peers(self, name: str, peers: Collection[str], load: float) -> None:
         """Deals the servers out among the coordinators. Otherwise all propose for each vacancy, and one succeeds."""
-        for table, usher in zip(self.tables.values(), cycle(sorted({name, *peers})), strict=False):
-            if usher != name:
-                table.load += COURTESY * load
+        for server, coordinator in zip(self.servers.values(), cycle(sorted({name, *peers})), strict=False):
+            if coordinator != name:
+                server.reserve(COURTESY * load)
 
     @property
     def legs(self) -> int:
-        return sum(table.taken for table in self.tables.values())
+        return sum(server.taken for server in self.servers.values())
 
 
 class Demand(NamedTuple):
@@ -137,53 +143,55 @@ def homes(servers: Sequence[str], examples: Mapping[str, float]) -> dict[str, se
     }
 
 
-def choose(floor: Floor, demands: Mapping[str, Demand], examples: Mapping[str, float], load: float) -> Iterator[Choice]:
+def choose(
+    fleet: FleetLoad, demands: Mapping[str, Demand], examples: Mapping[str, float], load: float
+) -> Iterator[Choice]:
     """`examples` has what each cluster has left, whether or not any of its devices is waiting here."""
-    free = [table for table in floor.tables.values() if table.load < load and table.taken < table.server.seats]
+    free = [server for server in fleet.servers.values() if server.load < load and server.taken < server.member.seats]
     lines = {name: iter(demand.queue) for name, demand in demands.items() if name in examples}
-    home = homes(list(floor.tables), examples) if lines else {}
+    home = homes(list(fleet.servers), examples) if lines else {}
     passed_over: list[tuple[Candidate, Forecast]] = []
 
-    def table_for(name: str, avoid: str) -> Table | None:
-        def order(table: Table) -> tuple[object, ...]:
-            server = table.server.name
-            return server == avoid, name not in table.clusters, server not in home[name], table.load, table.lot
+    def server_for(name: str, avoid: str) -> ServerLoad | None:
+        def order(server: ServerLoad) -> tuple[object, ...]:
+            where = server.member.name
+            return where == avoid, name not in server.clusters, where not in home[name], server.load, server.tie_break
 
-        allowed = (table for table in free if table.server.name in home[name] or table.load < IDLE_SHARE * load)
+        allowed = (server for server in free if server.member.name in home[name] or server.load < IDLE_SHARE * load)
         return min(allowed, key=order, default=None)
 
-    def seat(candidate: Candidate, forecast: Forecast, table: Table) -> Choice:
+    def assign(candidate: Candidate, forecast: Forecast, server: ServerLoad) -> Choice:
         usual_s = demands[candidate.cluster].usual_step_s
         step_s, is_slow = max(forecast.shared_step_s, usual_s), forecast.shared_step_s > SLOW_TIMES * usual_s
-        floor.add(table, candidate.cluster, forecast.plan, forecast.server_s / step_s, not is_slow)
-        if table.load >= load or table.taken >= table.server.seats:
-            free.remove(table)
-        return Choice(candidate, forecast, table.server, step_s, is_slow)
+        fleet.add(server, candidate.cluster, forecast.plan, forecast.server_s / step_s, not is_slow)
+        if server.load >= load or server.taken >= server.member.seats:
+            free.remove(server)
+        return Choice(candidate, forecast, server.member, step_s, is_slow)
 
     quick_ones_wait = False
     while free and lines:
-        name = min(lines, key=lambda name: floor.loads[name] / examples[name])
-        is_full = floor.peers[name] >= demands[name].most_legs
+        name = min(lines, key=lambda name: fleet.loads[name] / examples[name])
+        is_full = fleet.peers[name] >= demands[name].most_legs
         candidate = None if is_full else next(lines[name], None)
-        if candidate is None or (table := table_for(name, candidate.avoid)) is None:
+        if candidate is None or (server := server_for(name, candidate.avoid)) is None:
             quick_ones_wait |= is_full
             del lines[name]
             continue
         forecast = candidate.forecast()
-        is_light = forecast.server_s / forecast.shared_step_s < load / table.server.seats / 2
-        if is_light and table.taken >= LIGHT_SEATS * table.server.seats:
+        is_light = forecast.server_s / forecast.shared_step_s < load / server.member.seats / 2
+        if is_light and server.taken >= LIGHT_SLOTS * server.member.seats:
             passed_over.append((candidate, forecast))
         else:
-            yield seat(candidate, forecast, table)
+            yield assign(candidate, forecast, server)
     for candidate, forecast in passed_over:
-        if not quick_ones_wait and (table := table_for(candidate.cluster, candidate.avoid)):
-            yield seat(candidate, forecast, table)
+        if not quick_ones_wait and (server := server_for(candidate.cluster, candidate.avoid)):
+            yield assign(candidate, forecast, server)
 
 
-def longest_away_s(unseated: int, seats_per_s: float, left_s: float, size: float) -> float:
-    """Those who are sent away return twice as fast as seats come free.
+def longest_away_s(unassigned: int, slots_per_s: float, left_s: float, size: float) -> float:
+    """Those who are sent away return twice as fast as slots come free.
 
     One with `size` times the usual examples returns that much sooner, or the night would end waiting for it.
     """
-    spread_s = min(unseated / max(10.0, 2 * seats_per_s), LONGEST_AWAY_S, left_s / 4)
+    spread_s = min(unassigned / max(10.0, 2 * slots_per_s), LONGEST_AWAY_S, left_s / 4)
     return max(spread_s, 0.0) / min(max(size, 1.0), MOST_HASTE)

@@ -18,10 +18,10 @@ from fleettune.wire.tensors import max_positions
 SPARE_SHARE = 0.18
 """One layer may take all of a device's allowance. More layers only relieve the servers, so they get this share."""
 TIME_SHARE = 0.5
-"""A plan must finish in this share of the time left, since the device also waits for seats."""
+"""A plan must finish in this share of the time left, since the device also waits for slots."""
 LIMIT_STEP = 64
 LONGEST_STEP_S = 240.0
-"""A slower step would come near the ten minutes after which a server gives up a silent device's seat."""
+"""A slower step would come near the ten minutes after which a server gives up a silent device's slot."""
 SLOW_TIMES = 3
 """A device whose step takes this many times as long as the usual one's is slow."""
 SKIPS = 7

@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.coordinator import clustering, rounds
-from fleettune.coordinator.view import View
+from fleettune.coordinator.fleet_view import FleetView
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import Regroup
 from fleettune.store.ledger.state import State
@@ -18,7 +18,7 @@ log = logging.getLogger(__name__)
 REGROUP_EVERY_S = 2.0
 
 
-async def keep_clusters(view: View, leads: Callable[[], bool]) -> NoReturn:
+async def keep_clusters(view: FleetView, leads: Callable[[], bool]) -> NoReturn:
     ledger, state, seen = view.ledger, view.ledger.state, 0
     while True:
         await asyncio.sleep(0.05)

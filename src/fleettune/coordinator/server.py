@@ -2,20 +2,22 @@
 
 from contextlib import nullcontext
 
-from fleettune.coordinator.adapters import AdapterDownloads
-from fleettune.coordinator.desk import Desk
-from fleettune.coordinator.door import Door
-from fleettune.coordinator.lead import Lead
-from fleettune.coordinator.library import Library
-from fleettune.coordinator.lobby import Lobby
+from fleettune.coordinator.adapter_downloads import AdapterDownloads
+from fleettune.coordinator.catch_up import LedgerCatchUp
+from fleettune.coordinator.check_in import CheckInService
+from fleettune.coordinator.enrollment import EnrollmentService
+from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.forecaster import Forecaster
+from fleettune.coordinator.leader import Leader
 from fleettune.coordinator.measurements import Measurements
+from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.coordinator.planning import Planner
 from fleettune.coordinator.regrouping import keep_clusters
 from fleettune.coordinator.reviews import review_nights
+from fleettune.coordinator.scheduler import Scheduler
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.trials import Trials
-from fleettune.coordinator.usher import Usher
-from fleettune.coordinator.view import View
+from fleettune.coordinator.wait_queue import WaitQueue
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context, running
 from fleettune.store.presence import Member, Roster, announce, beat
@@ -32,7 +34,7 @@ async def run(context: Context, settings: Settings) -> None:
         await Roster.of(store, role) for role in ("coordinator", "split", "aggregator")
     ]
     async with context.following_ledger() as ledger:
-        view, lobby = View(ledger, coordinators, split_servers, aggregators), Lobby()
+        view, queue = FleetView(ledger, coordinators, split_servers, aggregators), WaitQueue()
         planner = Planner(
             context.base.config,
             context.recipe,
@@ -41,36 +43,36 @@ async def run(context: Context, settings: Settings) -> None:
             settings.light_above_kb,
         )
         trials = Trials(context, view)
-        desk = Desk(view, planner, settings, lobby, trials)
-        usher, lead = Usher(context, view, settings, lobby, desk), Lead(context.name, view, settings)
+        forecaster, catch_up = Forecaster(view, planner), LedgerCatchUp(ledger)
+        check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up, trials)
+        scheduler, leader = Scheduler(context, view, settings, queue, forecaster), Leader(context.name, view, settings)
 
         def describe() -> Member:
             return context.member(
                 ledger_time=ledger.now(),
                 terms=ledger.state.terms,
-                waiting=len(lobby.callers),
-                expecting_until=desk.expecting_until,
+                waiting=len(queue.devices),
+                expecting_until=check_ins.expecting_until,
             )
 
-        library, joining = Library(context.base, desk.enrolled), context.joining
+        downloads, joining = ModelDownloads(context.base, catch_up.enrolled), context.joining
         handlers: Handlers = {
-            calls.HELLO: desk.hello,
-            calls.CHECK_IN: desk.check_in,
-            calls.CATALOGUE: library.catalogue,
-            calls.FETCH: library.fetch,
-            calls.MEASURE: Measurements(context, view, desk.enrolled).measure,
-            calls.ADAPTER: AdapterDownloads(store, ledger, desk.enrolled).fetch,
+            calls.HELLO: check_ins.hello,
+            calls.CHECK_IN: check_ins.check_in,
+            calls.CATALOGUE: downloads.catalogue,
+            calls.FETCH: downloads.fetch,
+            calls.MEASURE: Measurements(context, view, catch_up.enrolled).measure,
+            calls.ADAPTER: AdapterDownloads(store, ledger, catch_up.enrolled).fetch,
         }
+        enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}
         async with (
-            serving_strangers(joining.listen, context.credentials, {calls.JOIN: Door(ledger, joining.signer).join})
-            if joining
-            else nullcontext(),
+            serving_strangers(joining.listen, context.credentials, enrollment) if joining else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS),
-            running(announce(store, describe), view.refresh(), usher.run(), lead.keep_time()),
-            running(view.fingerprints.share(store.bus), keep_clusters(view, lead.leads), trials.run(lead.leads)),
-            running(review_nights(ledger, settings, lead.leads)),
+            running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
+            running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads), trials.run(leader.leads)),
+            running(review_nights(ledger, settings, leader.leads)),
         ):
             await context.stopping.wait()
             await beat(store, describe())
-            for caller in lobby.empty():
-                caller.answer(None)
+            for waiting in queue.empty():
+                waiting.answer(None)

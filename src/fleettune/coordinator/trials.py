@@ -19,8 +19,8 @@ import numpy as np
 
 from fleettune.coordinator import usefulness
 from fleettune.coordinator.evaluation import evaluation_ticket
+from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.usefulness import Evidence, Finding, Losses, Standing
-from fleettune.coordinator.view import View
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import Union
@@ -56,7 +56,7 @@ class _Report(NamedTuple):
 
 
 class Trials:
-    def __init__(self, context: Context, view: View) -> None:
+    def __init__(self, context: Context, view: FleetView) -> None:
         self._context, self._view, self._ledger = context, view, view.ledger
         self._standings: dict[str, Standing] = {}
         """Of the clusters that are ready to be tried."""

@@ -1,4 +1,4 @@
-"""Takes callers from the lobby to their seats: proposes each seating to the ledger, and signs the ticket."""
+"""Gives waiting devices slots on split servers: proposes each assignment to the ledger, and signs the ticket."""
 
 import asyncio
 import math
@@ -9,12 +9,12 @@ from typing import NoReturn
 
 from fleettune.coordinator import clustering, cycles, pacing
 from fleettune.coordinator.cycles import Traffic
-from fleettune.coordinator.desk import Desk
-from fleettune.coordinator.lobby import UNCLUSTERED, Caller, Lobby
-from fleettune.coordinator.pacing import Choice, Demand, Floor
+from fleettune.coordinator.fleet_view import ANY_KIND, FleetView
+from fleettune.coordinator.forecaster import Forecaster
+from fleettune.coordinator.pacing import Choice, Demand, FleetLoad
 from fleettune.coordinator.planning import Forecast
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.view import ANY_KIND, View
+from fleettune.coordinator.wait_queue import UNCLUSTERED, WaitingDevice, WaitQueue
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import WARM_FROM
@@ -35,25 +35,26 @@ LEAST_PATIENCE_S = 15.0
 ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 
 
-class Usher:
-    def __init__(self, context: Context, view: View, settings: Settings, lobby: Lobby, desk: Desk) -> None:
+class Scheduler:
+    def __init__(
+        self, context: Context, view: FleetView, settings: Settings, queue: WaitQueue, forecaster: Forecaster
+    ) -> None:
         self._context = context
         self._recipe = context.recipe
         self._view = view
         self._ledger = view.ledger
         self._settings = settings
-        self._lobby = lobby
-        self._desk = desk
+        self._queue = queue
+        self._forecaster = forecaster
         self._update_codec = update_codec(Codec[settings.codec.upper()])
 
     async def run(self) -> NoReturn:
         state, grouping, night = self._ledger.state, 0, 0
         while True:
-            if not self._lobby.callers:
-                self._lobby.entered.clear()
-                await self._lobby.entered.wait()
+            await self._queue.wait_for_devices()
             if state.round.number != night:
-                night, self._desk.peak_legs = state.round.number, 0
+                night = state.round.number
+                self._queue.begin_round()
             if state.grouping != grouping:
                 grouping = state.grouping
                 self._sort_again()
@@ -62,7 +63,7 @@ class Usher:
             proposals = self._choose()
             thinking_s = time.perf_counter() - started
             # A pass reads every leg, so a large fleet gets fewer and fuller passes.
-            await asyncio.gather(*(self._seat(*proposal) for proposal in proposals), asyncio.sleep(8 * thinking_s))
+            await asyncio.gather(*(self._assign(*proposal) for proposal in proposals), asyncio.sleep(8 * thinking_s))
             if not proposals:
                 await self._wait_for_news(sequence)
 
@@ -71,27 +72,27 @@ class Usher:
         await self._ledger.changed(sequence, 0.025)
 
     def _sort_again(self) -> None:
-        for caller in self._lobby.empty():
-            if centres := clustering.centres_for(caller.request, self._ledger.state):
-                caller.answer(centres)
+        for waiting in self._queue.empty():
+            if centres := clustering.centres_for(waiting.request, self._ledger.state):
+                waiting.answer(centres)
             else:
-                caller.candidate = self._desk.candidate(caller.candidate.device, caller.request)
-                self._lobby.enter(caller, self._desk.places)
+                waiting.reconsider(self._forecaster.candidate(waiting.candidate.device, waiting.request))
+                self._queue.enter(waiting)
 
     def _dismiss_if_over(self) -> None:
         this = self._ledger.state.round
         if not this.open or self._ledger.now() >= this.last_call:
-            for caller in self._lobby.empty():
-                caller.answer(pb.CheckInReply(finished="the round has closed"))
+            for waiting in self._queue.empty():
+                waiting.answer(pb.CheckInReply(finished="the round has closed"))
 
-    def _choose(self) -> list[tuple[Caller, Choice, Seating, pb.Schedule]]:
+    def _choose(self) -> list[tuple[WaitingDevice, Choice, Seating, pb.Schedule]]:
         view, state, now = self._view, self._ledger.state, self._ledger.now()
-        floor = Floor.of(state, view.split_servers.serving(), self._lobby.callers, now)
-        self._desk.peak_legs = max(self._desk.peak_legs, floor.legs)
-        if self._desk.peak_legs > MANY_LEGS:
+        fleet = FleetLoad.of(state, view.split_servers.serving(), self._queue.devices, now)
+        self._queue.note_legs(fleet.legs)
+        if self._queue.peak_legs > MANY_LEGS:
             peers = [peer.name for peer in view.coordinators.serving() if peer.waiting]
-            floor.leave_to_peers(self._context.name, peers, self._settings.load)
-        queues = {name: queue for name, queue in self._lobby.queues.items() if name != UNCLUSTERED}
+            fleet.leave_to_peers(self._context.name, peers, self._settings.load)
+        queues = {name: queue for name, queue in self._queue.queues.items() if name != UNCLUSTERED}
         usual = {name: self._usual(queue[len(queue) // 2].device) for name, queue in queues.items()}
         demands = {
             name: Demand(
@@ -100,29 +101,29 @@ class Usher:
             for name, queue in queues.items()
         }
         remaining = {name: view.census.remaining(state, name) for name in state.centres}
-        choices = list(islice(pacing.choose(floor, demands, remaining, self._settings.load), AT_ONCE))
-        traffic = self._traffic(floor)
-        schedules = {name: self._schedule(name, floor) for name in {choice.candidate.cluster for choice in choices}}
+        choices = list(islice(pacing.choose(fleet, demands, remaining, self._settings.load), AT_ONCE))
+        traffic = self._traffic(fleet)
+        schedules = {name: self._schedule(name, fleet) for name in {choice.candidate.cluster for choice in choices}}
         proposals = []
         for choice in choices:
-            caller, name = self._lobby.callers[choice.candidate.device], choice.candidate.cluster
-            self._lobby.leave(caller)
+            waiting, name = self._queue.devices[choice.candidate.device], choice.candidate.cluster
+            self._queue.leave(waiting)
             cycle_s = cycles.cycle_s(usual[name].shared_step_s, usual[name].server_s, traffic, state.round.window_s)
             rate = schedules[name].peak_rate * self._recipe.share_of_peak(max(schedules[name].progress, WARM_FROM))
-            seating = self._seating(caller.request, choice, floor, traffic, cycle_s, rate)
-            proposals.append((caller, choice, seating, schedules[name]))
+            seating = self._seating(waiting.request, choice, fleet, traffic, cycle_s, rate)
+            proposals.append((waiting, choice, seating, schedules[name]))
         return proposals
 
     def _usual(self, device: str) -> Forecast:
         """For this device's examples at the fleet's usual pace, so that no one device can stretch a cycle."""
-        return self._desk.usual_forecast(self._lobby.callers[device].request, ANY_KIND)
+        return self._forecaster.usual_forecast(self._queue.devices[device].request, ANY_KIND)
 
     def _examples(self, name: str) -> float:
         census = self._view.census
         return census.examples.get(name, 0.0) if census.round == self._ledger.state.round.number else 0.0
 
-    def _schedule(self, name: str, floor: Floor) -> pb.Schedule:
-        state, servers = self._ledger.state, floor.concurrency(name).replicas
+    def _schedule(self, name: str, fleet: FleetLoad) -> pb.Schedule:
+        state, servers = self._ledger.state, fleet.concurrency(name).replicas
         night, width = state.clusters[name].earlier_nights + 1, self._context.base.config.width
         return pb.Schedule(
             peak_rate=self._recipe.peak(night, width, self._examples(name)),
@@ -130,23 +131,29 @@ class Usher:
             progress_per_example=servers / (self._examples(name) or math.inf),
         )
 
-    def _traffic(self, floor: Floor) -> Traffic:
+    def _traffic(self, fleet: FleetLoad) -> Traffic:
         config, rank = self._context.base.config, self._recipe.version_rank
 
         def size(layers: int, rank: int) -> int:
             return packed_size(config, range(layers), 2 * rank, self._update_codec)
 
-        leg_bytes = sum(legs * size(*plan) for plan, legs in floor.plans.items())
-        replicas = sum(len(table.clusters) for table in floor.tables.values())
-        return Traffic(floor.legs, leg_bytes, replicas * size(config.layers - 1, rank), self._settings.store_mb_s)
+        leg_bytes = sum(legs * size(*plan) for plan, legs in fleet.plans.items())
+        replicas = sum(len(server.clusters) for server in fleet.servers.values())
+        return Traffic(fleet.legs, leg_bytes, replicas * size(config.layers - 1, rank), self._settings.store_mb_s)
 
     def _seating(
-        self, request: pb.CheckInRequest, choice: Choice, floor: Floor, traffic: Traffic, cycle_s: float, rate: float
+        self,
+        request: pb.CheckInRequest,
+        choice: Choice,
+        fleet: FleetLoad,
+        traffic: Traffic,
+        cycle_s: float,
+        rate: float,
     ) -> Seating:
         state, forecast, name = self._ledger.state, choice.forecast, choice.candidate.cluster
         guessing_s = 0.0 if request.pace.flops_per_s or self._view.knows_paces else FIRST_LEG_S
         last = state.legs.get(state.devices[choice.candidate.device].leg or 0)
-        last_table = floor.tables.get(last.seating.server) if last else None
+        last_server = fleet.servers.get(last.seating.server) if last else None
         return Seating(
             device=choice.candidate.device,
             round=request.round,
@@ -164,20 +171,20 @@ class Usher:
             seen=state.sequence,
             examples=self._examples(name),
             rate=rate,
-            concurrency=floor.concurrency(name),
-            gave_up=bool(last and last_table and last_table.server.boot == last.seating.server_boot),
+            concurrency=fleet.concurrency(name),
+            gave_up=bool(last and last_server and last_server.member.boot == last.seating.server_boot),
             is_slow=choice.is_slow,
         )
 
-    async def _seat(self, caller: Caller, choice: Choice, seating: Seating, schedule: pb.Schedule) -> None:
+    async def _assign(self, waiting: WaitingDevice, choice: Choice, seating: Seating, schedule: pb.Schedule) -> None:
         verdict: Verdict = None
         with suppress(StoreUnavailable):
             verdict = await self._ledger.propose(seating)
             if verdict == BEHIND:
                 head = self._ledger.state.clusters[seating.cluster].head
                 await self._ledger.propose(Republish(seating.cluster, head.number))
-        caller.answer(
-            self._ticket(verdict, caller.request, choice, schedule) if isinstance(verdict, Leg) else ASK_AGAIN
+        waiting.answer(
+            self._ticket(verdict, waiting.request, choice, schedule) if isinstance(verdict, Leg) else ASK_AGAIN
         )
 
     def _ticket(self, leg: Leg, request: pb.CheckInRequest, choice: Choice, schedule: pb.Schedule) -> pb.CheckInReply:

@@ -34,7 +34,7 @@ def usual_paces(votes: Iterable[tuple[str, Pace]]) -> dict[str, Pace]:
 
 
 @dataclass
-class View:
+class FleetView:
     ledger: Ledger
     coordinators: Roster
     split_servers: Roster

@@ -1,6 +1,6 @@
 """Lets a new device in: trades a token and a public key for a name and a certificate.
 
-Its port asks for no certificate, so anyone may knock. Without a good token a caller costs a hash and a look-up: no
+Its port asks for no certificate, so anyone may connect. Without a good token a caller costs a hash and a look-up: no
 record in the ledger, no signature, and no line in the log.
 """
 
@@ -23,7 +23,7 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 log = logging.getLogger(__name__)
 
 
-class Door:
+class EnrollmentService:
     def __init__(self, ledger: Ledger, signer: Signer) -> None:
         self._ledger = ledger
         self._signer = signer

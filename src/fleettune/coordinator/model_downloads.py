@@ -14,7 +14,7 @@ READERS = 4
 MAX_WAITING = 1024
 
 
-class Library:
+class ModelDownloads:
     def __init__(self, base: BaseModel, check_enrolled: Callable[[str], Awaitable[object]]) -> None:
         self._parts = parts_of(base.folder)
         self._chat = chat_settings(base.folder)

@@ -1,7 +1,7 @@
 """How often one device may cause a ledger record without training, so that it cannot fill the ledger."""
 
 
-class Allowance:
+class RateLimiter:
     def __init__(self, burst: int, every_s: float) -> None:
         self._burst = burst
         self._every_s = every_s

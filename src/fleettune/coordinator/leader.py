@@ -11,8 +11,8 @@ from typing import NoReturn
 
 from fleettune.coordinator import rounds
 from fleettune.coordinator.census import Census
+from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.view import View
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.ledger.records import CloseRound, OpenRound, Tick
 
@@ -22,8 +22,8 @@ QUIET_TICK_S = 15.0
 """A quiet ledger is told the time this often, so that whoever starts next has it without the store's wall clock."""
 
 
-class Lead:
-    def __init__(self, name: str, view: View, settings: Settings) -> None:
+class Leader:
+    def __init__(self, name: str, view: FleetView, settings: Settings) -> None:
         self._name = name
         self._view = view
         self._ledger = view.ledger

@@ -1,0 +1,74 @@
+"""Records in the ledger what a device says of its examples, when that is news and within the device's rate limit."""
+
+from fleettune.coordinator.rate_limiter import RateLimiter
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import LineCounts, Sighting
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.ledger.state import Device
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, TryAgain
+
+REPORT_EVERY_S = 2.0
+
+
+class BacklogReporter:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._limiter = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
+
+    def may_cause_record(self, name: str) -> bool:
+        """Counts one record against the device's limit, if it has any left."""
+        return self._limiter.take(name, self._ledger.now())
+
+    async def record(
+        self, name: str, request: pb.CheckInRequest, cluster: str | None, excuse: Reason | None = None
+    ) -> bool:
+        """False if the device has had too much news. An error would only send it straight to the next coordinator."""
+        if not self.may_cause_record(name):
+            return False
+        lines = _line_counts(self._ledger.state.devices[name], request)
+        sighting = Sighting(
+            name,
+            request.round,
+            request.kind,
+            request.backlog.total,
+            cluster,
+            excuse,
+            lines,
+            request.pause,
+            request.measures,
+        )
+        try:
+            await self._ledger.propose(sighting)
+        except StoreUnavailable as error:
+            raise TryAgain(f"the store is unavailable: {error}") from None
+        return True
+
+    async def record_stop(self, name: str, request: pb.CheckInRequest) -> None:
+        device, excuse = self._ledger.state.devices[name], Reason.BYTE_CAP if request.at_byte_cap else None
+        if seen := device.sighting:
+            request.backlog.total, request.lines.unsure = request.backlog.total or seen.total, seen.lines.unsure
+        await self.record(name, request, device.cluster, excuse)
+
+
+def is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
+    seen, backlog = device.sighting, request.backlog
+    return (
+        seen is None
+        or seen.excuse is not None
+        or bool(seen.pause)
+        or seen.total != backlog.total
+        or has_new_counts(device, request)
+        or (device.cluster is not None and cluster != device.cluster)
+    )
+
+
+def has_new_counts(device: Device, request: pb.CheckInRequest) -> bool:
+    return device.sighting is None or device.sighting.lines != _line_counts(device, request)
+
+
+def _line_counts(device: Device, request: pb.CheckInRequest) -> LineCounts:
+    """The most that it has said in this round: after a restart it no longer counts the lines that it has passed."""
+    said = device.sighting.lines if device.sighting else LineCounts()
+    most = {name: max(getattr(said, name), getattr(request.lines, name)) for name in LineCounts.__struct_fields__}
+    return LineCounts(**most | {"unsure": request.lines.unsure})

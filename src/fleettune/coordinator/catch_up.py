@@ -1,0 +1,60 @@
+"""Brings a coordinator's copy of the ledger up to date when a device knows something that it does not."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from fleettune.coordinator.rate_limiter import RateLimiter
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.ledger.records import Tick
+from fleettune.store.ledger.replica import Ledger
+from fleettune.store.ledger.state import Device
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+
+TICK_GATHER_S = 0.05
+
+
+class LedgerCatchUp:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._next_tick: asyncio.Task[bool] | None = None
+        self._limiter = RateLimiter(burst=8, every_s=2.0)
+
+    async def enrolled(self, name: str) -> Device:
+        await self._catch_up_if(name, lambda: name not in self._ledger.state.devices)
+        if (device := self._ledger.state.devices.get(name)) is None or device.revoked:
+            raise Refused(
+                Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked: enroll it with a new token"
+            )
+        return device
+
+    async def to_device(self, name: str, device: Device, request: pb.CheckInRequest) -> None:
+        await self._catch_up_if(name, lambda: self._is_ahead(device, request))
+
+    def _is_ahead(self, device: Device, request: pb.CheckInRequest) -> bool:
+        state, backlog = self._ledger.state, request.backlog
+        return (
+            request.round > state.round.number
+            or request.highest_version > state.number
+            or backlog.position > device.position
+        )
+
+    async def _catch_up_if(self, name: str, lagging: Callable[[], bool]) -> None:
+        """Devices share the next tick, and each may ask for few, so that they cannot fill the ledger with them."""
+        if lagging():
+            await self._ledger.changed(self._ledger.state.sequence, TICK_GATHER_S)
+        if lagging():
+            if not self._limiter.take(name, self._ledger.now()):
+                raise TryAgain("this device is ahead of the ledger too often")
+            self._next_tick = self._next_tick or asyncio.create_task(self._tick())
+            if not await asyncio.shield(self._next_tick):
+                raise TryAgain("the store is unavailable")
+
+    async def _tick(self) -> bool:
+        await asyncio.sleep(TICK_GATHER_S)
+        self._next_tick = None
+        with suppress(StoreUnavailable):
+            await self._ledger.propose(Tick())
+            return True
+        return False

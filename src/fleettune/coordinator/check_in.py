@@ -1,0 +1,126 @@
+"""Answers a device's `Hello` and `CheckIn`, and holds the check-in in the wait queue until the scheduler has a slot."""
+
+import asyncio
+import datetime
+import random
+
+from fleettune.coordinator import clustering, rounds
+from fleettune.coordinator.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
+from fleettune.coordinator.catch_up import LedgerCatchUp
+from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.forecaster import Forecaster
+from fleettune.coordinator.pacing import LONGEST_AWAY_S
+from fleettune.coordinator.planning import Planner
+from fleettune.coordinator.settings import Settings
+from fleettune.coordinator.trials import Trials
+from fleettune.coordinator.validation import validate_check_in
+from fleettune.coordinator.wait_queue import WaitingDevice, WaitQueue
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import CHECK_IN_HOLD_S
+from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
+
+RATE_LIMITED_S = 2 * REPORT_EVERY_S
+
+
+class CheckInService:
+    def __init__(
+        self,
+        view: FleetView,
+        planner: Planner,
+        settings: Settings,
+        queue: WaitQueue,
+        forecaster: Forecaster,
+        catch_up: LedgerCatchUp,
+        trials: Trials,
+    ) -> None:
+        self._view = view
+        self._ledger = view.ledger
+        self._planner = planner
+        self._settings = settings
+        self._queue = queue
+        self._forecaster = forecaster
+        self._catch_up = catch_up
+        self._trials = trials
+        self._reporter = BacklogReporter(view.ledger)
+        self.expecting_until = 0.0
+        """The latest time at which a device that was sent away will call again."""
+
+    async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
+        await self._catch_up.enrolled(name)
+        state, local = self._ledger.state, datetime.datetime.now()
+        this, is_due = state.round, rounds.window_to_open(state, self._settings, self._ledger.now(), local)
+        again_s = self._settings.idle_call_s if is_due else rounds.idle_call_s(self._settings, local)
+        return pb.HelloReply(
+            round=this.number,
+            open=this.open,
+            token_limit=self._planner.token_limit,
+            aggregators=self._view.aggregator_addresses(),
+            call_again_s=again_s + random.uniform(0, min(again_s, rounds.SPREAD_S)),
+            model=state.terms.model if state.terms else "",
+            epoch=state.epoch,
+            held_back=self._settings.held_back,
+        )
+
+    async def check_in(self, name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
+        validate_check_in(request, self._planner.token_limit)
+        device, backlog = await self._catch_up.enrolled(name), request.backlog
+        await self._catch_up.to_device(name, device, request)
+        state = self._ledger.state
+        if request.highest_version > state.number:
+            raise Refused(Reason.OLDER_VERSION, "the device has trained on a version that this ledger never made")
+        if not state.round.open or request.round != state.round.number:
+            return pb.CheckInReply(finished="the round has closed")
+        if request.pause or request.at_byte_cap:
+            await self._reporter.record_stop(name, request)
+            return pb.CheckInReply(finished="the device has stopped")
+        if backlog.position != device.position:
+            return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
+        if device.excuse and device.excuse not in OWN_LIMITS:
+            raise Refused(device.excuse, "its updates were refused too often tonight")
+        if request.fingerprint:
+            self._view.fingerprints.note(name, request.fingerprint)
+        if first := self._trials.answer(name, request) or clustering.centres_for(request, state):
+            return first
+        if backlog.total == backlog.position:
+            cluster = self._forecaster.cluster_of(name, request) or device.cluster
+            has_changed = (
+                not device.done or device.excuse or cluster != device.cluster or has_new_counts(device, request)
+            )
+            if has_changed and not await self._reporter.record(name, request, cluster):
+                return self._send_away(RATE_LIMITED_S)
+            return pb.CheckInReply(finished="nothing is left to train")
+        if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
+            return pb.CheckInReply(token_limit=limit)
+        self._view.note_pace(name, request)
+        try:
+            candidate = self._forecaster.candidate(name, request)
+        except Refused as refusal:
+            if device.excuse != refusal.reason:
+                await self._reporter.record(name, request, None, refusal.reason)
+            raise
+        has_changed = is_news(device, request, candidate.cluster)
+        if has_changed and not await self._reporter.record(name, request, candidate.cluster or None):
+            return self._send_away(RATE_LIMITED_S)
+        if (cut := self._forecaster.cut_to_fetch_for(request)) > request.layers:
+            self._send_away(LONGEST_AWAY_S)  # the round waits for it as for any device that was asked to come back
+            return pb.CheckInReply(fetch_layers=cut)
+        # Each of these costs the ledger a record, and no update comes of it.
+        is_wasteful = device.leg is not None or request.highest_version > device.highest_version
+        if is_wasteful and not self._reporter.may_cause_record(name):
+            return self._send_away(RATE_LIMITED_S)
+        return await self._hold(WaitingDevice(candidate, request, asyncio.get_running_loop().create_future()))
+
+    async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
+        self._queue.enter(waiting)
+        try:
+            await asyncio.wait([waiting.reply], timeout=CHECK_IN_HOLD_S)
+        finally:
+            still_queued = self._queue.leave(waiting)
+        if still_queued:
+            return self._send_away(0.0)
+        reply = await waiting.reply
+        return reply or self._send_away(self._forecaster.retry_after_s(waiting.request, self._queue.peak_legs))
+
+    def _send_away(self, seconds: float) -> pb.CheckInReply:
+        self.expecting_until = max(self.expecting_until, self._ledger.now() + seconds)
+        return pb.CheckInReply(call_again_s=seconds)

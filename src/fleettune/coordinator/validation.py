@@ -1,0 +1,32 @@
+"""Refuses a check-in that no honest device would send."""
+
+import math
+
+from fleettune.wire import fingerprint
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused
+
+MAX_EXAMPLES = 10**7
+
+
+def validate_check_in(request: pb.CheckInRequest, token_limit: int) -> None:
+    backlog, pace = request.backlog, request.pace
+    if not request.round or not request.kind:
+        raise Refused(Reason.MALFORMED, "a check-in names its round and the device's kind")
+    if (
+        len(request.kind) > 32
+        or max(len(request.avoid), len(request.pause)) > 64
+        or not (request.kind + request.pause).isprintable()
+    ):
+        raise Refused(Reason.MALFORMED, "a label is too long, or cannot be printed")
+    if not all(
+        math.isfinite(value) and value >= 0 for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)
+    ):
+        raise Refused(Reason.MALFORMED, "a pace must be finite and not negative")
+    if not 0 <= backlog.total - backlog.position <= MAX_EXAMPLES:
+        raise Refused(Reason.MALFORMED, f"a device has from 0 to {MAX_EXAMPLES} examples left")
+    has_examples = backlog.total > backlog.position
+    if ((has_examples and not request.pause) or request.fingerprint) and not fingerprint.is_valid(request.fingerprint):
+        raise Refused(Reason.MALFORMED, "this is not a fingerprint")
+    if has_examples and not 1 <= backlog.mean_answer <= backlog.mean_positions < max(token_limit, backlog.longest):
+        raise Refused(Reason.MALFORMED, "the examples' mean lengths are impossible")
