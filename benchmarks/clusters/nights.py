@@ -31,7 +31,22 @@ def paired(tasks: Mapping[str, str], homes: Mapping[str, str]) -> dict[str, str]
     return pairs
 
 
-def judge(workload: Path, run: Path) -> dict[str, object]:
+def legs_late(scenario: Scenario, ledger: list[dict], homes: Mapping[str, str]) -> list[int]:
+    """For each device that drifts, its legs that begin after the drift and are not in the cluster that it ends in."""
+    heirs = {name: line["heir"] for line in ledger if line["kind"] == "regrouped" for name in line["ended"]}
+
+    def last(cluster: str) -> str:
+        return last(heirs[cluster]) if cluster in heirs else cluster
+
+    days = {each.id: each.day(1) for each in (Member(scenario, row) for row in range(scenario.devices))}
+    late = {device: 0 for device in homes if days[device].after}
+    for leg in (line for line in ledger if line["kind"] == "leg" and line["device"] in late):
+        device = leg["device"]
+        late[device] += leg["position"] >= days[device].before and last(leg["cluster"]) != homes[device]
+    return list(late.values())
+
+
+def judge(scenario: Scenario, workload: Path, run: Path) -> dict[str, object]:
     devices = json.loads((run / "report.json").read_text())["nights"][0]["devices"]
     with (workload / "truth.csv").open() as file:
         tasks = {row["id"]: row["last_task"] for row in csv.DictReader(file)}
@@ -43,6 +58,11 @@ def judge(workload: Path, run: Path) -> dict[str, object]:
         "right": round(sum(pairs.get(task) == homes[device] for device, task in tasks.items()) / len(tasks), 3),
         "founded": sum(len(line["founded"]) for line in ledger if line["kind"] == "regrouped"),
         "clusters": len(set(homes.values())),
+        "right by task": {
+            task: f"{sum(homes[d] == pairs.get(task) for d in tasks if tasks[d] == task)} of {count}"
+            for task, count in Counter(tasks.values()).items()
+        },
+        "drifters by legs late": dict(Counter(legs_late(scenario, ledger, homes))),
     }
 
 
@@ -77,7 +97,7 @@ def main(out: Path, tasks: str, true_clusters: bool, **settings: float) -> None:
     is_sound = subprocess.run([*fleettune, "audit", run], capture_output=True, check=False).returncode == 0
     scores = subprocess.run([*fleettune, "score", run, "--losses-only", "--json"], capture_output=True, check=True)
     losses = {task: round(each["loss"], 3) for task, each in json.loads(scores.stdout)["nights"][0]["tasks"].items()}
-    figures = {**judge(workload, run), "promises held": is_sound, "losses": losses}
+    figures = {**judge(scenario, workload, run), "promises held": is_sound, "losses": losses}
     click.echo(json.dumps({"tasks": tasks, **settings, "true clusters": true_clusters, **figures}))
 
 

@@ -39,6 +39,7 @@ def found(learnt: float, *findings: Finding, examples: float = 2000) -> Evidence
         ([found(2000, SAME)] * 2, True, True),
         ([found(2000, UNREAD)] * 2, True, False),
         ([found(2000, TAUGHT_BY_DRIFTERS)] * 2, False, False),
+        ([found(2000, Finding(0.9, 2, 0.1, 8))] * 2, False, False),
         ([found(3000, SAME, examples=20_000)] * 2, False, False),
         ([found(3000, UNREAD, examples=20_000)] * 2, False, True),
         ([found(1000, UNREAD, examples=20_000)] * 2, False, False),

@@ -132,7 +132,7 @@ def _references_for(optimizer: str, cache: Path | None) -> Any:
 @click.option("--codec", type=click.Choice(["exact", "half", "int8", "int4"]), default="int8")
 @click.option("--examples", type=click.IntRange(min=1), default=128, help="The length of the leg.")
 @click.option("--fingerprints", is_flag=True, help="Attack only the fingerprints.")
-@click.option("--trials", type=click.IntRange(min=1), default=2000, help="Of the attack on the fingerprints.")
+@click.option("--trials", type=click.IntRange(min=1), default=1000, help="Of the attack on the fingerprints.")
 @click.option("--json", "as_json", is_flag=True, help="Print the first attack's figures for a script.")
 def leakage(
     data: Path,

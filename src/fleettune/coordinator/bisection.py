@@ -13,6 +13,8 @@ FAR_FORM = 0.18
 """Large groups are parted beyond `SAME_FORM`. Small ones, which may each be a depot, only this far apart."""
 OTHER_PAIRING = 0.055
 """Twins lie 0.08 or more apart in pairing. In a large fleet, depots up to 0.04 apart are beyond luck too."""
+LEAST_PAIRING = 0.035
+"""A weaker pairing is opposed to another by chance."""
 OTHER_PROMPTS = 0.09
 """Groups whose prompts are this far apart are bound to pair them otherwise, and are no twins."""
 SAMPLING = 1.0
@@ -89,7 +91,7 @@ class _Cut(NamedTuple):
         one_D, other_D = means = [mean_of(side, PAIRING) for side in self]
         noises = [_width(PAIRING) / _precisions(side, PAIRING).sum() for side in self]
         weaker, stronger = sorted(mean_D @ mean_D - noise for mean_D, noise in zip(means, noises, strict=True))
-        is_opposed = weaker > stronger / 9 > 0 and one_D @ other_D < 0
+        is_opposed = weaker > max(stronger / 5, LEAST_PAIRING**2) and one_D @ other_D < 0
         is_alike_otherwise = self.distance(PROMPTS) < OTHER_PROMPTS and self.distance(FORM) < SAME_FORM
         return is_opposed and self.distance(PAIRING) > OTHER_PAIRING and is_alike_otherwise
 

@@ -10,12 +10,12 @@ from collections.abc import Sequence
 from statistics import fmean, median_low
 from typing import NamedTuple
 
-TRANSFER, TRANSFER_IF_YOUNG, TRANSFER_ONE_WAY = 0.55, 0.77, 0.85
+TRANSFER, TRANSFER_IF_YOUNG, TRANSFER_ONE_WAY = 0.62, 0.77, 0.85
 """The least geometric mean of the two directions, or the least of one if the other is not known."""
 PROMISING = 0.5
 EXCESS = 1 / 12
 """The share of their own loss that is allowed, beside the allowance of a small cluster."""
-MISLEADS, LEAST_GAIN = -0.3, 0.5
+MISLEADS, LEAST_GAIN, READING_SLACK = -0.3, 0.5, 2.0
 READY, GROWN, MATURE = 250, 500, 1000
 """The ages at which a cluster is tried (unless it has few examples), is no longer young, and is believed alone."""
 
@@ -110,5 +110,9 @@ def why_unite(evidence: Sequence[Evidence], fleet_examples: float, are_twins: bo
 
 
 def _reads_alike(finding: Finding, are_twins: bool) -> bool:
-    """Twins share all that an adapter learns first. So a prompt must not mislead it; for known twins, must help."""
-    return finding.reading >= (max(finding.own_reading / 2, LEAST_GAIN) if are_twins else MISLEADS)
+    """An adapter may know a task's answers, from its twin or from drifters, but not which prompt gets which.
+
+    So the prompt must help it about half as much as it helps the device's own. Known twins must show that it does.
+    """
+    half = finding.own_reading / 2
+    return finding.reading >= (max(half, LEAST_GAIN) if are_twins else max(half - READING_SLACK, MISLEADS))
