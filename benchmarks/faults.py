@@ -32,6 +32,7 @@ RARE_CRASHES = (("kill", "regrouped"), ("kill", "closing"), ("pause", "closing")
 TRIALS[15] = Trial(15, 60, 400, 16, window_s=30, nights=4, window_allows=False, coordinator_crashes=RARE_CRASHES)
 TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=600, spoils_steps=True) for seed in (16, 17)}
 TRIALS |= {seed: CommandsTrial(seed, devices=12, examples=6000, nights=4) for seed in (20, 21)}
+TRIALS[22] = CommandsTrial(22, devices=12, examples=1500, nights=8, held_back=8)
 
 
 @click.command(help=__doc__)

@@ -37,6 +37,7 @@ class CommandsTrial:
     devices: int
     examples: int
     nights: int
+    held_back: int = 0
     actions: tuple[str, ...] = ACTIONS
     """Each is dealt once before any comes again: one a night, and more while its round is open."""
 
@@ -47,8 +48,8 @@ class CommandsTrial:
         _drop_repeated_lines(workload)
         with (workload / "devices.csv").open() as file:
             memory_mb = {row["id"]: MEMORY_MB[row["kind"]] for row in csv.DictReader(file)}
-        settings = f"coordinator.grace_s={GRACE_S}", "coordinator.idle_call_s=1", "coordinator.held_back=0"
-        with deployed(folder / "run", memory_mb, *settings) as deployment:
+        settings = f"coordinator.grace_s={GRACE_S}", f"coordinator.held_back={self.held_back}"
+        with deployed(folder / "run", memory_mb, "coordinator.idle_call_s=1", *settings) as deployment:
             saboteur, deck = Saboteur(deployment, list(memory_mb), dice), _dealt(self.actions, dice)
             for night in range(1, self.nights + 1):
                 for device in memory_mb:
@@ -59,7 +60,7 @@ class CommandsTrial:
             deployment.site.run("archive", "archive")
             ended = [name for name in memory_mb if deployment.site.processes[name].poll() is not None]
             shutil.copytree(deployment.site.cluster.model, deployment.folder / "base")
-        _write_record(deployment.folder, workload, saboteur.faults, ended)
+        _write_record(deployment.folder, workload, saboteur.faults, ended, self.held_back)
 
 
 class Saboteur:
@@ -156,7 +157,7 @@ def _drop_repeated_lines(workload: Path) -> None:
             seen.update(lines)
 
 
-def _write_record(run: Path, workload: Path, faults: list[list[Line]], ended: list[str]) -> None:
+def _write_record(run: Path, workload: Path, faults: list[list[Line]], ended: list[str], held_back: int) -> None:
     archived = b"".join(gzip.decompress(path.read_bytes()) for path in sorted(run.glob("archive/*.gz")))
     (run / "ledger.jsonl").write_bytes(archived)
     for path in [run / "ledger.jsonl", *run.glob("servers/*split*/server.log")]:
@@ -164,7 +165,8 @@ def _write_record(run: Path, workload: Path, faults: list[list[Line]], ended: li
     usual = {"cpu_seconds": {}, "peak_mb": {}, "histories_cut_short": [], "ended": ended}
     nights = [usual | {"night": night, "faults": each} for night, each in enumerate(faults, 1)]
     facts = {"workload": str(workload), "name": "commands", "cores": 0, "devices": {}, "nights": nights}
-    (run / "emulation.json").write_text(json.dumps(facts | {"settings": {"coordinator": {"grace_s": GRACE_S}}}))
+    settings = {"coordinator": {"grace_s": GRACE_S, "held_back": held_back}}
+    (run / "emulation.json").write_text(json.dumps(facts | {"settings": settings}))
 
 
 def _with_true_time(text: str) -> str:

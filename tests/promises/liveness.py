@@ -34,7 +34,7 @@ def coverage(record: Record) -> Breaches:
     merged, slow = merged_by_night(record), []
     for (device, name), examples in record.data.items():
         night = int(name.removeprefix("night-").removesuffix(".jsonl"))
-        if record.is_normal(device) and merged[device, name, night] != len(examples):
+        if record.is_normal(device) and not 0 <= len(examples) - merged[device, name, night] <= record.held_back:
             yield f"{device} had no fault, and {merged[device, name, night]} of {len(examples)} of {name} were merged"
         if record.is_slow(device) and not record.has_own_fault(device) and examples:
             slow.append(merged[device, name, night] > 0)

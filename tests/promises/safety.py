@@ -83,7 +83,10 @@ def retraining_is_bounded(record: Record) -> Breaches:
 
 
 def examples_once(record: Record) -> Breaches:
-    """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file."""
+    """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file.
+
+    Only the device knows which lines it holds back. If it holds any, the tokens cannot be counted.
+    """
     positions, reached = Counter[str](), Counter[tuple[str, str]]()
     for line in record.updates():
         device = line["device"]
@@ -93,7 +96,8 @@ def examples_once(record: Record) -> Breaches:
         file = device, file_of(line)
         examples = record.data[file][reached[file] :][: line["examples"]]
         reached[file] += line["examples"]
-        if (len(examples), sum(len(example.ids) for example in examples)) != (line["examples"], line["tokens"]):
+        tokens = line["tokens"] if record.held_back else sum(len(example.ids) for example in examples)
+        if (len(examples), tokens) != (line["examples"], line["tokens"]):
             yield f"{line['update']} counts other examples or tokens than {file} has there"
 
 
