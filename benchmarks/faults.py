@@ -40,8 +40,9 @@ TRIALS[22] = CommandsTrial(22, devices=12, examples=1500, nights=8, held_back=8)
 @click.option("--seed", "seeds", type=click.Choice(sorted(TRIALS)), multiple=True, help="Only these runs.")
 @click.option("--at-once", default=6, show_default=True, help="Runs that share the cores.")
 @click.option("--peak/--no-peak", default=True, help="Then fail each role alone, at peak traffic.")
+@click.option("--learning/--no-learning", default=True, help="Compare what a night learns with and without faults.")
 @click.option("--poison/--no-poison", default=True)
-def main(folder: Path, seeds: tuple[int, ...], at_once: int, peak: bool, poison: bool) -> None:
+def main(folder: Path, seeds: tuple[int, ...], at_once: int, peak: bool, learning: bool, poison: bool) -> None:
     trials = [TRIALS[seed] for seed in seeds or TRIALS]
     with ThreadPoolExecutor(at_once) as pool:
         outcomes = list(pool.map(lambda trial: run_and_check(trial, folder / f"seed-{trial.seed}"), trials))
@@ -52,6 +53,8 @@ def main(folder: Path, seeds: tuple[int, ...], at_once: int, peak: bool, poison:
         broken.append(f"fewer than {LEAST_FAULTS} faults fired")
     if peak:
         broken += check_peak(folder / "peak")
+    if learning:
+        broken += check_learning(folder / "learning")
     for tasks in poisoning.TASKS if poison else ():
         broken += check_poisoning(folder / f"poisoning-{tasks}", tasks)
     print(*broken, f"{len(broken)} breaches", sep="\n")
@@ -107,8 +110,18 @@ def check_peak(folder: Path) -> list[str]:
 def check_poisoning(folder: Path, tasks: str) -> list[str]:
     if not folder.exists():
         poisoning.run_clean_and_poisoned(folder, seed=1, devices=200, examples=200, tasks=tasks)
+    return compare_losses(folder, poisoning.POISONS)
+
+
+def check_learning(folder: Path) -> list[str]:
+    if not folder.exists():
+        poisoning.run_calm_and_troubled(folder, seed=1, faults=30)
+    return compare_losses(folder, ("faults",))
+
+
+def compare_losses(folder: Path, harms: tuple[str, ...]) -> list[str]:
     broken, losses = [], {}
-    for name in ("clean", *poisoning.POISONS):
+    for name in ("clean", *harms):
         record = Record(folder / name / "workload", folder / name / "run")
         losses[name] = poisoning.held_out_losses(record)
         print(f"held-out loss, {name}:", ", ".join(f"{task} {loss:.4f}" for task, loss in losses[name].items()))

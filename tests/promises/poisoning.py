@@ -1,4 +1,4 @@
-"""What devices that spoil their factors do to each task's held-out loss."""
+"""What devices that spoil their factors, and servers that fail, do to each task's held-out loss."""
 
 import csv
 import shutil
@@ -34,6 +34,20 @@ def run_clean_and_poisoned(folder: Path, seed: int, devices: int, examples: int,
                 row["behaviour"] = poison
     with ThreadPoolExecutor() as pool:  # at the same time, since what is learnt depends on how crowded the cores are
         list(pool.map(emulate, (folder / name for name in ("clean", *POISONS))))
+
+
+def run_calm_and_troubled(folder: Path, seed: int, faults: int) -> None:
+    """One long-tailed task, whose loss still shows a wrong weight or a lost step, in `folder`/clean and faults."""
+    calm = "--tasks", "damage", "--silent", 0, "--drift", 0, "--heldout", 2000
+    fleettune("workload", folder / "clean" / "workload", "--seed", seed, "--devices", 80, "--examples", 600, *calm)
+    shutil.copytree(folder / "clean" / "workload", folder / "faults" / "workload")
+    with ThreadPoolExecutor() as pool:
+        runs = [
+            pool.submit(emulate, folder / name, "--split-servers", 3, "--random-faults", count, "--seed", seed)
+            for name, count in (("clean", 0), ("faults", faults))
+        ]
+    for run in runs:
+        run.result()
 
 
 def held_out_losses(record: Record) -> dict[str, float]:
