@@ -46,6 +46,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
 - [Predicting a night](plan.md): `fleettune plan` against the measured runs.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
+- [A year](a-year.md): trimming the ledger, where its old records go, and ten times the fleet.
 - [The control plane](control-plane.md): check-ins, heartbeats and merges at the size of a fleet.
 
 ## Security and operation

@@ -55,6 +55,8 @@ barrier that each one commits, but 1,000 of those take 0.2 s. Starved cores are 
 
 ## What gives out first (projected)
 
+This is of the first design. The ledger has since been trimmed, and [measured at ten times the fleet](a-year.md).
+
 A night of 120 million examples in legs of 256 is 470,000 updates. Take 1,000 machines as 8,000 split servers.
 
 | Part | Its limit | At 1,000 machines | At ten times the fleet |
