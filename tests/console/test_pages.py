@@ -5,7 +5,7 @@ import pytest
 
 from fleettune.console import charts
 from fleettune.console.dashboard import Dashboard
-from fleettune.console.report import write_report
+from fleettune.emulator.report import report_run
 from fleettune.store.ledger import records as r
 from fleettune.wire.refusals import Reason
 from tests.support.scripted import Script, busy_night
@@ -16,7 +16,7 @@ def card(page, title):
 
 
 async def test_the_report_draws_a_night_from_one_file(page, tmp_path):
-    write_report(busy_night(devices=60, cycles=6).write(tmp_path, nights=1))
+    report_run(busy_night(devices=60, cycles=6).write(tmp_path, nights=1))
     await page.goto((tmp_path / "report.html").as_uri())
     for title in ("Loss by version", "Dropped by recompression"):
         assert await card(page, title).locator("circle").count() == 3 * 6
@@ -64,7 +64,7 @@ async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, watc
     assert await dashboard.write_report(tmp_path) is None
 
     (real,) = json.loads((folder / "report.json").read_text())["nights"]
-    (emulated,) = write_report(script.write(tmp_path / "run", nights=1))["nights"]
+    (emulated,) = report_run(script.write(tmp_path / "run", nights=1))["nights"]
     assert real.keys() == emulated.keys()
     for figure in ("seconds", "examples_merged", "tokens_merged", "versions", "reviews", "devices"):
         assert real[figure] == emulated[figure]

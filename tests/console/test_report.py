@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from fleettune.console.report import write_report
+from fleettune.emulator.report import report_run
 from fleettune.store.ledger import records as r
 from fleettune.wire.refusals import Reason
 from tests.support.scripted import TOKENS_EACH, Script
@@ -41,7 +41,7 @@ def nights(tmp_path):
     script.leg("whole", cluster, 8)
     script.publish(cluster)
     script.close()
-    write_report(script.write(tmp_path, nights=2, slow=frozenset({"late"})))
+    report_run(script.write(tmp_path, nights=2, slow=frozenset({"late"})))
     return json.loads((tmp_path / "report.json").read_text())["nights"]
 
 
@@ -100,4 +100,4 @@ def test_neither_lumping_nor_splitting_passes_for_accuracy(tmp_path, clusters, a
     script.write(tmp_path, nights=1)
     rows = "".join(f"{name},1,chat,{task}\n" for name, task in zip("abcd", "xxyy", strict=True))
     (tmp_path / "workload/truth.csv").write_text("id,night,first_task,last_task\n" + rows)
-    assert write_report(tmp_path)["nights"][0]["clustering"]["accuracy"] == accuracy
+    assert report_run(tmp_path)["nights"][0]["clustering"]["accuracy"] == accuracy

@@ -82,10 +82,9 @@ def plan(
     from fleettune.capacity import fleets, limits
     from fleettune.capacity.estimate import estimate
     from fleettune.capacity.hardware import LLAMA_1B, Site, on_gpu
+    from fleettune.capacity.workload import Header, bytes_per_mb, read_header
     from fleettune.coordinator.planning import Planner
     from fleettune.device.memory import SHARE
-    from fleettune.emulator.devices.nursery import bytes_per_mb
-    from fleettune.emulator.spec import Workload
     from fleettune.model.base import SMALL_MODEL
     from fleettune.model.codec import Codec
     from fleettune.model.config import ModelConfig
@@ -100,9 +99,8 @@ def plan(
     planner = Planner(config, Recipe(), token_limit, Codec.INT8)
     scale = bytes_per_mb(config, Recipe(), token_limit) if workload or shared_cores else SHARE * 2**20
     if workload:
-        emulated = Workload.read(workload)
-        fleet = list(fleets.of_workload(emulated, Encoder(folder, token_limit), device_gflops))
-        window_s = emulated.window_s
+        window_s = read_header(workload, Header).window_s
+        fleet = list(fleets.of_workload(workload, Encoder(folder, token_limit), device_gflops))
     else:
         counts = {"scanner": scanners, "tablet": tablets, "box": boxes}
         named = {kind: (rtt, rate) for kind, rtt, rate in links}

@@ -5,13 +5,14 @@ from bisect import bisect_left
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import accumulate
+from pathlib import Path
 from statistics import NormalDist, fmean
 
+from fleettune.capacity.device_kinds import LINKS, MEMORY_MB, SIZE_SPREAD, SLOWDOWN
+from fleettune.capacity.workload import DeviceRow, read_devices
 from fleettune.coordinator.planning import Pace
 from fleettune.device.examples import Examples
 from fleettune.device.sources import jsonl_source
-from fleettune.emulator.spec import Workload
-from fleettune.emulator.workloads.fleet import LINKS, MEMORY_MB, SIZE_SPREAD, SLOWDOWN
 from fleettune.errors import UserError
 from fleettune.model.batch import Batch
 from fleettune.model.recipe import Recipe
@@ -77,20 +78,23 @@ def described(
                 yield Group(name, members / SIZES, MEMORY_MB[kind], pace, size, *lengths, slowdown)
 
 
-def of_workload(workload: Workload, encoder: Encoder, gflops: float) -> Iterator[Group]:
+def of_workload(folder: Path, encoder: Encoder, gflops: float) -> Iterator[Group]:
     """Its first night. The examples' lengths are taken from a sample of the files."""
-    files = {device.id: workload.data_folder(device) / "night-1.jsonl" for device in workload.devices}
+    devices = read_devices(folder, DeviceRow)
+    files = {device.id: folder / "data" / device.id / "night-1.jsonl" for device in devices}
     sizes = {name: path.stat().st_size for name, path in files.items() if path.is_file()}
     sampled = list(sizes)[:: max(1, len(sizes) // SAMPLED_FILES)]
-    shelves = {name: shelf for name in sampled if len(shelf := Examples.of(jsonl_source(files[name]).read(), encoder))}
-    if not shelves:
-        raise UserError(f"{workload.folder} has no examples for night 1: name a workload with its data.")
-    positions = fmean(shelf.mean_positions for shelf in shelves.values())
-    answer = fmean(shelf.mean_answer for shelf in shelves.values())
-    firsts = [[shelf[row] for row in range(min(len(shelf), Recipe().batch))] for shelf in shelves.values()]
+    samples = {
+        name: sample for name in sampled if len(sample := Examples.of(jsonl_source(files[name]).read(), encoder))
+    }
+    if not samples:
+        raise UserError(f"{folder} has no examples for night 1: name a workload with its data.")
+    positions = fmean(sample.mean_positions for sample in samples.values())
+    answer = fmean(sample.mean_answer for sample in samples.values())
+    firsts = [[sample[row] for row in range(min(len(sample), Recipe().batch))] for sample in samples.values()]
     shared = fmean(fmean(Batch.as_tree(batch).layout.shared) for batch in firsts)
     lengths = positions - shared, answer, shared
-    for device in workload.devices:
+    for device in devices:
         if sizes.get(device.id):
             with files[device.id].open("rb") as file:
                 examples = sum(1 for _ in file)

@@ -2,18 +2,14 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
-from pathlib import Path
-from typing import Any, Self
+from typing import Any
 
 from fleettune.audit import lines
 from fleettune.audit.emulation import Emulation, Fault, Night
-from fleettune.audit.history import Event, histories
-from fleettune.audit.truth import read_days
+from fleettune.audit.history import Event
 from fleettune.console.devices import DeviceNight, DeviceNights
 from fleettune.console.timings import AFTERMATH_S, Timings, longest_gap
 from fleettune.console.trends import Trends
-from fleettune.errors import UserError
 
 Figures = dict[str, Any]
 
@@ -30,11 +26,13 @@ class Run:
         ledger: lines.Transcript,
         histories: Iterable[tuple[str, Sequence[Event]]],
         title: Callable[[str], str] = str,
+        tasks: Mapping[int, Mapping[str, str]] | None = None,
     ) -> None:
         self.emulation, self.ledger, self.title = emulation, ledger, title
         self.updates = {line.update: line for line in self.ledger.of(lines.Update)}
         self.takeovers = self.ledger.of(lines.Takeover)
-        self.tasks = _true_tasks(Path(emulation.workload)) if emulation.workload else {}
+        self.tasks = tasks or {}
+        """Each device's true task on each night, which only a made-up workload can tell."""
         self.devices = DeviceNights(self.ledger)
         self.trends = Trends(title)
         for line in self.ledger.lines:
@@ -50,10 +48,6 @@ class Run:
                     self.refusals[event.night][event.reason] += 1
             for read in {event.night: event for event in reversed(history) if event.event == "read"}.values():
                 self.lines_read[read.night].update(broken=read.broken, skipped=read.skipped, trimmed=read.trimmed)
-
-    @classmethod
-    def read(cls, folder: Path) -> Self:
-        return cls(Emulation.read(folder), lines.Transcript.read(folder / "ledger.jsonl"), histories(folder))
 
     def night(self, number: int) -> lines.Transcript:
         return lines.Transcript(line for line in self.ledger.lines if line.night == number)
@@ -219,15 +213,6 @@ def _until_taken_over(fault: Fault, takeovers: Sequence[lines.Takeover], until: 
     owners = {takeover.cluster: takeover.aggregator for takeover in takeovers if takeover.t <= fault.t}
     first_after = {takeover.cluster: takeover.t for takeover in reversed(takeovers) if fault.t < takeover.t <= until}
     return max((t - fault.t for cluster, t in first_after.items() if owners.get(cluster) in fault.nodes), default=0.0)
-
-
-def _true_tasks(workload: Path) -> dict[int, dict[str, str]]:
-    """For each night, the task on which each device ended it."""
-    tasks: dict[int, dict[str, str]] = {}
-    with suppress(UserError):  # a workload need not say
-        for day in read_days(workload):
-            tasks.setdefault(day.night, {})[day.device] = day.last_task
-    return tasks
 
 
 def _ratio(part: float, whole: float, digits: int = 4) -> float | None:

@@ -8,9 +8,7 @@ from fleettune.console.figures import Figures, Run, figures
 from fleettune.console.pages import render
 
 
-def write_report(folder: Path, run: Run | None = None) -> Figures:
-    """Of the run in that folder, unless another is given."""
-    run = run or Run.read(folder)
+def write_report(folder: Path, run: Run) -> Figures:
     report = figures(run)
     (folder / "report.json").write_text(json.dumps(report, indent=1) + "\n")
     nights = [_drawn(run, night) for night in report["nights"]]

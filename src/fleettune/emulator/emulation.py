@@ -13,7 +13,6 @@ from typing import Any
 import uvloop
 
 from fleettune.audit.export import export_ledger
-from fleettune.console.report import write_report
 from fleettune.emulator import parcels, sizing
 from fleettune.emulator.conductor import Conductor
 from fleettune.emulator.crew import Crew, follow
@@ -22,6 +21,7 @@ from fleettune.emulator.display import Display
 from fleettune.emulator.faults.schedule import random_faults
 from fleettune.emulator.faults.store_health import StoreHealth
 from fleettune.emulator.machine import Machine
+from fleettune.emulator.report import report_run
 from fleettune.emulator.results import Results
 from fleettune.emulator.share import Share
 from fleettune.emulator.spec import Workload
@@ -69,7 +69,7 @@ def emulate(options: Options) -> Mapping[str, Any] | None:
             uvloop.run(_take_part(share, options.capture and (workload.folder / "canaries.txt").exists()))
         except* UserError as errors:
             raise first_user_error(errors) from None
-    return write_report(share.run) if share.conducts else None
+    return report_run(share.run) if share.conducts else None
 
 
 def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:

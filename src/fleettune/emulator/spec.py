@@ -1,18 +1,14 @@
 """A workload folder's two descriptions, `workload.toml` and `devices.csv`, read and checked."""
 
-import csv
-from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Literal, Self
+from typing import Literal, Self
 
 from pydantic import BaseModel, ConfigDict, Field, NonNegativeFloat, PositiveFloat, PositiveInt, model_validator
 
+from fleettune.capacity.workload import DeviceRow, Header, Share, read_devices, read_header
 from fleettune.emulator.workloads.fleet import BEHAVIOURS
-from fleettune.errors import UserError
-from fleettune.launch.reading import read_toml, validated
 
-Share = Annotated[float, Field(ge=0, le=1)]
 Role = Literal["split", "aggregator", "coordinator", "store"]
 Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew", "slow_disk"]
 
@@ -53,18 +49,9 @@ class Fault(_Checked):
         return self
 
 
-class DeviceSpec(_Checked):
+class DeviceSpec(DeviceRow, _Checked):
     """A row of `devices.csv`."""
 
-    id: str = Field(pattern=r"^[A-Za-z0-9-]+$", max_length=57)
-    kind: str
-    memory_mb: PositiveFloat
-    slowdown: float = Field(default=1.0, ge=1)
-    rtt_ms: NonNegativeFloat = 0.0
-    mbit_s: NonNegativeFloat = 0.0
-    join_s: NonNegativeFloat = 0.0
-    silent_at: Share | None = None
-    silent_for_s: NonNegativeFloat | None = None
     behaviour: Literal[BEHAVIOURS] | None = None  # type: ignore[valid-type]
 
     lost_acks: float = Field(default=0.0, ge=0, lt=1)
@@ -81,10 +68,9 @@ class DeviceSpec(_Checked):
         return self.slowdown == 1 and self.silent_at is None and self.behaviour is None
 
 
-class _Header(_Checked):
+class _Header(Header, _Checked):
     name: str
     nights: PositiveInt
-    window_s: PositiveFloat
     faults: list[Fault] = []
 
     @model_validator(mode="after")
@@ -105,11 +91,7 @@ class Workload:
 
     @classmethod
     def read(cls, folder: Path) -> Self:
-        path = folder / "workload.toml"
-        if not path.is_file():
-            raise UserError(f"{folder} has no workload.toml: name a workload, or write one with `fleettune workload`.")
-        header = validated(_Header, read_toml(path), str(path))
-        devices = _read_devices(folder / "devices.csv")
+        header, devices = read_header(folder, _Header), read_devices(folder, DeviceSpec)
         return cls(folder.resolve(), header.name, header.nights, header.window_s, header.faults, devices)
 
     @property
@@ -118,23 +100,3 @@ class Workload:
 
     def data_folder(self, device: DeviceSpec) -> Path:
         return self.folder / "data" / device.id
-
-
-def _read_devices(path: Path) -> list[DeviceSpec]:
-    devices = []
-    try:
-        with path.open(newline="", encoding="utf-8-sig") as file:
-            for row in (rows := csv.DictReader(file)):
-                place = f"{path}, line {rows.line_num}"
-                if None in row:
-                    raise UserError(f"{place}: there are more values than columns: remove the extra ones.")
-                given = {column.strip(): value.strip() for column, value in row.items() if value and value.strip()}
-                devices.append(validated(DeviceSpec, given, place))
-    except (OSError, UnicodeDecodeError, csv.Error) as error:
-        raise UserError(f"Cannot read {path} ({error}): a workload needs it, as CSV in UTF-8.") from None
-    if not devices:
-        raise UserError(f"{path} lists no device: add a row for each.")
-    name, count = Counter(device.id for device in devices).most_common(1)[0]
-    if count > 1:
-        raise UserError(f"{path} lists {name} {count} times: give each device its own id.")
-    return devices

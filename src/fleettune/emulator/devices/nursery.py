@@ -8,7 +8,7 @@ import traceback
 from collections.abc import Callable
 from functools import partial
 
-from fleettune.coordinator.planning import smallest_plan_bytes
+from fleettune.capacity.workload import bytes_per_mb
 from fleettune.device.backlog import Backlog
 from fleettune.device.examples import encoder
 from fleettune.device.fingerprint import fingerprint
@@ -23,20 +23,12 @@ from fleettune.emulator.share import Share
 from fleettune.launch.children import die_with
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
-from fleettune.model.config import ModelConfig
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.parts import identity_of
-from fleettune.model.recipe import Recipe
 from fleettune.wire.identity import Authority
 
-_SCANNER_MB, _SCANNER_HEADROOM = 1024, 1.25
-"""Memory is scaled so that a scanner has this much more than the smallest plan needs, whatever the model."""
 _HEAP_BYTES = 2 << 20
 """The part of the fixed cost that cannot be measured beforehand: connections and their buffers."""
-
-
-def bytes_per_mb(config: ModelConfig, recipe: Recipe, token_limit: int) -> float:
-    return _SCANNER_HEADROOM * smallest_plan_bytes(config, recipe, token_limit) / _SCANNER_MB
 
 
 def raise_devices(share: Share, board: Board, tap: int | None) -> None:

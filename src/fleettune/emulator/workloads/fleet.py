@@ -5,15 +5,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from random import Random
 
+from fleettune.capacity.device_kinds import LINKS, MEMORY_MB, SIZE_SPREAD, SLOWDOWN
 from fleettune.emulator.poisons import POISONS
 from fleettune.emulator.workloads import kestrel
 
 KINDS = {"scanner": 0.75, "tablet": 0.20, "box": 0.05}
-MEMORY_MB = {"scanner": 1024, "tablet": 8192, "box": 24576}
-LINKS = {"scanner": (80, 5), "tablet": (30, 30), "box": (5, 200)}  # round trip in ms, Mbit/s
 BEHAVIOURS = ("duplicate", "late", "replay", *POISONS)
-SLOWDOWN = 10
-SIZE_SPREAD = 0.5  # of the logarithm of a device's number of examples
 
 _TRAITS = ("task", "kind", "depot", "slow", "silent", "behaviour", "drift", "empty", "broken")
 _STRIDES = dict(zip(_TRAITS, map(math.sqrt, (2, 3, 5, 7, 11, 13, 19, 23, 29)), strict=True))
