@@ -84,8 +84,7 @@ def schedule(jobs: Sequence[Job], servers: Servers, recipe: Recipe) -> Schedule:
         job.devices * (job.steps * job.core_s + count * servers.leg_core_s)
         for job, count in zip(jobs, legs, strict=True)
     )
-    # Storing an update and adopting a version cost a server about one device's passes.
-    cycling = updates_a_cycle * (usual.server_s + servers.cycle_core_s) / cycle_s / servers.number
+    cycling = updates_a_cycle * servers.cycle_core_s / cycle_s / servers.number
     cores_s = computing_s / servers.number / max(BUSY_SHARE - cycling, BUSY_SHARE / 2)
     slots_s = sum(job.devices * s for job, s in zip(jobs, alone_s, strict=True)) / (servers.number * servers.slots)
     busy_s = (cores_s**SOFTNESS + max(slots_s, learning_s) ** SOFTNESS) ** (1 / SOFTNESS)
