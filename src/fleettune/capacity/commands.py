@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from fleettune.capacity.estimate import Estimate
 
 _COUNT, _POSITIVE, _PATH = click.IntRange(min=0), click.FloatRange(min=0, min_open=True), click.Path(path_type=Path)
-_SMALL_MODEL_GFLOPS, _CORE_GFLOPS = 100.0, 400.0
+_SMALL_MODEL_GFLOPS, _CORE_GFLOPS = 130.0, 400.0
 _GPU_GFLOPS = 200_000.0
 
 
@@ -39,7 +39,7 @@ _GPU_GFLOPS = 200_000.0
 @click.option("--model", type=_PATH, help="A folder with a config.json.  [default: the small model; on GPUs, 1B]")
 @click.option("--servers", type=click.IntRange(min=1), help="Split servers.  [default: as many as the window needs]")
 @click.option("--shared-cores", is_flag=True, help="--servers counts cores that the devices run on too.")
-@click.option("--server-gflops", type=_POSITIVE, help="A core's useful rate.  [default: 400; 100 for the small model]")
+@click.option("--server-gflops", type=_POSITIVE, help="A core's useful rate.  [default: 400; 130 for the small model]")
 @click.option(
     "--like", type=_PATH, help="Take that rate from the report.json of a night on such cores, model and examples."
 )

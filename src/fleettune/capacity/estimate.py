@@ -120,7 +120,7 @@ def estimate(fleet: Sequence[Group], planner: Planner, site: Site) -> Estimate:
     start_s = START_S + shared_s * waking / count
     served = min(1.0, max(START_S + usable_s - start_s, 1e-3) / night.busy_s)
     busy_s = served * night.busy_s
-    night_s = min(START_S + usable_s, start_s + max(night.busy_s, *night.alone_s) + 2 * night.cycle_s)
+    night_s = min(START_S + usable_s, start_s + night.seconds + 2 * night.cycle_s)
 
     shares = [_Share(group) for group, forecast in planned if not forecast]
     for (group, forecast), share, its_legs in zip(trained, in_time, night.legs, strict=True):

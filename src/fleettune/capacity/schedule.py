@@ -46,7 +46,6 @@ class Servers(NamedTuple):
 
 class Schedule(NamedTuple):
     cycle_s: float
-    legs_at_once: float
     updates_a_cycle: float
     """Of all replicas."""
     legs: list[float]
@@ -54,6 +53,8 @@ class Schedule(NamedTuple):
     """For a device of each job, if it never waited for a slot."""
     busy_s: float
     """Until the servers have served every leg."""
+    seconds: float
+    """Until the slowest device has finished too."""
 
 
 def schedule(jobs: Sequence[Job], servers: Servers, recipe: Recipe) -> Schedule:
@@ -88,7 +89,9 @@ def schedule(jobs: Sequence[Job], servers: Servers, recipe: Recipe) -> Schedule:
     cores_s = computing_s / servers.number / max(BUSY_SHARE - cycling, BUSY_SHARE / 2)
     slots_s = sum(job.devices * s for job, s in zip(jobs, alone_s, strict=True)) / (servers.number * servers.slots)
     busy_s = (cores_s**SOFTNESS + max(slots_s, learning_s) ** SOFTNESS) ** (1 / SOFTNESS)
-    return Schedule(cycle_s, sum(at_once), updates_a_cycle, legs, alone_s, busy_s)
+    # Once the others have finished, a quick device goes at its own pace.
+    tail_s = max((s - busy_s) * job.step_s / step_s for job, s, step_s in zip(jobs, alone_s, steps_s, strict=True))
+    return Schedule(cycle_s, updates_a_cycle, legs, alone_s, busy_s, busy_s + max(tail_s, 0.0))
 
 
 def _median(jobs: Sequence[Job]) -> Job:
