@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import numpy as np
 import pytest
 
-from fleettune.coordinator import adapters
+from fleettune.coordinator import adapter_downloads
 from fleettune.device.adapter import bring_up_to_date
 from fleettune.errors import UserError
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, pack
@@ -28,7 +28,7 @@ class Coordinator:
         self.state.devices["a"].cluster = "c1"
         self.meddle = lambda reply: None
         store = Mock(blobs=Mock(get=AsyncMock(side_effect=self.blobs.get)))
-        self._service = adapters.AdapterDownloads(store, self, AsyncMock(side_effect=self.state.devices.get))
+        self._service = adapter_downloads.AdapterDownloads(store, self, AsyncMock(side_effect=self.state.devices.get))
 
     def release(self, cluster: str, number: int) -> None:
         marked = {key: Factors(a_RI, b_RO + number) for key, (a_RI, b_RO) in initial_adapter(CONFIG, 4).items()}
@@ -51,7 +51,7 @@ class Coordinator:
 
 @pytest.fixture
 def coordinator(tmp_path, monkeypatch):
-    monkeypatch.setattr(adapters, "PIECE_BYTES", 4096)
+    monkeypatch.setattr(adapter_downloads, "PIECE_BYTES", 4096)
     return Coordinator(tmp_path)
 
 
