@@ -20,8 +20,8 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [The merge](merging.md): summing thousands of updates exactly, in flat memory.
 - [Cycles](cycles.md): how many legs to seat, and whether they end together.
 - [Slow nights](slow-nights.md): why real links cost learning, and four cures.
-- [The fingerprint](fingerprint.md): 1 KB that tells tasks apart, and depots not.
-- [Clustering](clustering.md): how many clusters there are.
+- [The fingerprint](fingerprint.md): which gradient tells tasks apart through noise that hides a word.
+- [Clustering](clustering.md): fingerprints part devices, and losses unite them.
 - [Scoring](scoring.md): the first measure, gain.
 - [Data efficiency](data-efficiency.md): tasks that are not solved, and references that are hard to beat.
 - [The small model](small-model.md): its text and its training.

@@ -1,72 +1,86 @@
 # How many clusters there are
 
-Twelve depots of one task and twelve tasks are both twelve tight clumps, so no index of shape alone (silhouette, gap)
-can choose between them, and none can answer "one". A fixed cosine fails too: see the table in `fingerprint.md`. All
-figures are measured.
+The first design judged by fingerprints alone, with a dozen tuned bars. (Its journal is this file at `f504c53`.) On real text that
+nobody had tuned on, 4 tasks became 12 clusters and stayed so. Now fingerprints part devices readily, and losses unite them again.
+All figures are measured, on the small model and one busy machine.
 
-## The rule
+## Did ending a cluster throw away what it had learnt?
 
-Cut a group in two if the sides are further apart than `least + 1.5 x spread`, and go on with each side. The spread is
-how far a typical member strays from its side, so the bar is low for templates and rises with the variety of real text.
-Distances use only products of different devices, which hold no sampling noise on average, and are reduced by what a
-search could find by luck in groups of that size. Twin tasks get a second test, on which words go with which.
+Yes. When two clusters' fingerprints came close, the one with more devices kept its adapter and the other's was never read again,
+however much it had trained. A cluster could also be ended to make room. Now one ends only by a union, the heir waits for its last
+acknowledged update, and the audit checks that the heir's next version is the weighted mean of the two.
 
-The rule is not free of constants. The bar has a least (0.3) and a most (0.55), chosen on trial fleets drawn from 14
-real-text tasks and templated ones with awkward depots (capitals, own names, own phrasing, long boilerplate). They lie
-on a plateau: of 576 fleets, a least of 0.25 passed 551 and 0.3 passed 554.
+The mean is good enough. Of four depots' adapters it was better than a typical one on all their examples: 0.74 against 1.29 for
+labels, and 4.08 against 4.22 for prose. Scaling it by 1.2 gained up to 0.08 more, and was left out.
 
-What I got wrong on the way:
+## No fingerprint tells a depot from a task
 
-- The first bound on luck ignored the sketch's width. It split one-task fleets of 12 devices (8 of 56) and missed real
-  differences. Scaling it by `sqrt(log(e n / m) / (m x width))`, for m devices picked from n, took 212 of 248 to 232.
-- Counting the prompts' words as evidence split depots, and found no further task.
-- With 2% of fingerprints made of random bytes, a task with 0.3% of 40,000 devices was missed. Fingerprints that
-  resemble no other are now left out first, and it is found.
-- Rewriting centres whenever they shifted by 0.01 put a record in the ledger every few seconds on real text. It is 0.03.
+A depot that gives two labels 80% of the time *is* far from another: 0.7 in its answers, where a typical two tasks are 0.5 apart. What
+they share is the other 20%, and the noise exists to hide rare things. The old fingerprint let counts saturate, so I tried the
+private form of that (`benchmarks/clusters/capping.py`, commit `d34fe43`), on eight fleets of four tasks:
 
-## Holding still
+| | centres | devices right | at a centre of their own task |
+| --- | --- | --- | --- |
+| Every example counts | 17.4 | 65% | 98% |
+| One answer counts as an eighth of the examples at most | 3.6 | **85%** | 86% |
 
-Each regrouping starts from the clusters that exist: it divides each one's devices, then joins pieces that do the same
-work. Clusters part at a separation of 1 and rejoin below 0.7. One whose devices are away keeps its centre and is not
-ended, unless more than 32 are wanted. Founding takes two devices (three from 300), so a task with one device gets no
-cluster, and two conspirators can found one. Above 5,000 devices it looks at a sample.
+Capping is better at once, but it lumps two labelling tasks, and nothing here can part a cluster by its losses. So I kept the pure,
+shattered one. That is the closest call in this work: with small depots, as below, the two come out about even.
+
+## What decides a union
+
+"One adapter serves them worse than two" cannot be taken literally. One adapter can serve two tasks whose prompts differ, and a depot's
+own adapter always knows its favourites best. So the question is how well each one's adapter serves the other's devices.
+
+1. **Transfer**, the share of the own adapter's gain. Offline, after 240 examples, depots showed 0.82 (0.59 in the worst twentieth) and
+   tasks 0.56 at most, twins and tasks of one form apart. (That script was not kept.) I expected the rest to be plumbing.
+2. On the running system a cluster of 1,000 examples learnt so slowly that tasks showed up to 0.68. The rate was tuned for large nights,
+   and a small cluster now gets up to four times as much.
+3. Most trials were lost, because the sweep deleted a head before a device reached it. With that mended, 14 clusters became 5.
+4. **One direction is not enough.** To a cluster that has learnt little, every adapter is as good as its own, and small depots were
+   swallowed by another task (commit `23479c5`). [The raw transfers](../benchmarks/results/clusters/transfers.txt) show it.
+5. **Transfer alone united all three of Kestrel's tasks**, in 4 nights of 4. Devices that drift teach every adapter the others' templates,
+   so late in a night transfer rose from 0.03 to 0.9. I had not tried unions on those tasks. The **excess** for a whole answer stayed at 2 to 7 nats,
+   where label depots show 0 to 5. So only a small cluster, which has most to gain, is allowed that much: the logarithm of its
+   share of the fleet.
+6. Twins showed a transfer of 0.92, since an adapter learns the answers before their pairing. With each prompt given another's answer,
+   the twin's adapter does *better* (by 0.17 a token) and a depot's worse (by 0.23). That **reading** is the third test.
+
+A wrong union is for good and a missed one is tried again, so each change went towards doubt. That is why the last figures are worse than
+the best that I saw on the way (98% and 5 clusters, on tuning data).
 
 ## Results
 
-`benchmarks/clustering.py`, three fresh seeds (932857 on), 200 devices unless it says otherwise:
+First nights on the running system at commit `cc5677b`, one run each, by `benchmarks/clusters/nights.py`. Twelve depots draw 80% of their
+examples from two topics or labels, and have names, phrases and capitals of their own. The seeds are fresh. The sources are others than
+the fingerprint was tuned on, but I had seen [three nights](../benchmarks/results/clusters/nights-before-the-last-changes.jsonl) and one
+night's transfers of them before I set the bars for a union. [Raw figures](../benchmarks/results/clusters/nights.jsonl).
 
-| scenario | right, mean | worst |
-| --- | --- | --- |
-| Kestrel; 12 devices; 20 examples each; two depots; one task; six tasks; a task of 2%; twins | 100% | 100% |
-| 40% drift; 30% drift to a new task | 100% | 100% |
-| 30% drift to a new twin | 99.3% | 99.0% |
-| real text; 30 devices; three depots; one task; 40% drift; 30% drift to a new task | 100% | 100% |
-| real text, 30 examples each | 89.0% | 71.4% |
+| Devices x examples | Tasks | Clusters founded, and left | Right | Loss over that with the true clusters, by task |
+| --- | --- | --- | --- | --- |
+| 200 x 200 | 4 | 10, **5** | **97.5%** | -0.06, -0.06, +0.02, **+0.12** |
+| 200 x 600 | 4 | 17, 9 | 84.8% | +0.03, +0.04, +0.05, **+0.14** |
+| 200 x 600, 15% drift, one task on 3% | 5 | 12, 9 | **94.4%** | not run |
+| 120 x 400 of Kestrel, with twins and 15% drift | 3 | 3, **3** | **100%** | not run |
+| 320 x 500 of Python, C and prose, dealt by package | 3 | 3, **3** | **99.7%** | not run |
 
-No device moved twice, and without drift at most 0.1% of later check-ins were recorded again. Real text with 30 devices
-lumped two tasks in one of eight other seeds (72%). 40,000 fingerprints are clustered in 1.0 s, and assigned one at a
-time in 1.9 s more, all rightly.
+The task on 3% got its own cluster. Of 48 devices that drifted, 47 began no further leg in the wrong cluster, and one began one. No two
+tasks were united. The last fleet is `fleettune workload --code`, on whose kind of text the distance of 0.125 was chosen. The second fleet's night took 148 s against 102 s with the true clusters.
 
-On the running cluster, one run each: 60 templated devices with a twin, a rare task and 30% drifting to a new task; and
-80 devices of real text with 30% drifting to a new task, for two nights. Every device ended in its task's cluster.
+[Offline](../benchmarks/results/clusters/fleets.md), before any union, 98 to 100% of devices chose a centre of their own task in every
+fleet of real text with 60 or more examples each. With 25, one fleet in three lost its smallest task. 40,000 fingerprints are clustered in
+0.8 s.
 
-The harder trial fleets, on seeds that I had not tuned on (though the same tasks): 456 of 480 met their bar, which was
-95% for templates, 85% for real text, and exactly one cluster for one task. What still fails:
+## What still fails
 
-- A twin that changes one field of a long answer and copies the rest (0 of 6). [That is now mended](fingerprint.md), but one field
-  of four that are all decided is found only about half of the time.
-- A task whose answers are nothing but names copied from the prompt, when each depot has names of its own: depots become clusters.
-- Real text with three depots that each draw 85 to 100% from their own topics: depots become clusters (9 of the 24
-  failures).
-- Real-text tasks of much the same form when each has under about ten devices; and, at any size, definition to
-  headword against definition to genus.
-- Untested, but bound to fail: twins that differ only by word order, such as the first stop against the last. The
-  probe sees bags of words.
+- **The loss of a shattered task**, by 0.12 to 0.14 where 0.03 was asked. Its clusters must each learn some 500 examples before they
+  can be judged, and the mean of several such adapters is not what pooling their examples would give.
+- **One cluster more than tasks**, in two of three fleets of styled text. Some depots have too few examples to be judged at all. Others
+  really are served better apart: my small corpora repeat within a depot, and its adapter learns them by heart.
+- Twins with exchanged labels *and* depots with favourite labels begin as some 20 clusters. An adapter that has not learnt the pairing
+  cannot show them to be twins, so they may be united wrongly. Offline their transfer was 0.4 to 0.8.
+- Tasks of one form, such as a definition's headword and its genus, share a centre or are united.
+- Not measured: a second night, and unions on a real model.
 
-## Copies of one file
-
-Two security tests, whose devices draw from a pool of 64 fingerprints, now and then got a second cluster. The cause was in the
-product: every statistic assumes that devices' sampling noise is independent, and copies agree in their noise too. One task was
-split in 3 of 100 draws of 62 devices from that pool, and in 31 of 100 draws of 300; with no copies, never. A factory image with a sample
-file would do the same. Dropping copies before clustering would have cost a task of nothing but copies its cluster. So they still count as
-devices, and count once as evidence: no split in 700 draws.
+Three mistakes about twins each split one task in two: trusting the stated noise, a cut of two devices from two, and pairings so weak
+that they were opposed by chance. Each has a constant in `bisection.py`, which has more of them than I would like.

@@ -1,94 +1,76 @@
 # What a fingerprint is made of
 
-A fingerprint must tell tasks apart and depots not, in 1 KB, before every leg, on a scanner. All figures are measured.
+The first fingerprint was hashed counts of words. No weight of the model entered it, the ledger kept it for ever, and a name used
+once in 64 answers was told from a decoy 94 to 98% of the time. (Its journal is this file at `f504c53`.) The new one had to be the
+model's gradient, in 1 KB, for under 2% of a scanner's night, and to give one word away at most 60% of the time. Figures are measured
+unless they say otherwise.
 
-## The probe against the head's gradient
+## The arithmetic came first
 
-Both were built at 1 KB from 64 examples and clustered by k-means, told the true number of tasks, so that only the
-fingerprints differ. Share of 100 devices in the right cluster, two seeds, on the small model:
+60% is Gaussian differential privacy with mu = 0.5. If each example is a unit vector, replacing one moves the sum by 2, so the
+noise is 4 on **every value**, whatever their number. Twenty examples of two tasks whose means are 0.5 apart then differ by 2.5
+standard deviations. Three things follow.
 
-| | probe | head, fed by layer 1 | head, fed by the last layer |
-| --- | --- | --- | --- |
-| Kestrel | 100, 100 | 100, 100 | 100, 100 |
-| twin tasks (the same prompts and labels, paired otherwise) | 100, 100 | 70, 70 | 78, 70 |
-| real text, four tasks | 100, 100 | 78, 80 | 78, 96 |
-| real text, five tasks | 100, 100 | 76, 86 | 97, 99 |
-| real text, 30 examples a device | 100, 100 | 78, 79 | 78, 79 |
-| CPU time | 2.5 ms | 57 ms | 112 ms |
+- What counts is how far apart two tasks' mean *unit* vectors are. A richer gradient spends its length on what is peculiar to one example.
+- Noise must never be drawn twice for one example. The old fingerprint slid a window before every leg. With fresh noise each night
+  for 30 nights, the attack is right nine times in ten (projected; a test shows that it passes 70%).
+- So there is no budget for following a device's drift, or for placing a small device well.
 
-The comparison favours the probe, whose parts I had chosen on this kind of data, while the head's gradient was one
-plain sketch. Cost would have decided it anyway: at 1B parameters the head is 500 MB that a scanner otherwise never
-reads, and the last layer needs a split server before the device has a cluster. The loser is
-`benchmarks/head_gradient.py` in commit 75fe756.
+Hence one noised fingerprint for up to 512 examples, from which the centres are found, and **the device picks its centre itself**,
+without noise. On real text with 40 examples a device, that put 91% of devices at a centre of their task against 83% by their
+fingerprints; with a twin task, 97% against 89%; with 40% drifting, 99% against 89%. The price is that the choice is outside
+the guarantee, so a device with under 16 examples makes none.
 
-## How the probe got its six parts
+I considered protecting a word and not an example, which needs less noise. It fails for a surname of two words and for scripts
+without spaces. Sampling one example in five with no noise also gives 60%, and gives that fifth away entirely.
 
-I began with two: the gradient of a linear probe's bias (which words the answers use) and of its weights (which prompt
-words go with which answer words). Then I measured some twenty candidate statistics on 22 tasks: 14 of real text
-(WordNet, FOLDOC, fortunes, Debian's package descriptions) and 8 templated. Figures are one less the cosine, with
-sampling noise taken out; "depots" is the worst pair of depots within a task.
+## Seventeen candidates
 
-| | counts of the answers' tokens | their mere presence |
-| --- | --- | --- |
-| depots of a labelling task, each with favourite labels | 0.84 to 0.91 | 0.06 to 0.12 |
-| depots of a summary task, each with its own names | 0.19 | 0.41 |
-| two different prose tasks, the closest pairs | 0.19 to 0.56 | 0.08 to 0.20 |
+`benchmarks/clusters/trial.py` (commit `a4804a0`), on 11 tasks with 6 depots each that differ in topic, labels, names and style. A
+noised device is placed at the nearest mean of the other depots. Each cell is the share placed rightly with 20 examples, and with 96.
+[The small model's table](../benchmarks/results/clusters/gradient-trial.md) and
+[SmolLM2's](../benchmarks/results/clusters/gradient-trial-smollm2.md) have every row.
 
-- **The plain gradient fails on labels.** Two depots of one task are further apart than two tasks. Letting each word's
-  count saturate cures that, and fails on names instead. So both are sent, and groups must differ in both.
-- **Prose resembles prose.** What tells a definition from a continuation is how long answers and prompts are, which
-  topics hardly touch (under 0.1 between depots, 0.3 to 1.0 between most of those tasks).
-- **Token ids were a wrong guess** (commit c7b1592). A depot that writes in capitals doubles its prompts' tokens and
-  shares none with the others, so prompt length was useless and its twin tasks could not be matched to anyone's. That
-  version passed 197 of 248 trial fleets, and 15 of the 24 with such depots. On case-folded words, with the lengths
-  counted and the noise bound of `clustering.md`, it was 232 and 24. It also needs no tokenizer and no weights, so a
-  1B model costs the same.
-- **The share of an answer that is copied from its prompt** looked promising and lost: 437 of 468 fleets with it, 443
-  without. It split templated tasks by depot.
+| Gradient, normalized for each example | small model | centred on the fleet | the fleet's top 16 directions | whitened | SmolLM2 | SmolLM2, top 16 |
+| --- | --- | --- | --- | --- | --- | --- |
+| First layer's weights | 39, 82 | 41, 82 | 58, 84 | 28, 79 | 29, 65 | 49, 69 |
+| Middle layer's weights | 49, 87 | 50, 88 | 54, 84 | 28, 79 | 49, 93 | 78, 91 |
+| Middle layer's bias | 47, 87 | 51, 88 | 59, 87 | 30, 80 | 57, 95 | 81, 94 |
+| Last layer's weights | 44, 82 | 46, 82 | 65, 84 | 29, 79 | 53, 92 | 75, 91 |
+| Head's weights | 49, 84 | 50, 83 | 66, 82 | 29, 81 | 55, 90 | 75, 91 |
+| Head, fed by the device's one layer | 52, 84 | 55, 84 | 67, 86 | 36, 80 | 51, 88 | 71, 91 |
+| **No layers: the answer's rows** | 48, 85 | 62, 86 | 64, 85 | 39, 80 | 46, 88 | 58, 85 |
+| No model: hashed answer tokens | 45, 82 | 50, 82 | 62, 82 | 33, 78 | 48, 81 | 65, 86 |
 
-The price of all this: it is still the gradient of a probe, but not of the model, and the length parts are plain
-histograms.
+- On the small model, going through the layers buys nothing. **On SmolLM2 the middle layer is better**, by 7 points at 96 examples.
+  But it costs a whole step through a split server for each example, so 2% of a night is 60 examples, where the layerless one has 512.
+  Nor could a device repeat it before every leg to choose its centre.
+- Whitening was my best guess and the worst result: it lifts exactly the directions in which one example is peculiar.
+- The fleet's top directions help most, but the fleet would have to learn them through the noise first. Not built.
+- Lengths alone place only 40, 63, but are the one thing that depots hardly change. So they are added, and are no gradient.
 
-Each part carries one more byte, the share of it that is signal, which the device can work out from its own counts.
-Without it a noisy device and an unusual one look the same.
+A sketch takes 1.3 ms for an example of 50 tokens at the shape of a 1B model. That is 10 MFLOP beside
+12 GFLOP for training one layer. Sketching each example once, and 64 before each leg of 256, is 0.1% of a scanner's arithmetic, and
+1.6 ms against the 2.5 s that a scanner is taken to spend on an example (projected).
 
-## Twins that differ in one small field
+## Twins
 
-A summary that copies a name, a place and a time, and decides only a cause, hid a twin that decides the cause otherwise: the
-copied words were three quarters of the mapping. Three changes, of which the first does the work:
+Tasks with the same prompts and the same answers differ only in the outer product of the two, and that is faint.
 
-- An answer's word that is also in its prompt counts for little, unless most prompts hold it, as they would a list of labels.
-- A word counts less the more examples have it, and the least of the mapping's bar is 0.25 in place of 0.35.
-- One answer counts at most twice among the lengths, so that a depot's favourite labels do not set them.
+- Uncentred, it is ruled by a depot's own names. Centring on the device's true means would let one example move all the others.
+- Differences within pairs of examples are safe, but halve the signal: twins were 2.8 deviations apart at 200 examples.
+- **Centring on the noised means**, which cost nothing more, doubled that. It adds noise of its own, different on each device, which I
+  first ignored: one task became 9 to 16 twins. It is now measured from each fingerprint.
+- A device with few examples cannot show its pairing, so it spends nine tenths of its budget on form; one with 320, a fifth.
 
-Fleets that met their bar, on six seeds that were not used for tuning (the tasks were):
+Kestrel's twin is found at 200 examples a device in 3 or 4 fleets of 4 on 13% of the devices, and always at equal size. Twins
+of real text are 0.04 apart and are not found by their pairing.
 
-| | before | after |
-| --- | --- | --- |
-| a twin that decides one field and copies the rest | 0 of 18 | **18 of 18** |
-| a twin of real text, with 6 of 26 labels exchanged | 4 of 6 | 6 of 6 |
-| a twin that decides four fields, one of them otherwise | 10 of 12 | **7 of 12** |
-| a twin that alters a copied day, in one answer of six | 0 of 6 | 0 of 6 |
-| real text whose depots draw 85 to 100% from their own topics | 69 of 78 | 70 of 78 |
-| all 510 | 446 | 466 |
+## The attack
 
-A fingerprint takes 3.1 ms in place of 2.5, and 40,000 are still clustered in 0.9 s. A task whose answer never varies used to be split by rounding noise, in 16 fleets of 16, and no longer is.
+`fleettune leakage` knows every other example, picks the two words that lie furthest apart as a whole answer, reads 30 nights of a
+real device's fingerprints, and makes the likelihood ratio test. In 4,000 trials it was right **58.2%** of the time with one example and
+**58.8%** with 20, give or take 1.6, and always without the noise. The bound is 59.9%.
 
-What failed:
-
-- **A lower bar alone** (0.1) found 2 of 6 such twins, and clusters began to come and go. With the other changes, 0.15 found every
-  four-field twin, but split a one-task fleet of small sums in 12 of 16 trials. One cluster for one task matters more.
-- **Dropping copied words outright**, unless half of the prompts held them, passed every trial fleet. Then an unrelated test failed: its digits
-  are each in about half of its prompts, so chance decided, and one task became five. The weight now rises smoothly.
-- **Leaving out words seen once** made a fingerprint of 16 examples claim twice its true signal.
-- **Naming a copied word by the word before it**, to see word order and to hide local names: 226 of 255 against 232. Depots open their notes differently.
-- **Excusing other answers where the prompts' topics differ** won 2 fleets of 240, and at twice the strength lumped ten tasks. It was not kept.
-
-## A change of task inside the window
-
-A saturating count makes a blend of two tasks look like a third. So the device looks for the strongest change in its 64
-answers and, if it is beyond chance, describes only what follows. That also puts a device that drifts in its last leg in
-the right cluster. Four odd examples can slip through; with 3,000 devices and 40 to 50% of them drifting, no blend
-founded a cluster (one run of templates, one of real text).
-
-One fingerprint takes 1.9 to 2.6 ms on a busy machine and 1.4 MB. It leaks: whoever guesses a word can test for it.
+To delete a fingerprint from a log, its archive and its backups is hard, and never to write it is easy. A device sends it with every
+check-in, so the coordinators need only memory. The dashboard's map lost each device's own place by this.
