@@ -23,6 +23,7 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [The fingerprint](fingerprint.md): which gradient tells tasks apart through noise that hides a word.
 - [Clustering](clustering.md): fingerprints part devices, and losses unite them.
 - [Scoring](scoring.md): the first measure, gain.
+- [Poisons](poisons.md): what 5% of hostile devices cost.
 - [Data efficiency](data-efficiency.md): tasks that are not solved, and references that are hard to beat.
 - [The small model](small-model.md): its text and its training.
 - [A real model](real-model.md): what broke with SmolLM2, and what the codec costs there.

@@ -25,7 +25,18 @@ far more than on the data. Nats an example on `damage`, at the best rate tried:
 
 Digits do as well, and cost more tokens.
 
-CURVES
+Pooled loss on the data of 320 devices of 900 examples ([raw](../benchmarks/results/learning/pooled-curves.txt)), each at its best rate:
+
+| Task | Examples | 1/16 | 1/8 | 1/4 | 1/2 | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| `damage` | 136,645 | 0.863 | 0.774 | 0.691 | 0.610 | 0.530 |
+| `chat` | 86,073 | 0.692 | 0.622 | 0.555 | 0.496 | 0.440 |
+| `route` | 61,785 | 0.784 | 0.713 | 0.650 | 0.575 | 0.510 |
+| `python` | 163,650 | 2.875 | 2.753 | 2.631 | 2.520 | 2.421 |
+| `c` | 72,157 | 2.761 | 2.598 | 2.447 | 2.301 | 2.171 |
+| `prose` | 48,684 | 3.946 | 3.854 | 3.759 | 3.667 | 3.581 |
+
+A doubling is worth 0.06 to 0.16, and two like nights of 160 devices differed by 0.02. So one night's efficiency is good to about a fifth.
 
 ## A reference that is hard to beat
 
@@ -55,8 +66,9 @@ A weak reference flatters the fleet, so each choice went to the lower loss. On `
 ## The cost
 
 PEFT trained about 3,000 tokens a core-second, so one pass over 1.4 million examples would take four core-hours. The references run on the
-product's 16-bit kernels at about 18,000, with no torch. The price is independence: a fault in the kernels would now hide in both sides.
-So a test trains the same reference with PEFT and torch's AdamW, and the two agree to 0.001 in float32 and to 0.02 in 16 bits. Held-out loss is
+product's kernels, with no torch: about 18,000 in 16 bits, as the figures here were made. The kernels have since gone to int8, which moved two
+references by 0.003, one each way. The price is independence: a fault in the kernels would now hide in both sides.
+So a test trains the same reference with PEFT and torch's AdamW, and the two agree to 0.001 in float32 and to 0.02 when rounded. Held-out loss is
 always computed in float32.
 
 Every worker keeps the whole adapter and takes the same step on the summed gradient, which needs one barrier a step and no parameter server.

@@ -53,3 +53,37 @@ default can be within 25% of both. The default stays at 80, which asks for too m
 
 It still assumes that the store, the aggregators and the coordinators keep up, and that all machines are alike. It has not been checked on a night of
 hours, or on servers that share no cores with devices. The projection for a 1B model rests on an assumed rate for the GPU, and has been checked against nothing.
+
+## With a shared server half
+
+The sections above are of the first design. Now a leg stores only its device's layers, and each replica stores an update every cycle, so the
+barrier's terms are gone. The plan has four limits: the cores, the slots, the cap on a cluster's legs, and the slowest device. It asks the split
+server's own pool for the slots that fit in memory, and counts a second forward pass for graphs that do not. It used to print 420 MB/s of
+writes beside a limit of 50 and say nothing; now each limit that cannot be kept gets a warning.
+
+These nights ran on a busy machine, with cores to spare for the devices, and were planned with `--workload W --servers N` and no `--like`.
+[The raw figures](../benchmarks/results/plan.jsonl) have each kind's bytes.
+
+| Workload | Servers | Measured, s | When first compared | Now | A scanner's bytes, now |
+| --- | --- | --- | --- | --- | --- |
+| `--devices 100 --examples 300` | 2 | 113 | -24% | -24% | -13% |
+| `--easy --devices 60 --examples 1200 --no-links --slow 0 --silent 0` | 2 | 76 | +93% | +28% | -7% |
+| `--devices 240 --examples 200 --instruction long --slow 0 --silent 0` | 3 | 66 | +23% | +21% | -12% |
+| `--text --devices 80 --examples 500 --silent 0` | 2 | 187 | -1% | -2% | -34% |
+| `--devices 200 --examples 900 --slow 0 --silent 0` | 2 | 160 | +4% | +1% | +3% |
+| `--code --devices 150 --examples 500` | 3 | 276 | +13% | +12% | +34% |
+| `--easy --devices 300 --examples 250 --no-links --slow 0 --silent 0` | 2 | 77 | +62% | +26% | -11% |
+| `--devices 40 --examples 1500 --instruction none --slow 0 --silent 0` | 1 | 103 | +85% | +16% | -10% |
+| `--devices 120 --examples 600 --instruction long` | 2 | 274 | +17% | +17% | +34% |
+| `--devices 60 --examples 1000 --slow 0` | 2 | 182 |  | +27% | -3% |
+| `--devices 160 --examples 250` | 2 | 184 |  | +5% | -5% |
+| `--easy --devices 150 --examples 400 --no-links --slow 0 --silent 0` | 1 | 114 |  | +28% | -6% |
+| `--text --devices 120 --examples 400 --slow 0 --silent 0` | 2 | 115 |  | -18% | -46% |
+
+The first nine showed three mistakes. I charged a server for its cycles, which a measured rate already holds. I held a quick device to the usual
+pace even after the others had finished. And the default of 100 GFLOP/s came from a half-idle server, where busy ones ran at 127 to 141.
+
+**Only the last rows, with an empty cell, came after the model was frozen. They are all within 30%, but not all within 25%.** A server with a full queue is busier
+than the 85% that is assumed, which errs towards too many servers. A scanner's bytes are out by up to a half on these short nights, and a slow
+one's are always too low. The plan leaves out a slow device's first leg, which is not yet on the light plan, trials of other clusters'
+versions, and steps that are sent again. `--shared-cores`, large fleets, other models and GPUs have not been checked on this design.
