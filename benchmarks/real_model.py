@@ -64,7 +64,7 @@ def judge(workload: Path, run: Path, devices: dict[str, Any]) -> Iterator[tuple[
         click.echo(f"\n{task}: {placing.in_cluster} of {placing.devices} devices in cluster {placing.cluster}")
         for name, score in scores.items():
             click.echo(f"  {name:22}loss {score.loss:.3f}, exact answers {score.exact_match:.0%}")
-        prompt, wanted = heldout[0]
+        prompt, wanted = heldout[0][:2]
         answers = {"base": answer(base, tokenizer, prompt), "tuned": answer(tuned, tokenizer, prompt)}
         for name, text in {"prompt": prompt, **answers, "wanted": wanted}.items():
             click.echo(f"  {name:8}{text!r}")

@@ -36,9 +36,10 @@ Each entry is one decision: the problem, the options that were tried with their 
 - [The step](the-step.md): from numpy to fused kernels.
 - [bfloat16](bfloat16.md): narrower products, huge pages, and what they cost in quality.
 - [Whole numbers](whole-numbers.md): narrow products for processors that have only AVX2.
+- [One fast path](one-fast-path.md): int8 primitives for every model, against PyTorch and Flower; shared text.
 - [Around the step](around-the-step.md): Python, the allocator and handshakes, and a whole night's speed.
 - [Real size](real-size.md): a scanner's memory and bytes at 1B, int4, and why steps do not overlap.
-- [The GPU](gpu.md): many legs in each product; tested on a CPU, and its speed projected.
+- [The GPU](gpu.md): a small engine for shared halves; tested on a CPU, and its speed projected.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.

@@ -1,5 +1,7 @@
 # Multiplying in bfloat16
 
+These kernels, last seen in commit `f504c53`, gave way to [one fast path](one-fast-path.md).
+
 **The problem.** A night on 8 cores merged about 1.25 times the tokens of compiled Flower, and the aim was twice. The C
 kernels were 44% of the machine and already near the float32 limit. A leg's tensors travel at 8 bits, so its products
 had more precision than its inputs.

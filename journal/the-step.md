@@ -1,5 +1,7 @@
 # Making the step fast
 
+These kernels, last seen in commit `f504c53`, gave way to [one fast path](one-fast-path.md).
+
 A split server's whole job is the step, so its cost sets the number of servers. The small model is a hard case: a
 matrix is 128 wide, a product takes a tenth of a millisecond, and everything between products counts.
 

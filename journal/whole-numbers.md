@@ -1,5 +1,7 @@
 # Multiplying in whole numbers
 
+These kernels, last seen in commit `f504c53`, gave way to [one fast path](one-fast-path.md).
+
 **The problem.** On a processor with AVX2 and no bfloat16 we seemed to merge 1.69 times compiled Flower's tokens, and the aim was
 twice. I had concluded that little was left in the kernels, since they ran near the float32 limit. But a profile of
 the whole night, with this machine held to the same instructions, put 41% of all processor time in one tile of products.

@@ -14,7 +14,7 @@ if TYPE_CHECKING:
 
 _COUNT, _POSITIVE, _PATH = click.IntRange(min=0), click.FloatRange(min=0, min_open=True), click.Path(path_type=Path)
 _SMALL_MODEL_GFLOPS, _CORE_GFLOPS = 130.0, 400.0
-_GPU_GFLOPS = 200_000.0
+_GPU_GFLOPS = 150_000.0
 
 
 @click.command(context_settings={"show_default": True})
