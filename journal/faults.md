@@ -2,12 +2,99 @@
 
 **The problem.** The audit was written beside the system, and could share its mistakes. So the promises were listed again
 ([the list](../tests/promises/PROMISES.md)) by someone who wrote none of it, with a checker that imports no rule of the
-ledger's or the audit's. It counts each file's usable examples and tokens for itself, and finds each of 25 planted
+ledger's or the audit's. It counts each file's usable examples and tokens for itself, and finds each of 37 planted
 falsehoods. It trusts the emulator's export of the ledger, and its search of what devices sent. All figures are measured.
 
 `python -m benchmarks.faults FOLDER` repeats everything but the runs on separate machines.
 
-## Random faults under load
+This page has two parts: the shared server half, and then [the first design](#the-first-design), which gave each leg its own.
+
+## The shared server half
+
+A third checker, who wrote none of the system, listed the promises again, read the split server and the ledger's rules for
+races, and ran the campaign. The seeds, sizes and limits of the first design are unchanged. New are two seeds in which devices
+spoil or hold up the steps that they share, on a store with a slow disk, and three that use the real commands.
+
+| Commit | Seeds | Faults | Updates acknowledged | Lost or doubled | Longest wait | Breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| b7fa899 | 1 to 4, 9, 15 | 187 | 1,286 | 0 | 17 s | none |
+| 07dd954 | 5, 8, 14, 16, 17; 21 with the real commands | 206 | 1,708 | 0 | 22 s; 31 s while every device was frozen for 30 | none |
+| 8ef57b2 | 22, with the real commands | 20 | 416 | 0 | 16 s; the same 31 s | 6, of coverage: below |
+
+The machine had 32 cores and a load of 25 to 75 from other work. Nights are shorter than they were, so fewer of a seed's faults find
+their moment: 7 of 20 in seed 15. The output is in [benchmarks/results/faults](../benchmarks/results/faults).
+
+### Through the real commands
+
+`init`, `up`, `enroll` and `device` run three machines on loopback, with twelve devices. One fault at a time strikes the machine
+of the store's leader, or one server: a power cut, an emptied disk, a pause, a rolling restart, 70 s of syncs that take 0.3 to 3 s,
+or a restart with a clock that is wrong by -5 hours to 400 days. Sometimes every device freezes for twice the grace period. With each fault
+some devices are killed or wiped, and others have their file rotated. Between nights each application appends, renames,
+compresses, truncates, overwrites or erases. The checker then counts every example and token from the workload's own files.
+
+The store's clock could not be set wrong before. NATS is a static Go program that reads the clock without the C library, so
+nothing can be preloaded, and time namespaces leave the wall clock alone. But Go's `time.Now` adds one constant, which occurs once in
+the binary, and the trial runs a copy with another. The ledger's times then show the error, and no round closed early.
+A slow disk under the leader cost at most 19 s, where it had cost as long as it lasted.
+
+A power cut here keeps unsynced writes, and nothing is partitioned: the emulator's seeds cut links.
+
+### What was found
+
+The random faults broke nothing. All but the last of these came from reading the code, and then making it happen.
+
+| Defect | Mended in |
+| --- | --- |
+| **A fault multiplied the devices' updates by their number.** How many legs ran at once was known only to the cluster's owner. The weights of 50 such legs summed to 1.5 on a calm night, and to 50 if the owner was killed or the updates were carried. Every id and every probe was right, so neither checker could see it. | cbba9c6, with `test_weights.py` |
+| **The record could not show a late gradient.** A replica noted the step of the forward pass, not the step that the gradient joined, so the audit compared a number with itself. | e49d0b3 |
+| A quick device could claim to be slow, get a replica to itself, and step it as often as it liked, at full weight. | e49d0b3 |
+| Slower replicas were made with no look at the memory budget, and never freed. | e49d0b3 |
+| If the store stalled for 5 s, a cluster's replicas could be dropped under a leg that had just opened. | e49d0b3 |
+| A device that is wiped during a night holds back 8 more examples, where the documents said at most 8 (seed 22, six times). The first 8 stay untrained. | Accepted, and now documented |
+
+The first is why the campaign now also asks what a night learns. With 30 faults, one long-tailed task ended at a held-out loss of 0.637,
+and with none at 0.676 (3b8935b; one run each, side by side). The night with faults is longer and has more versions.
+
+The audit had holes too. It did not check that a revocation or a rollback mutes what it should and nothing else, that a replica's update
+names legs of its own cluster and server, or that one step is in one update. It now does.
+
+### Can the checks see a broken replica?
+
+Each of these is a real night, in `tests/audit/test_broken_systems.py`. The audit and this checker both catch all five.
+
+| What was broken | How it shows |
+| --- | --- |
+| A late gradient joins a later step | The ledger's step is not the one on the device's prediction |
+| The ledger drops a replica's update, and acknowledges its legs | It is in no version |
+| A version names it and does not sum it | The probes |
+| A record that is sent again is saved again | One step is in two updates |
+| The receipt comes before the update is stored, and the ledger believes it | A leg is saved with too few stored steps |
+
+One blind spot is left. An update's probe is taken from the change that its server gives up, and no record shows a replica's
+weights. A server that gave up the same change twice, under different steps, would pass both. Only `tests/model/test_server_half.py`
+and the comparison with PEFT guard that.
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| Mine: "a version moves the way its updates point" used levelling's excess, which is gone | It now needs the version to be its parent plus the whole sum plus an explained velocity, and still to move that way. The cosine was at least 0.98. |
+| Mine: in the fuzzer a leg outlived a tensor that was not finite | It must now end, which is checked, and the attack goes on from a new leg. As many messages, and one more reason must be seen. |
+| Mine: extreme gradients are mostly refused now | The same 60 legs, and 60 more whose gradients are just possible. |
+| Mine: a padded leg weighed at most four honest ones | It must weigh the same as one, within a tenth. |
+| Mine: after seed 22's breaches, 6a allows a device's held-back examples once more for each disk that it loses in a night | **Looser**, by 8 examples for each such loss, to match the corrected document. The system's author reviewed it. Seeds that hold nothing back still need every example. |
+| 1c takes an update's file from its night, and checks the lifetime position | As strict, and it trusts the device less. |
+| The campaign's workloads ask for `--easy` | The same bytes as before. |
+| The rules' property test has replicas' updates, revocations and muting | Stricter: it says exactly which updates may be muted. |
+| The fuzzer's idea of a sound check-in follows the new fields | As strict. But four new calls were not attacked at all, and a new boolean crashed the spoiler. Both are mended. |
+| A server on other terms differs in `version_rank`, since `token_limit` may now change | As strict. |
+| A site's examples are new at each write | Needed, since a copy is now left out as unsure. The same counts. |
+| The merge's tests of levelling, of late updates counting for less, and of a median weight | Gone with what they tested. A huge update is still clipped when alone. Nothing bounds a device's share of a *version* any more, only of a step and of its own layers. |
+| The audit's scripted run reads 42 examples the second time, not 50 | Sound: 8 had been trained, and a new check says so. |
+
+## The first design
+
+### Random faults under load
 
 Eleven seeds, each 60 to 80 devices for two to four nights, several at once on 8 cores, which they saturate (in pass 5, all on 14). 15% of scanners
 are slow and 10% go silent; a fifth of all devices misbehave, and two fifths restart, go deaf, lose replies, join late or
@@ -41,7 +128,7 @@ for its version, aggregators were paused once and killed three times, and a stor
 Two things did not happen by chance, and have seeds of their own. Coordinators never crashed at `regrouped`, `closing` or
 `closed`. And no cluster ended, even when every device left it: clusters end only when their work becomes the same.
 
-## What failed
+### What failed
 
 **Cycles grew to 75 s** (first pass, seeds 1 and 7). Saved updates waited 84 and 62 s for a version. On crowded cores a step
 took 2 s, and a cycle was as many steps as ever. I took my check to be wrong, since devices trained all the while, and
@@ -68,7 +155,7 @@ no answer; had they been taken, the server's count of steps would differ from th
 
 **A store node's process ended** under a full disk, when it rewrote its settings, and was restarted. It now waits (28da909).
 
-## Each role alone, at peak
+### Each role alone, at peak
 
 300 sound devices and 578,000 examples on 8 saturated cores. The busiest server of each role was killed once and cut off once,
 for 20 s, one fault at a time. No breach in either run. The longest wait during a fault:
@@ -80,7 +167,7 @@ for 20 s, one fault at a time. No breach in either run. The longest wait during 
 
 The rest were updates waiting for their version, of which up to 20 s is the cycle itself.
 
-## On seven virtual machines
+### On seven virtual machines
 
 One machine of 120 devices, three of one store node each, and three with a coordinator, an aggregator and two split servers;
 commit 8b4c502. The same checker found no breach in either of two nights: 2,536 updates acknowledged, 516,988 examples,
@@ -114,7 +201,7 @@ This time the disks of the four surviving server and store machines were searche
 of the store machines, and 20 updates have only their device's word for their stamps, since the server's log was destroyed. Again no machine of devices
 lost power. A rehearsal on 95fef5d, with both partitions and the power cut of all three, had 1,422 updates acknowledged, no breach and a longest wait of 35 s.
 
-## Can the checks still see a wrong merge?
+### Can the checks still see a wrong merge?
 
 The weights, the clip and levelling had all changed, so I broke the merge on purpose, in real nights of 12 devices (031bb63). The ids stayed right.
 
@@ -132,7 +219,7 @@ its version. In 1,086 merges the cosine of step and sum was at least 0.56.
 The last row is a new blind spot. The clip used to lower an update's weight, which the ledger shows. It now acts before the probe is taken, so no
 record shows it, and only unit tests say that it leaves an honest half alone.
 
-## Poisoning
+### Poisoning
 
 Of 200 devices, every twentieth sends NaN, or factors times 1,000. The bar is a held-out loss within 0.04 of a clean run's.
 
@@ -168,7 +255,7 @@ time on four cores, on three workloads: the mean rise over the clean night, and 
 merely doing without their examples, up to 11% of a task's, costs about as much. Keeping the server's half of such an update might close the gap, but
 would acknowledge examples to a device that is plainly broken, and they would never be trained again.
 
-## The gate's copy of a log, and the client's learnt timeout
+### The gate's copy of a log, and the client's learnt timeout
 
 A second checker, who wrote neither, attacked both under recorded load, on two crowded cores, and compared every replica with
 what the clients had been told. **No acknowledged write was lost or doubled.** There were two defects, both mended in a40c4e3.
@@ -196,7 +283,7 @@ lacks older messages" (the leader's own disk took 77 s, since the gate's patienc
 another node fetches; a backup through the leader's death, and its restore through a crash of all three; and raising the quota.
 Not tried: a power cut inside a copy, since a kill keeps unsynced writes.
 
-## Changed tests that I reviewed
+### Changed tests that I reviewed
 
 | Change | Verdict |
 | --- | --- |

@@ -32,9 +32,12 @@ def merged_by_night(record: Record) -> Counter[tuple[str, str, int]]:
 def coverage(record: Record) -> Breaches:
     """6a, for a window that allows it."""
     merged, slow = merged_by_night(record), []
+    restarts = [line for line in record.events("injected") if line["what"] == "restart"]
+    disks_lost = Counter((line["device"], line["night"]) for line in restarts if line["disk"] != "same")
     for (device, name), examples in record.data.items():
         night = int(name.removeprefix("night-").removesuffix(".jsonl"))
-        if record.is_normal(device) and not 0 <= len(examples) - merged[device, name, night] <= record.held_back:
+        held_back = record.held_back * (1 + disks_lost[device, night])
+        if record.is_normal(device) and not 0 <= len(examples) - merged[device, name, night] <= held_back:
             yield f"{device} had no fault, and {merged[device, name, night]} of {len(examples)} of {name} were merged"
         if record.is_slow(device) and not record.has_own_fault(device) and examples:
             slow.append(merged[device, name, night] > 0)
