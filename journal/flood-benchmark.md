@@ -68,19 +68,18 @@ I also tried reading only eight `Open`s at a time. That made it worse, 66 MB aga
 The cap was four connections for each slot and 256 more, because a device kept its line for 10 s after each leg. Now it is one for each slot and 64 more.
 Up to 32 devices may stay between legs, which spares a small fleet its handshakes, and `CloseReply` asks the others to hang up.
 
-On the shared server half, at `60fcfb8`, one run on a crowded machine ([raw](../benchmarks/results/flood.json)):
+On the shared server half, one run each on a crowded machine. The [earlier run](../benchmarks/results/flood-with-extra-clusters.json) came before
+[copies of a fingerprint counted once](hostile-devices.md), so its light devices were probably parted into many clusters.
 
-| A split server's peak | 300 devices | 12,000 | Ratio |
-| --- | --- | --- | --- |
-| A night, to the last device | 699 MB | 808 MB | **1.16** |
-| A barge | 139 MB | 154 MB | **1.11** |
-| A barge, with the old cap | 160 MB | 289 MB | 1.80 |
-| A calm night, and a barge on top of it | 699 MB | 714 MB | **1.02** |
+| A split server's peak, at `9056473` ([raw](../benchmarks/results/flood.json)) | 300 devices | 12,000 | Ratio | At `60fcfb8` |
+| --- | --- | --- | --- | --- |
+| A night, to the last device | 645 MB | 668 MB | **1.04** | 1.16 |
+| A barge | 153 MB | 174 MB | **1.14** | 1.11, and 1.80 with the old cap |
+| A calm night, and a barge on top of it | 645 MB | 651 MB | **1.01** | 1.02 |
 
-All 12,000 were served, at 0.90 of the calm rate. The night's ratios are helped by a calm peak that has grown, and the barge's by 300 devices now filling
-the connections too. Against a server at rest, 106 MB, a barge is 1.45 times; it adds 47 MB where it added 183. In the flooded night the aggregator
-reached 1.8 times its calm peak and the coordinator 4.7. These runs came before [copies of a fingerprint counted once](hostile-devices.md), so
-the light devices may have been parted into more clusters than one.
+All 12,000 were served both times. The night's ratios are helped by a calm peak that has grown from 264 MB, and the barge's by 300 devices now filling the
+connections too. Against a server at rest a barge is 1.44 times: it adds 53 MB where it added 183. In the flooded night the aggregator reached 1.15
+times its calm peak and the coordinator 2.4; in the earlier run, 1.8 and 4.7.
 
 What is left: a barge that stays on the line takes every connection for 10 s, under either cap, and devices with tickets wait that long. A hostile device may
 make an `Open` as large as a step's tensor, since gRPC has one size limit for all calls.

@@ -15,12 +15,13 @@ from fleettune.errors import UserError
 from fleettune.launch.children import Child
 from fleettune.launch.cluster import Cluster, Server
 from fleettune.launch.logs import LOG_FILE
-from fleettune.model.heap import HUGE_PAGES
+from fleettune.model.heap import HUGE_PAGES, ONE_ARENA
 
 log = logging.getLogger(__name__)
 
 STOPPING_ORDER = ("split", "coordinator", "aggregator", "store")
 """A role drains with the help of those after it."""
+_ENVIRONMENTS = {"split": HUGE_PAGES, "aggregator": ONE_ARENA}
 _LONGEST_PAUSE_S = 10.0
 _STEADY_AFTER_S = 30.0
 
@@ -38,7 +39,7 @@ class Supervised:
         self.wanted.set()
 
     async def keep_running(self) -> NoReturn:
-        pause_s, environment = 0.1, HUGE_PAGES if self.server.role == "split" else {}
+        pause_s, environment = 0.1, _ENVIRONMENTS.get(self.server.role, {})
         while True:
             await self.wanted.wait()
             self.folder.mkdir(parents=True, exist_ok=True)
