@@ -36,7 +36,11 @@ Pooled loss on the data of 320 devices of 900 examples ([raw](../benchmarks/resu
 | `c` | 72,157 | 2.761 | 2.598 | 2.447 | 2.301 | 2.171 |
 | `prose` | 48,684 | 3.946 | 3.854 | 3.759 | 3.667 | 3.581 |
 
-A doubling is worth 0.06 to 0.16, and two like nights of 160 devices differed by 0.02. So one night's efficiency is good to about a fifth.
+On another seed and 3,200 devices, `damage` fell from 0.558 at 88,000 examples to 0.499, 0.439 and 0.388 at 707,000; `chat` reached 0.325 at 423,000, and
+`route` 0.379 at 297,000, each still falling by 0.04 or more a doubling. **Nothing larger was trained.** That loss still falls at 10 million is a
+projection: entries beyond the 20,000th are a quarter of the traffic, and are hardly seen before then, but the adapter's capacity may give out first.
+
+In the table a doubling is worth 0.06 to 0.16, and two like nights of 160 devices differed by 0.02. So one night's efficiency is good to about a fifth.
 
 ## A reference that is hard to beat
 

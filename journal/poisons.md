@@ -7,7 +7,21 @@ The emulator has nine poisons: NaN, a thousand times too large, or made up, each
 anywhere and is exactly as long as the true one, so that no check of size can catch it. A tenth, `reversed_gradients`, is the same idea with a direction.
 `python -m benchmarks.hostile` runs them all, and the clean night twice: without that second night a cost of 0.02 looks real.
 
-## The first run
+## The result
+
+The next line of Python, 160 devices of 600 examples, real links, nobody slow, one night each, on commit `f6783f5`. Two machines shared the poisons,
+and each ran its own two clean nights ([raw](../benchmarks/results/learning/poisons-f6783f5.jsonl)). Clean nights gave 2.526 to 2.541. The rise in held-out loss:
+
+| | NaN | huge | made up | reversed |
+| --- | --- | --- | --- | --- |
+| activations | -0.012 | +0.003 | +0.017 | |
+| gradients | +0.004 | +0.009 | +0.004 | -0.005 |
+| factors | -0.019 | +0.003 | -0.004 | |
+
+All ten are within 0.04 and about within the noise, and every audit passed. Nothing of a device that sends NaN or huge gradients is merged. The others
+are merged, with their share of a step or a version bounded. These attackers are simple: none adapts to the defences, colludes or plants a backdoor.
+
+## An earlier run, and a false alarm
 
 160 devices of 600 examples on the long-tailed tasks, real links, one night each, on commit `0bb8118`
 ([raw](../benchmarks/results/learning/poisons-0bb8118.jsonl)). The cost is that of the worst task, against the mean of the clean nights, which differed by 0.02.

@@ -77,7 +77,7 @@ def workload(
 ) -> None:
     """Write a seeded workload for the emulator into the folder OUT.
 
-    The tasks are Kestrel's damage, chat and route. They are long-tailed: loss still falls at 10 million examples.
+    The tasks are Kestrel's damage, chat and route. They are long-tailed: each doubling of the data lowers the loss.
 
     With --easy there are also repair, booking, and damage-twin, which has damage's prompts and other answers.
 
