@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install demo test lint bench gpu proto
+.PHONY: install demo test lint bench gpu proto rules-lock
 
 install: .venv/installed
 
@@ -40,3 +40,6 @@ gpu: .venv/installed-dev
 
 proto: .venv/installed-dev
 	PATH=$(BIN):$$PATH python -m grpc_tools.protoc -Isrc --python_out=src --mypy_out=src src/fleettune/wire/fleet.proto
+
+rules-lock: .venv/installed-dev
+	$(BIN)/python -m tests.store.test_rules_version

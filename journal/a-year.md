@@ -82,6 +82,6 @@ now a sorted array of leg numbers.
 
 **Next is the coordinator's one event loop.** It took 93 check-ins a second, against 200 in a small fleet. In a profile, only
 a tenth of the samples were in its handlers. Passes over every leg or device took 30%, the clustering 15%, and the
-ledger 17%. The night needs about 830 check-ins a second, so nine coordinators (projected). That scales only while each has
+ledger 17%. At five for each device the night needs about 830 check-ins a second, so nine coordinators (projected). That scales only while each has
 time to spare after reading every record: at 21% of a core here, the end is near five times this fleet. An aggregator
 also passes over every leg for each version, and may well give out sooner.

@@ -38,6 +38,12 @@ Version 1 had to be stopped by what it already does. Reading it gave four traps,
 
 `tests/operator/test_upgrade.py` takes `f504c53` from the history, and runs a night on each release with the real commands.
 
+## The guard
+
+The obvious one is a recorded log whose verdicts must not change. But it notices only what that log exercises, and the change
+above needed a device that was refused as too small and then came back larger. So the test hashes the rules' code itself,
+and everything that it imports. A harmless rename trips it too, which costs one command and makes somebody decide.
+
 ## What is left
 
 Version 1's coordinators and aggregators stop with a traceback and are restarted, again and again, until `fleettune up`
