@@ -32,7 +32,7 @@ class Options:
     data: str = "runs/data"
     examples: float = 3e5
     cores: int = 1
-    pooled: int = 0  # one optimizer on all layers, with no merge
+    pooled: int = 0  # one optimizer on all layers, with no merge; with 2, the first layer is frozen
     replicas: int = 1
     devices: int = 8  # in a step
     turns: int = 2  # a device is in one step of this many
@@ -284,6 +284,7 @@ def pooled():
     for step in range(night_steps):
         batches = [Batch.of(draw(rng, size)) for _ in range(16 * o.devices // size)]
         gradient = sum(passes(stack, 0, base.embedding.rows(batch.inputs_T), batch)[1] for batch in batches)
+        gradient[: (o.pooled == 2) * len(gradient) // base.config.layers] = 0
         inner.step(gradient, o.rate * schedule(step / night_steps) * min(1, (step + 1) / 20))
     return stack
 
