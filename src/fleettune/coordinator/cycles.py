@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 from fleettune.model.recipe import Recipe
 
-NIGHT_STEPS = 128
-"""A night learns little unless this many steps follow one another, so that limits the legs at once."""
+FEW_LEGS, FEWEST_NIGHT_STEPS = 12, 128
+"""So few legs at once make small steps, which cost little learning. A small cluster may have them in a shorter night."""
 CYCLE_STEPS = 2
 CYCLE_PASSES = 16
 """Storing an update and adopting a version take a server about as long as one device's passes."""
@@ -36,7 +36,8 @@ class Traffic(NamedTuple):
 
 
 def most_legs(examples: float, recipe: Recipe) -> int:
-    return max(2, round(examples / (NIGHT_STEPS * recipe.batch)))
+    steps = examples / recipe.batch
+    return round(max(2, min(steps / FEWEST_NIGHT_STEPS, FEW_LEGS), steps / recipe.night_steps))
 
 
 def cycle_s(usual_step_s: float, server_s: float, traffic: Traffic, window_s: float) -> float:

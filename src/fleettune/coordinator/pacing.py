@@ -154,8 +154,9 @@ def choose(
 
     def server_for(name: str, avoid: str) -> ServerLoad | None:
         def order(server: ServerLoad) -> tuple[object, ...]:
-            where = server.member.name
-            return where == avoid, name not in server.clusters, where not in home[name], server.load, server.tie_break
+            """The one with most of this cluster first, so that a replica which is not needed drains away."""
+            where, own = server.member.name, server.clusters.get(name, 0.0)
+            return where == avoid, -own, where not in home[name], server.load, server.tie_break
 
         allowed = (server for server in free if server.member.name in home[name] or server.load < IDLE_SHARE * load)
         return min(allowed, key=order, default=None)
