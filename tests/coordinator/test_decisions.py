@@ -161,6 +161,11 @@ def test_a_small_cluster_gets_few_legs_however_many_servers_are_idle():
     assert len(list(pacing.choose(fleet, {"c1": Demand(queue("c1", [0.1] * 9), 2, 1.0)}, {"c1": 500}, 1.5))) == 2
 
 
+def test_legs_at_once_grow_with_the_root_of_the_examples_unless_the_window_needs_more():
+    assert [cycles.most_legs(examples, Recipe()) for examples in (2e4, 1e6, 4e6)] == [10, 90, 180]
+    assert [cycles.legs_for_window(16e6, 30, elapsed_s, 10_000, Recipe()) for elapsed_s in (0, 5000)] == [4000, 12_000]
+
+
 def test_legs_differ_in_length_and_lengthen_to_fit_the_store_and_leave_no_scraps():
     lengths = [cycles.leg_s(0.5, 4000, 1.0, Recipe(), CALM) for _ in range(200)]
     assert 6 <= min(lengths) < 7 < 9 < max(lengths) <= 10

@@ -49,6 +49,13 @@ def test_clusters_unite_only_on_enough_devices_word_that_one_adapter_will_do(evi
     assert bool(why_unite(evidence, FLEET, are_twins)) == unites
 
 
+def test_two_large_tasks_stay_apart_although_drifters_have_taught_each_the_others_form():
+    def unite(excess: float) -> str | None:
+        return why_unite([found(30_000, *[Finding(0.98, excess, 1, 1.5)] * 7, examples=80_000)] * 2, 280_000, False)
+
+    assert unite(0.0) and not unite(0.7)
+
+
 def test_a_cluster_with_more_to_lose_needs_more_devices():
     assert [Standing(learnt, 0).quorum for learnt in (1, 1e3, 1e4, 1e5, 1e9)] == [1, 1, 3, 5, 7]
 

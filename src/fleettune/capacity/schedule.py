@@ -63,7 +63,8 @@ def schedule(jobs: Sequence[Job], servers: Servers, recipe: Recipe) -> Schedule:
     stepping_s = [job.devices * job.steps * step_s for job, step_s in zip(jobs, steps_s, strict=True)]
     quick_s = sum(s for s, step_s in zip(stepping_s, steps_s, strict=True) if step_s <= SLOW_TIMES * usual.step_s)
     serving_s = sum(job.devices * job.steps * job.server_s for job in jobs) / servers.number
-    learning_s = quick_s / cycles.most_legs(sum(job.devices * job.examples for job in jobs), recipe)
+    most_legs = CLUSTERS * cycles.most_legs(sum(job.devices * job.examples for job in jobs) / CLUSTERS, recipe)
+    learning_s = min(quick_s / most_legs, cycles.WINDOW_SHARE * servers.window_s)
 
     least_s = max(serving_s, learning_s, sum(stepping_s) / (servers.number * servers.slots), usual.steps * usual.step_s)
     at_once = [s / least_s for s in stepping_s]

@@ -3,13 +3,16 @@
 Shorter cycles and legs learn more, and cost the store and the aggregators more. Half of the store's rate goes to each.
 """
 
+import math
 import random
 from typing import NamedTuple
 
 from fleettune.model.recipe import Recipe
 
-FEW_LEGS, FEWEST_NIGHT_STEPS = 12, 128
-"""So few legs at once make small steps, which cost little learning. A small cluster may have them in a shorter night."""
+NIGHT_STEPS = 128
+"""A night learns little unless this many steps follow one another."""
+WINDOW_SHARE = 0.75
+"""A cluster may always have the legs to finish in this share of the window."""
 CYCLE_STEPS = 2
 CYCLE_PASSES = 16
 """Storing an update and adopting a version take a server about as long as one device's passes."""
@@ -36,8 +39,13 @@ class Traffic(NamedTuple):
 
 
 def most_legs(examples: float, recipe: Recipe) -> int:
-    steps = examples / recipe.batch
-    return round(max(2, min(steps / FEWEST_NIGHT_STEPS, FEW_LEGS), steps / recipe.night_steps))
+    """More at once make larger steps and fewer, which learn less from the same examples."""
+    return round(max(2, min(examples / recipe.batch / NIGHT_STEPS, recipe.legs_a_million * math.sqrt(examples / 1e6))))
+
+
+def legs_for_window(examples_left: float, step_s: float, elapsed_s: float, window_s: float, recipe: Recipe) -> int:
+    """Examples that are learnt from less well still do more than those that the window cuts off."""
+    return math.ceil(examples_left / recipe.batch * step_s / max(WINDOW_SHARE * window_s - elapsed_s, window_s / 20))
 
 
 def cycle_s(usual_step_s: float, server_s: float, traffic: Traffic, window_s: float) -> float:

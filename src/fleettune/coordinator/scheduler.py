@@ -11,7 +11,7 @@ from fleettune.coordinator import clustering, cycles, pacing
 from fleettune.coordinator.cycles import Traffic
 from fleettune.coordinator.fleet_view import ANY_KIND, FleetView
 from fleettune.coordinator.forecaster import Forecaster
-from fleettune.coordinator.pacing import Choice, Demand, FleetLoad
+from fleettune.coordinator.pacing import Candidate, Choice, Demand, FleetLoad
 from fleettune.coordinator.planning import Forecast
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.wait_queue import UNCLUSTERED, WaitingDevice, WaitQueue
@@ -94,12 +94,7 @@ class Scheduler:
             fleet.leave_to_peers(self._context.name, peers, self._settings.load)
         queues = {name: queue for name, queue in self._queue.queues.items() if name != UNCLUSTERED}
         usual = {name: self._usual(queue[len(queue) // 2].device) for name, queue in queues.items()}
-        demands = {
-            name: Demand(
-                queue, cycles.most_legs(view.census.examples.get(name, 0), self._recipe), usual[name].shared_step_s
-            )
-            for name, queue in queues.items()
-        }
+        demands = {name: self._demand(name, queue, usual[name].shared_step_s) for name, queue in queues.items()}
         remaining = {name: view.census.remaining(state, name) for name in state.centres}
         choices = list(islice(pacing.choose(fleet, demands, remaining, self._settings.load), AT_ONCE))
         traffic = self._traffic(fleet)
@@ -113,6 +108,12 @@ class Scheduler:
             seating = self._seating(waiting.request, choice, fleet, traffic, cycle_s, rate)
             proposals.append((waiting, choice, seating, schedules[name]))
         return proposals
+
+    def _demand(self, name: str, queue: list[Candidate], step_s: float) -> Demand:
+        state, census = self._ledger.state, self._view.census
+        clock = self._ledger.now() - state.round.opened_at, state.round.window_s
+        in_time = cycles.legs_for_window(census.remaining(state, name), step_s, *clock, self._recipe)
+        return Demand(queue, max(cycles.most_legs(census.examples.get(name, 0), self._recipe), in_time), step_s)
 
     def _usual(self, device: str) -> Forecast:
         """For this device's examples at the fleet's usual pace, so that no one device can stretch a cycle."""

@@ -15,6 +15,7 @@ TRANSFER, TRANSFER_IF_YOUNG, TRANSFER_ONE_WAY = 0.62, 0.77, 0.85
 PROMISING = 0.5
 EXCESS = 1 / 12
 """The share of their own loss that is allowed, beside the allowance of a small cluster."""
+PLENTY = 5000
 MISLEADS, LEAST_GAIN, READING_SLACK = -0.3, 0.5, 2.0
 READY, GROWN, MATURE = 250, 500, 1000
 """The ages at which a cluster is tried (unless it has few examples), is no longer young, and is believed alone."""
@@ -83,8 +84,12 @@ class Evidence(NamedTuple):
 
 
 def allowance(one: Standing, other: Standing, fleet_examples: float) -> float:
-    """The excess to put up with. The smaller a cluster's share of the fleet, the more it stands to gain by a union."""
-    return math.log(max(fleet_examples / max(min(one.examples, other.examples), 1), 1))
+    """The excess to put up with. The smaller a cluster's share of the fleet, the more it stands to gain by a union.
+
+    One with plenty of examples of its own stands only to lose room in the adapter.
+    """
+    smaller = max(min(one.examples, other.examples), 1)
+    return math.log(max(fleet_examples / smaller, 1)) * min(1.0, PLENTY / smaller)
 
 
 def why_unite(evidence: Sequence[Evidence], fleet_examples: float, are_twins: bool) -> str | None:

@@ -12,7 +12,7 @@ WARM_FROM, DECAYS_FROM = 0.06, 0.5
 FIRST_SHARE = 0.25
 SETTLED_AFTER_NIGHTS = 9
 """The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
-SMALL_NIGHT, MOST_HASTE = 32_000, 2.5
+SMALL_NIGHT, MOST_HASTE = 64_000, 2.5
 """On its first night, a cluster with fewer examples has few steps to learn in, and takes longer ones."""
 MOST_DEVICE_RANK = 16
 DEVICE_STRIDE = 1.5
@@ -26,8 +26,8 @@ class Recipe:
     """Examples in one device's step, if it has the memory for them."""
     leg_steps: int = 16
     """About how many steps a device takes before it hands in its own layers."""
-    night_steps: int = 256
-    """Limits a cluster's legs at once, so that this many steps follow one another. More learn more, and take longer."""
+    legs_a_million: int = 90
+    """The most legs at once for a cluster with a million examples; it grows with their root. Fewer learn more."""
     peak_rate: float = 0.0055
     """At a width of 128. A model n times as wide divides it by the root of n."""
     final_share: float = 0.02
@@ -40,7 +40,12 @@ class Recipe:
     def peak(self, night: int, width: int, examples: float = 0.0) -> float:
         """`examples` are the cluster's in that night, if they are known."""
         haste = min(max(SMALL_NIGHT / examples, 1.0) ** 0.5, MOST_HASTE) if examples and night <= 1 else 1.0
-        return haste * self.peak_rate * min(1.0, TUNED_WIDTH / width) ** 0.5 / min(max(night, 1), SETTLED_AFTER_NIGHTS) ** 0.5
+        return (
+            haste
+            * self.peak_rate
+            * min(1.0, TUNED_WIDTH / width) ** 0.5
+            / min(max(night, 1), SETTLED_AFTER_NIGHTS) ** 0.5
+        )
 
     def share_of_peak(self, progress: float) -> float:
         warming = FIRST_SHARE + (1 - FIRST_SHARE) * progress / WARM_FROM
