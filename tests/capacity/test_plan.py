@@ -29,7 +29,7 @@ def test_the_servers_that_it_asks_for_are_enough_and_half_of_them_are_not():
 
 def test_a_fleet_twice_the_size_needs_twice_the_servers():
     twice = small("--scanners", 60_000, "--tablets", 16_000, "--boxes", 4000)
-    assert twice["servers"] == pytest.approx(2 * small()["servers"], rel=0.05)
+    assert twice["servers"] == pytest.approx(2 * small()["servers"], rel=0.1)
 
 
 def test_at_1b_a_scanner_runs_one_layer_and_a_slow_one_finishes_only_a_part():

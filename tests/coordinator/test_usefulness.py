@@ -41,8 +41,8 @@ def found(learnt: float, *findings: Finding, examples: float = 2000) -> Evidence
         ([found(2000, TAUGHT_BY_DRIFTERS)] * 2, False, False),
         ([found(2000, Finding(0.9, 2, 0.1, 8))] * 2, False, False),
         ([found(3000, SAME, examples=20_000)] * 2, False, False),
-        ([found(3000, UNREAD, examples=20_000)] * 2, False, True),
-        ([found(1000, UNREAD, examples=20_000)] * 2, False, False),
+        ([found(3000, UNREAD._replace(excess=0.2), examples=20_000)] * 2, False, True),
+        ([found(1000, UNREAD._replace(excess=0.2), examples=20_000)] * 2, False, False),
     ],
 )
 def test_clusters_unite_only_on_enough_devices_word_that_one_adapter_will_do(evidence, are_twins, unites):
@@ -70,12 +70,15 @@ def test_the_mean_of_two_adapters_is_that_of_their_products():
 
 
 def test_real_devices_that_were_wrongly_parted_are_united_and_another_task_is_not(tmp_path):
-    """Half of one task's devices put a long note before each prompt, which changes the form of their fingerprints."""
+    """Half of one task's devices put a long note before each prompt, and the halves have different favourite answers."""
     workload = calm_workload(tmp_path / "workload", devices=24, examples=600, tasks={"damage": 2, "chat": 1})
     rows = [line.split(",") for line in (workload / "truth.csv").read_text().splitlines()[1:]]
     damage = [device for device, _, task, _ in rows if task == "damage"]
-    for path in (workload / "data" / device / "night-1.jsonl" for device in damage[::2]):
-        path.write_text(path.read_text().replace('{"prompt": "', '{"prompt": "' + "Please read this note. " * 14))
+    for index, path in enumerate(workload / "data" / device / "night-1.jsonl" for device in damage):
+        lines, note = path.read_text().splitlines(), "Please read this note. " * 14 * (index % 2)
+        is_favourite = [(json.loads(line)["completion"] < "m") == index % 2 for line in lines]
+        kept = [line for at, line in enumerate(lines) if is_favourite[at] or at % 2]
+        path.write_text("\n".join(kept).replace('{"prompt": "', '{"prompt": "' + note) + "\n")
     succeed(start("emulate", workload, "--out", run := tmp_path / "run", "--split-servers=1"))
     assert "1 unions redone" in succeed(start("audit", run))
     devices = json.loads((run / "report.json").read_text())["nights"][0]["devices"]
