@@ -70,7 +70,7 @@ def test_the_mean_of_two_adapters_is_that_of_their_products():
 
 
 def test_real_devices_that_were_wrongly_parted_are_united_and_another_task_is_not(tmp_path):
-    """Half of one task's devices put a long note before each prompt, and the halves have different favourite answers."""
+    """Half of one task's devices put a long note before each prompt, and the halves favour different answers."""
     workload = calm_workload(tmp_path / "workload", devices=24, examples=600, tasks={"damage": 2, "chat": 1})
     rows = [line.split(",") for line in (workload / "truth.csv").read_text().splitlines()[1:]]
     damage = [device for device, _, task, _ in rows if task == "damage"]
