@@ -42,4 +42,4 @@ proto: .venv/installed-dev
 	PATH=$(BIN):$$PATH python -m grpc_tools.protoc -Isrc --python_out=src --mypy_out=src src/fleettune/wire/fleet.proto
 
 rules-lock: .venv/installed-dev
-	$(BIN)/python -m tests.store.test_rules_version
+	$(BIN)/python -m tests.ledger.test_rules_version

@@ -17,10 +17,10 @@ import click
 
 from benchmarks.crowd import names
 from fleettune.device.servers import Servers
-from fleettune.launch.cluster import Cluster
+from fleettune.ledger import records
+from fleettune.ops.launch.cluster import Cluster
 from fleettune.store.client import Store
-from fleettune.store.ledger import records
-from fleettune.store.ledger.replica import Ledger
+from fleettune.store.follower import Ledger
 from fleettune.wire.identity import Authority
 from fleettune.wire.link import GrpcLink
 from tests.support.light import check_in

@@ -20,10 +20,10 @@ import msgspec
 import uvloop
 
 from benchmarks.crowd import crowd, names
-from fleettune.launch.children import Child
-from fleettune.launch.logs import LOG_FILE
+from fleettune.ledger import records
+from fleettune.ops.launch.children import Child
+from fleettune.ops.launch.logs import LOG_FILE
 from fleettune.store.labels import HALF, Label
-from fleettune.store.ledger import records
 from fleettune.store.presence import Roster
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb

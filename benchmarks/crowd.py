@@ -12,7 +12,7 @@ from pathlib import Path
 
 import uvloop
 
-from fleettune.launch.cluster import Cluster
+from fleettune.ops.launch.cluster import Cluster
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority

@@ -16,7 +16,7 @@ from subprocess import CalledProcessError
 
 import click
 
-from fleettune.audit.verdict import audit_run
+from fleettune.lab.audit.verdict import audit_run
 from tests.promises import liveness, poisoning
 from tests.promises.checker import breaches
 from tests.promises.commands_trial import CommandsTrial

@@ -29,8 +29,8 @@ from flwr.serverapp.strategy import FedAvg
 from flwr.simulation import run_simulation
 from peft import LoraConfig, get_peft_model
 
-from fleettune.audit.heldout import answer_logits, load_model
-from fleettune.audit.truth import encoded, read_examples
+from fleettune.lab.scoring.heldout import answer_logits, load_model
+from fleettune.lab.scoring.truth import encoded, read_examples
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.tokens import Encoder
 

@@ -16,7 +16,7 @@ from statistics import fmean
 import click
 
 from benchmarks.nights import fleettune, last_json, night_of
-from fleettune.emulator.poisons import POISONS
+from fleettune.lab.workloads.poisons import POISONS
 from tests.promises.trials import rewrite_devices
 
 ALLOWED_LOSS = 0.04

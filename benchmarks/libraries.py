@@ -100,13 +100,13 @@ def draw(option: str) -> str:
         for name, points in SERIES.items():
             chart.add(name, points)
         return chart.render(is_unicode=True)
-    from fleettune.console import charts, pages
+    from fleettune.ops.console import charts, pages
 
     return pages._templates.get_template("panels.html").module.chart(charts.plot(SERIES, 0, str), "loss")
 
 
 def measure_chart(option: str) -> dict:
-    import fleettune.console.pages  # noqa: F401 (the page around the chart needs it anyway)
+    import fleettune.ops.console.pages  # noqa: F401 (the page around the chart needs it anyway)
 
     before, began = private_mb(), time.process_time()
     size, first = len(draw(option)), time.process_time()
@@ -119,7 +119,7 @@ def measure_chart(option: str) -> dict:
 async def supervise(folder: str) -> None:
     from types import SimpleNamespace
 
-    from fleettune.launch.supervisor import Supervised
+    from fleettune.ops.launch.supervisor import Supervised
 
     cluster, server = SimpleNamespace(folder=lambda _: Path(folder)), SimpleNamespace(role="", name="")
     supervised = Supervised(cluster, Path(), server)

@@ -6,9 +6,9 @@ from collections.abc import Iterator, Sequence
 from itertools import count
 
 from fleettune.coordinator.clustering import regroup
+from fleettune.ledger import records as r
+from fleettune.ledger.state import Leg, State
 from fleettune.model.probe import SIZE
-from fleettune.store.ledger import records as r
-from fleettune.store.ledger.state import Leg, State
 from tests.support.light import fingerprint_of
 
 CLUSTERS = ("c1", "c2", "c3")

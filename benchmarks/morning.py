@@ -12,10 +12,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from benchmarks.nights import fleettune
-from fleettune.audit import lines
-from fleettune.console.forecast import forecast
-from fleettune.console.overview import pace_of
-from fleettune.console.trends import Trends
+from fleettune.ops.console.forecast import forecast
+from fleettune.ops.console.overview import pace_of
+from fleettune.ops.console.trends import Trends
+from fleettune.ops.transcript import lines
 
 SHARES = (0.1, 0.25, 0.5, 0.75, 0.9)
 

@@ -15,8 +15,8 @@ import click
 import torch
 from transformers import AutoTokenizer, PreTrainedTokenizerBase
 
-from fleettune.audit.heldout import load_model, quality
-from fleettune.audit.truth import Example, Truth, encoded
+from fleettune.lab.scoring.heldout import load_model, quality
+from fleettune.lab.scoring.truth import Example, Truth, encoded
 from fleettune.model.tokens import Encoder
 
 FLEET = "--easy --devices 24 --examples 200 --tasks damage=1,chat=1,route=1 --slow 0 --silent 0 --drift 0 --heldout 200"

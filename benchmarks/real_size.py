@@ -17,15 +17,15 @@ from pathlib import Path
 import click
 
 from benchmarks.llama_shape import WORDS, write_model
-from fleettune.capacity.device_kinds import MEMORY_MB
 from fleettune.coordinator.planning import Pace, Planner, Rung
 from fleettune.device.memory import SHARE
-from fleettune.emulator.meter import status_bytes
-from fleettune.emulator.sizing import free_ports
+from fleettune.lab.emulator.meter import status_bytes
+from fleettune.lab.emulator.sizing import free_ports
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import DEFAULT_LIMIT
+from fleettune.ops.capacity.device_kinds import MEMORY_MB
 from fleettune.wire import fleet_pb2 as pb
 from tests.support.site import FLEETTUNE, Site, until
 

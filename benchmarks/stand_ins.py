@@ -10,7 +10,7 @@ from pathlib import Path
 
 import uvloop
 
-from fleettune.launch.cluster import Cluster
+from fleettune.ops.launch.cluster import Cluster
 from fleettune.store.client import Store
 from fleettune.store.presence import Member, Roster, announce
 

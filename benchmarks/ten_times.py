@@ -20,12 +20,13 @@ import uvloop
 
 from benchmarks import crowd, made_up_nights
 from benchmarks.year import DAY_S, FILE, pass_by, propose_all, running_store
-from fleettune.launch.health import health_of
-from fleettune.launch.supervisor import Supervised, supervising
+from fleettune.ledger import records
+from fleettune.ledger.state import State
+from fleettune.ops.launch.health import health_of
+from fleettune.ops.launch.supervisor import Supervised, supervising
+from fleettune.store import snapshots
 from fleettune.store.context import running
-from fleettune.store.ledger import records, snapshots
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import State
+from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member, beat
 from fleettune.wire.identity import Authority
 from tests.support.rig import Rig

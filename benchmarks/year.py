@@ -25,17 +25,18 @@ import uvloop
 
 from benchmarks import made_up_nights
 from benchmarks.made_up_nights import Batches
-from fleettune.emulator.sizing import free_ports
-from fleettune.launch.cluster import LOOPBACK, Cluster
-from fleettune.launch.health import health_of
-from fleettune.launch.keys import issue_keys
-from fleettune.launch.supervisor import Supervised, supervising
-from fleettune.launch.writing import as_toml
+from fleettune.lab.emulator.sizing import free_ports
+from fleettune.ledger import records, rules
+from fleettune.ledger.answers import Answer
+from fleettune.ledger.state import State
+from fleettune.ops.launch.cluster import LOOPBACK, Cluster
+from fleettune.ops.launch.health import health_of
+from fleettune.ops.launch.keys import issue_keys
+from fleettune.ops.launch.supervisor import Supervised, supervising
+from fleettune.ops.launch.writing import as_toml
+from fleettune.store import compaction, snapshots
 from fleettune.store.client import Store
-from fleettune.store.ledger import compaction, records, rules, snapshots
-from fleettune.store.ledger.answers import Answer
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import State
+from fleettune.store.follower import Ledger
 from fleettune.wire.identity import Authority
 
 IN_FLIGHT = 256

@@ -19,7 +19,7 @@ The first was designed on paper as far as the move of a device with a wiped disk
 The second was ruled out by the study's figure.
 
 **The choice.** Append without a condition, and let the record's place in the log decide. The condition moves from the
-server into [`rules.py`](../src/fleettune/store/ledger/rules.py), where it can look at everything. The proposer waits until
+server into [`rules.py`](../src/fleettune/ledger/rules.py), where it can look at everything. The proposer waits until
 its own replica has read its record back, 2.6 ms on one machine, and that also makes its view current.
 
 **What came free.**

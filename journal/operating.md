@@ -49,6 +49,6 @@ reading now looks again, for up to a second. It then failed none of 430 polls, w
 `restart` parsed the changed cluster file, and so seemed to check it. But a missing model, another token limit, missing keys, a
 taken port or reordered store machines showed only when the successor started, with the old server already gone. It now builds
 each server's context as the successor will, and reads the ledger with a server's own keys, before it stops any
-([`preflight.py`](../src/fleettune/launch/preflight.py)). Starting the successor beside the old server would check everything, but two
+([`preflight.py`](../src/fleettune/ops/launch/preflight.py)). Starting the successor beside the old server would check everything, but two
 servers of one name would take each other's place in the heartbeats. A restart of store nodes alone does not read the ledger,
 since it is the cure for a full one.

@@ -11,7 +11,7 @@ It looked right on others because errors cancelled: it gave emulated devices the
 
 ## What it left out
 
-[`schedule.py`](../src/fleettune/capacity/schedule.py) now works out two limits, the cores and the seats, and takes the longer.
+[`schedule.py`](../src/fleettune/ops/capacity/schedule.py) now works out two limits, the cores and the seats, and takes the longer.
 
 | Added | From |
 | --- | --- |

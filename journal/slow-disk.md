@@ -8,7 +8,7 @@ syncs, so its peers never call an election. `fleettune status` said to run `flee
 
 `nats-server` is a static Go program, so a preloaded library cannot slow it. A cgroup's limit needs root, and `strace` stops a
 process at every call. A seccomp filter needs neither: it hands only `fsync` and `fdatasync` to a thread of ours, which lets them
-through one at a time ([`slow_disk.py`](../src/fleettune/emulator/faults/slow_disk.py)). It slows syncs and not reads, which
+through one at a time ([`slow_disk.py`](../src/fleettune/lab/emulator/faults/slow_disk.py)). It slows syncs and not reads, which
 come from memory here anyway. The tests, the emulator's `slow_disk` fault and the benchmark all use it.
 
 ## The options

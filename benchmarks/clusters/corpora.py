@@ -14,9 +14,9 @@ from functools import cache
 from pathlib import Path
 from random import Random
 
-from fleettune.emulator.workloads import kestrel, text
-from fleettune.emulator.workloads.task import Example, Task
-from fleettune.emulator.workloads.text import Corpus, CorpusTask
+from fleettune.lab.workloads import kestrel, text
+from fleettune.lab.workloads.task import Example, Task
+from fleettune.lab.workloads.text import Corpus, CorpusTask
 
 LOCAL_SHARE = 0.8
 """Of a depot's examples, from its own two topics. For a labelling task a topic is a label."""

@@ -20,9 +20,9 @@ from fleettune.coordinator.clustering import cluster_for, regroup
 from fleettune.device.examples import Examples
 from fleettune.device.fingerprint import WINDOW, choose, fingerprint
 from fleettune.device.gradient import Sketcher
-from fleettune.emulator.workloads import kestrel
-from fleettune.emulator.workloads.fleet import Member, Scenario
-from fleettune.emulator.workloads.writer import gathered
+from fleettune.lab.workloads import kestrel
+from fleettune.lab.workloads.fleet import Member, Scenario
+from fleettune.lab.workloads.writer import gathered
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokens import Encoder
 from fleettune.wire import fingerprint as wire

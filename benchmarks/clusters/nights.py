@@ -15,8 +15,8 @@ from pathlib import Path
 import click
 
 from benchmarks.clusters import corpora
-from fleettune.emulator.workloads.fleet import Member, Scenario
-from fleettune.emulator.workloads.writer import write_workload
+from fleettune.lab.workloads.fleet import Member, Scenario
+from fleettune.lab.workloads.writer import write_workload
 
 JUDGED = 20
 """A device with fewer examples is left out of the accuracy."""

@@ -8,24 +8,26 @@ import click
 from fleettune.errors import UserError
 
 COMMANDS = {
-    "archive": "fleettune.console.commands",
-    "audit": "fleettune.audit.commands",
-    "dashboard": "fleettune.console.commands",
-    "leakage": "fleettune.audit.commands",
-    "references": "fleettune.audit.commands",
-    "score": "fleettune.audit.commands",
-    "demo": "fleettune.emulator.commands",
-    "emulate": "fleettune.emulator.commands",
-    "status": "fleettune.console.commands",
+    "archive": "fleettune.ops.console.commands",
+    "audit": "fleettune.lab.commands",
+    "dashboard": "fleettune.ops.console.commands",
+    "leakage": "fleettune.lab.commands",
+    "references": "fleettune.lab.commands",
+    "score": "fleettune.lab.commands",
+    "demo": "fleettune.lab.emulator.commands",
+    "emulate": "fleettune.lab.emulator.commands",
+    "status": "fleettune.ops.console.commands",
     "device": "fleettune.device.commands",
     "fetch": "fleettune.device.commands",
-    **dict.fromkeys(("init", "keys", "rekey", "up", "reload", "restart"), "fleettune.operator.commands.servers"),
-    **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.operator.commands.fleet"),
-    **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.operator.commands.adapters"),
-    **dict.fromkeys(("name", "release", "ask"), "fleettune.operator.commands.adapters"),
-    **dict.fromkeys(("backup", "restore", "scrub", "trim", "upgrade", "vouch"), "fleettune.operator.commands.store"),
-    "plan": "fleettune.capacity.commands",
-    "workload": "fleettune.emulator.workloads.commands",
+    **dict.fromkeys(("init", "keys", "rekey", "up", "reload", "restart"), "fleettune.ops.operator.commands.servers"),
+    **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.ops.operator.commands.fleet"),
+    **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.ops.operator.commands.adapters"),
+    **dict.fromkeys(("name", "release", "ask"), "fleettune.ops.operator.commands.adapters"),
+    **dict.fromkeys(
+        ("backup", "restore", "scrub", "trim", "upgrade", "vouch"), "fleettune.ops.operator.commands.store"
+    ),
+    "plan": "fleettune.ops.capacity.commands",
+    "workload": "fleettune.lab.workloads.commands",
 }
 """Each command, and the module that defines it under that name."""
 

@@ -2,7 +2,7 @@
 
 from fleettune.aggregator.cycle import end_of_cycle, heirs
 from fleettune.aggregator.sweep import garbage
-from fleettune.store.ledger.records import CloseRound, OpenRound, Takeover
+from fleettune.ledger.records import CloseRound, OpenRound, Takeover
 from tests.support.states import Script
 
 

@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fleettune.aggregator.owner import Owner
-from fleettune.store.ledger import records as r
-from fleettune.store.ledger.replica import Ledger
+from fleettune.ledger import records as r
+from fleettune.store.follower import Ledger
 from fleettune.store.log import Entry
 from tests.support.states import Script
 

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from fleettune.aggregator.intake import MAX_WAITING, Intake
-from fleettune.store.ledger.records import Revoke
+from fleettune.ledger.records import Revoke
 from fleettune.wire.calls import HAND_IN
 from fleettune.wire.enrolment import name_in_depot
 from fleettune.wire.refusals import Crowded, Refused

@@ -11,12 +11,12 @@ from fleettune.coordinator.fingerprints import Fingerprints
 from fleettune.device.examples import Examples
 from fleettune.device.fingerprint import WINDOW, choose
 from fleettune.device.gradient import Sketcher
-from fleettune.emulator.workloads import kestrel
-from fleettune.emulator.workloads.fleet import Member, Scenario
-from fleettune.emulator.workloads.writer import gathered
+from fleettune.lab.workloads import kestrel
+from fleettune.lab.workloads.fleet import Member, Scenario
+from fleettune.lab.workloads.writer import gathered
+from fleettune.ledger import records
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokens import Encoder
-from fleettune.store.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 from tests.support.states import Script

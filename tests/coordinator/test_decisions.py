@@ -5,7 +5,6 @@ from collections import Counter
 
 import pytest
 
-from fleettune.capacity.hardware import LLAMA_1B
 from fleettune.coordinator import cycles, pacing, rounds
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.pacing import Candidate, Demand, FleetLoad
@@ -21,11 +20,12 @@ from fleettune.coordinator.planning import (
 from fleettune.coordinator.rate_limiter import RateLimiter
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.slowdowns import Slowdowns
+from fleettune.ledger.records import CloseRound
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
-from fleettune.store.ledger.records import CloseRound
+from fleettune.ops.capacity.hardware import LLAMA_1B
 from fleettune.store.presence import Member
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused

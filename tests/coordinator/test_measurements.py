@@ -7,7 +7,7 @@ import pytest
 
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.measurements import HIGHEST_LOSS, Measurements
-from fleettune.store.ledger.releases import MEASURERS
+from fleettune.ledger.releases import MEASURERS
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from fleettune.wire.seal import Seal

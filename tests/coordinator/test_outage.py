@@ -9,8 +9,8 @@ from fleettune.coordinator import rounds
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.leader import Leader
 from fleettune.coordinator.settings import Settings
-from fleettune.store.ledger import records as r
-from fleettune.store.ledger import rules
+from fleettune.ledger import records as r
+from fleettune.ledger import rules
 from fleettune.wire.enrolment import name_in_depot
 from tests.support.states import Script
 

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from fleettune.aggregator.sweep import garbage
-from fleettune.audit import lines
-from fleettune.audit.verdict import audit_run
 from fleettune.coordinator import judging
 from fleettune.coordinator.settings import Settings
-from fleettune.store.ledger import records as r
-from fleettune.store.ledger.state import Measuring
+from fleettune.lab.audit.verdict import audit_run
+from fleettune.ledger import records as r
+from fleettune.ledger.state import Measuring
+from fleettune.ops.transcript import lines
 from tests.support.scripted import Script
 
 GOOD, BAD, UNTRAINED = 0.1, 3.0, 2.0

@@ -10,11 +10,11 @@ import pytest
 from fleettune.coordinator import adapter_downloads
 from fleettune.device.adapter import bring_up_to_date
 from fleettune.errors import UserError
+from fleettune.ledger.state import Version
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, pack
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import import_peft
-from fleettune.store.ledger.state import Version
 from tests.support.states import Script
 
 CONFIG = ModelConfig.load(SMALL_MODEL)

@@ -6,13 +6,13 @@ import logging
 
 import pytest
 
-from fleettune.console.overview import stage_of
 from fleettune.device import limits as limits_module
 from fleettune.device import servers as servers_module
 from fleettune.device.limits import Limits
 from fleettune.device.memory import resident_bytes
+from fleettune.ledger import records
+from fleettune.ops.console.overview import stage_of
 from fleettune.split.slot import Slot
-from fleettune.store.ledger import records
 from fleettune.wire import calls, identity
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import GrpcLink

@@ -6,7 +6,7 @@ import shutil
 from dataclasses import replace
 
 from fleettune.device.program import Device
-from fleettune.store.ledger.records import CloseRound
+from fleettune.ledger.records import CloseRound
 from fleettune.wire import calls
 from fleettune.wire.refusals import TryAgain
 from tests.support.servers import Servers, running_servers, sums

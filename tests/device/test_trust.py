@@ -4,7 +4,7 @@ import asyncio
 import threading
 import time
 
-from fleettune.store.ledger import records as r
+from fleettune.ledger import records as r
 from fleettune.wire import calls
 from fleettune.wire.refusals import TryAgain
 from tests.support.servers import running_servers, sums

@@ -5,7 +5,6 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from fleettune.capacity.hardware import LLAMA_1B
 from fleettune.model import footprint
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack, unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -14,6 +13,7 @@ from fleettune.model.codec import Codec
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import Prediction
 from fleettune.model.server_half import ServerHalf
+from fleettune.ops.capacity.hardware import LLAMA_1B
 from tests.support.models import random_examples, random_model
 
 VERSION_RANK = 32

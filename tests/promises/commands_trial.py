@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from fleettune.launch.cluster import SERVER_ROLES
+from fleettune.ops.launch.cluster import SERVER_ROLES
 from tests.promises import rotation
 from tests.promises.deployment import HOSTS, Deployment, deployed, send, server_on
 from tests.promises.record import Line

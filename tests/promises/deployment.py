@@ -15,8 +15,8 @@ from pathlib import Path
 
 import psutil
 
-from fleettune.emulator.faults.store_health import StoreHealth
-from fleettune.emulator.sizing import free_ports
+from fleettune.lab.emulator.faults.store_health import StoreHealth
+from fleettune.lab.emulator.sizing import free_ports
 from tests.support.site import FLEETTUNE, Site, until
 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
@@ -30,7 +30,7 @@ class Deployment:
         self.skews_s = dict.fromkeys(HOSTS, 0)
 
     def power_on(self, host: str) -> None:
-        slowable = [sys.executable, "-m", "fleettune.emulator.faults.slow_disk", self.folder / f"{host}.sync_s"]
+        slowable = [sys.executable, "-m", "fleettune.lab.emulator.faults.slow_disk", self.folder / f"{host}.sync_s"]
         self.site.start(
             host, "up", "--machine", host, command=[*self._clock(self.skews_s[host]), *slowable, *FLEETTUNE]
         )

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from fleettune.store.ledger import records
+from fleettune.ledger import records
 from fleettune.wire import fleet_pb2 as pb
 from tests.support.light import check_in
 from tests.support.rig import running_rig

@@ -16,10 +16,10 @@ import numpy as np
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
+from fleettune.ledger import records
 from fleettune.model.adapter import unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.codec import BadTensor, Codec, decode
-from fleettune.store.ledger import records
 from fleettune.wire import calls, fingerprint
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call

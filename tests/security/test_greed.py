@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
+from fleettune.ledger import records
 from fleettune.store.labels import HALF, Label
-from fleettune.store.ledger import records
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.serving import CALLS_AT_ONCE

@@ -11,8 +11,8 @@ import pytest
 
 from fleettune.coordinator import clustering
 from fleettune.coordinator.census import Census
+from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, unpack
-from fleettune.store.ledger import records
 from fleettune.wire import calls, fingerprint
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused

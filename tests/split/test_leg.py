@@ -12,6 +12,8 @@ import pytest
 import pytest_asyncio
 
 from fleettune.device.leg import Leg
+from fleettune.ledger import records
+from fleettune.ledger.state import Version
 from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, encode
@@ -21,8 +23,6 @@ from fleettune.model.recipe import Recipe
 from fleettune.split import lanes, versions
 from fleettune.store.context import Context
 from fleettune.store.heads import Head, announce_head
-from fleettune.store.ledger import records
-from fleettune.store.ledger.state import Version
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain

@@ -9,18 +9,19 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fleettune.ledger import records as r
+from fleettune.ledger import rules
+from fleettune.ledger.answers import ANSWER_ROUNDS, Answer, Answers
+from fleettune.ledger.state import State
+from fleettune.ledger.versioning import RULES, OtherRules
+from fleettune.store import compaction, snapshots
 from fleettune.store.errors import StoreFull, Trimmed
+from fleettune.store.follower import Ledger
 from fleettune.store.labels import SNAPSHOT
 from fleettune.store.layout import BLOB_STREAM
-from fleettune.store.ledger import compaction, rules, snapshots
-from fleettune.store.ledger import records as r
-from fleettune.store.ledger.answers import ANSWER_ROUNDS, Answer, Answers
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.snapshots import Snapshot
-from fleettune.store.ledger.state import State
-from fleettune.store.ledger.versioning import RULES, OtherRules
 from fleettune.store.log import Extent
 from fleettune.store.presence import Member, Roster, beat
+from fleettune.store.snapshots import Snapshot
 from fleettune.wire.refusals import Reason
 from tests.support.store import running_trio
 

@@ -7,9 +7,9 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from fleettune.emulator.workloads import kestrel
-from fleettune.emulator.workloads.fleet import Scenario
-from fleettune.emulator.workloads.writer import write_workload
+from fleettune.lab.workloads import kestrel
+from fleettune.lab.workloads.fleet import Scenario
+from fleettune.lab.workloads.writer import write_workload
 
 
 def calm_workload(folder: Path, shard: tuple[int, int] = (0, 1), **settings) -> Path:

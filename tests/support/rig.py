@@ -12,17 +12,17 @@ from pathlib import Path
 import psutil
 
 from fleettune.coordinator.clustering import regroup
-from fleettune.emulator.sizing import free_ports
-from fleettune.launch.cluster import LOOPBACK, Cluster
-from fleettune.launch.keys import issue_keys
-from fleettune.launch.logs import LOG_FILE
-from fleettune.launch.supervisor import Supervised, supervising
-from fleettune.launch.writing import as_toml
+from fleettune.lab.emulator.sizing import free_ports
+from fleettune.ledger import records
 from fleettune.model.codec import Codec
+from fleettune.ops.launch.cluster import LOOPBACK, Cluster
+from fleettune.ops.launch.keys import issue_keys
+from fleettune.ops.launch.logs import LOG_FILE
+from fleettune.ops.launch.supervisor import Supervised, supervising
+from fleettune.ops.launch.writing import as_toml
 from fleettune.store.client import Store
+from fleettune.store.follower import Ledger
 from fleettune.store.labels import HALF, Label
-from fleettune.store.ledger import records
-from fleettune.store.ledger.replica import Ledger
 from fleettune.store.presence import Roster
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority

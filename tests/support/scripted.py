@@ -8,11 +8,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fleettune.audit.export import transcribe
-from fleettune.store.ledger import records as r
-from fleettune.store.ledger.answers import Answer
-from fleettune.store.ledger.rules import BEHIND
-from fleettune.store.ledger.state import Leg, State
+from fleettune.ledger import records as r
+from fleettune.ledger.answers import Answer
+from fleettune.ledger.rules import BEHIND
+from fleettune.ledger.state import Leg, State
+from fleettune.ops.transcript.export import transcribe
 from fleettune.wire import fingerprint
 
 PLAN = r.Plan(cut=1, rank=4, batch=8, max_positions=512, codec=2, why="it fits")

@@ -10,12 +10,12 @@ from pathlib import Path
 from fleettune.device.limits import Limits
 from fleettune.device.program import Device
 from fleettune.device.sources import Source
+from fleettune.ledger import records
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store
 from fleettune.store.context import Context
-from fleettune.store.ledger import records
-from fleettune.store.ledger.replica import Ledger
+from fleettune.store.follower import Ledger
 from fleettune.wire.link import GrpcLink, Link
 from fleettune.wire.seal import Seal
 from tests.support.store import Trio, reserve_ports, running_trio

@@ -12,9 +12,9 @@ from pathlib import Path
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from fleettune.emulator.sizing import free_ports
-from fleettune.launch.cluster import Cluster
-from fleettune.launch.reading import read_toml
+from fleettune.lab.emulator.sizing import free_ports
+from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.reading import read_toml
 from fleettune.orphans import die_with
 from tests.support.servers import sums
 

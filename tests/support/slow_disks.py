@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from fleettune.emulator.faults import slow_disk
+from fleettune.lab.emulator.faults import slow_disk
 
 WITH_SLOW_DISK = [sys.executable, "-m", slow_disk.__name__]
 

@@ -1,8 +1,8 @@
 """Ledger states for testing decisions, built by the real rules from a few records."""
 
-from fleettune.store.ledger import records as r
-from fleettune.store.ledger import rules
-from fleettune.store.ledger.state import Leg, State
+from fleettune.ledger import records as r
+from fleettune.ledger import rules
+from fleettune.ledger.state import Leg, State
 
 PLAN = r.Plan(1, 4, 8, 768, 2, "")
 ARITHMETIC = r.Arithmetic([], 0, [], [], [], 0, 0)

@@ -23,7 +23,7 @@ from pathlib import Path
 
 import psutil
 
-from fleettune.emulator.faults.slow_disk import delay_syncs, seconds_in
+from fleettune.lab.emulator.faults.slow_disk import delay_syncs, seconds_in
 from fleettune.store.client import Store
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer, status_of

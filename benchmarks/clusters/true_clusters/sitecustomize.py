@@ -5,7 +5,7 @@ import os
 import numpy as np
 
 from fleettune.coordinator import clustering, trials
-from fleettune.store.ledger.records import Founding
+from fleettune.ledger.records import Founding
 from fleettune.wire.fingerprint import WIDTH, encode_centre
 
 _FIRST = clustering.Regrouping({}, [Founding(encode_centre(np.zeros(WIDTH)), None)] * int(os.environ["TASKS"]))

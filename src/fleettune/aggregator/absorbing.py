@@ -7,13 +7,13 @@ import math
 import numpy as np
 
 from fleettune.aggregator.lowrank import product, truncate
+from fleettune.ledger.records import Absorption
+from fleettune.ledger.rules import Rejected
 from fleettune.model.adapter import ROW_NORM, VERSION_CODEC, Adapter, Factors, pack, unpack
 from fleettune.model.probe import probe
 from fleettune.store.context import Context
+from fleettune.store.follower import Ledger
 from fleettune.store.labels import VERSION, Label
-from fleettune.store.ledger.records import Absorption
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.rules import Rejected
 from fleettune.store.versions import read_version
 
 log = logging.getLogger(__name__)

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Sequence
 
-from fleettune.store.ledger.state import Saved, SavedReplica, State
+from fleettune.ledger.state import Saved, SavedReplica, State
 
 LEAST_GRACE_S = 0.3
 

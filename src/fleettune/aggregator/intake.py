@@ -10,15 +10,15 @@ from collections.abc import AsyncIterator, Awaitable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 
 from fleettune.aggregator.updates import UpdateCache, in_turn, unpack_device_update
+from fleettune.ledger import records
+from fleettune.ledger.answers import Answer
+from fleettune.ledger.state import Leg
 from fleettune.model.adapter import Adapter
 from fleettune.model.probe import probe
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.follower import Ledger
 from fleettune.store.labels import HALF, Label
-from fleettune.store.ledger import records
-from fleettune.store.ledger.answers import Answer
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import Leg
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call
 from fleettune.wire.enrolment import depot_of

@@ -16,17 +16,17 @@ from fleettune.aggregator.cycle import end_of_cycle
 from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.merge import Merge, Merged
 from fleettune.aggregator.updates import UpdateCache, in_turn
+from fleettune.ledger import records
+from fleettune.ledger.rules import Rejected
+from fleettune.ledger.state import Saved, SavedReplica, Version
+from fleettune.ledger.unions import next_to_absorb
 from fleettune.model.adapter import Adapter
 from fleettune.model.recipe import leg_weight, outer_momentum
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
+from fleettune.store.follower import Ledger
 from fleettune.store.heads import Head, announce_head
 from fleettune.store.labels import VERSION, Label
-from fleettune.store.ledger import records
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.rules import Rejected
-from fleettune.store.ledger.state import Saved, SavedReplica, Version
-from fleettune.store.ledger.unions import next_to_absorb
 from fleettune.store.versions import read_version
 
 log = logging.getLogger(__name__)

@@ -11,15 +11,15 @@ from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
 from fleettune.aggregator.sweep import sweep
 from fleettune.aggregator.updates import UpdateCache
+from fleettune.ledger.records import Takeover
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.recipe import MOST_DEVICE_RANK
+from fleettune.store.compaction import compact
 from fleettune.store.context import Context, running
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.compaction import compact
-from fleettune.store.ledger.records import Takeover
-from fleettune.store.ledger.replica import Ledger
+from fleettune.store.follower import Ledger
 from fleettune.store.presence import BEAT_S, Roster, announce, beat
 from fleettune.wire import calls
 from fleettune.wire.serving import Limits, serving

@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Iterable
 
+from fleettune.ledger.state import SavedReplica, State
 from fleettune.store.client import Store
 from fleettune.store.labels import HALF, REPLICA, VERSION, Label
-from fleettune.store.ledger.state import SavedReplica, State
 
 AT_ONCE = 16
 RECENT = 16

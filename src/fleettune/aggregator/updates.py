@@ -7,12 +7,12 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from fleettune.ledger.records import Plan
+from fleettune.ledger.state import Saved, SavedLeg
 from fleettune.model.adapter import Adapter, unpack
 from fleettune.model.codec import BadTensor, Codec
 from fleettune.model.config import ModelConfig
 from fleettune.store.context import Context
-from fleettune.store.ledger.records import Plan
-from fleettune.store.ledger.state import Saved, SavedLeg
 from fleettune.wire.tensors import update_codec
 
 T = TypeVar("T")

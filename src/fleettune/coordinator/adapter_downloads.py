@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from fleettune.ledger.state import Device
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import Device
+from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import PIECE_BYTES
 from fleettune.wire.refusals import TryAgain

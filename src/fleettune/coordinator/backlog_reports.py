@@ -1,10 +1,10 @@
 """Records in the ledger what a device says of its examples, when that is news and within the device's rate limit."""
 
 from fleettune.coordinator.rate_limiter import RateLimiter
+from fleettune.ledger.records import LineCounts, Sighting
+from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import LineCounts, Sighting
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import Device
+from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, TryAgain
 

@@ -5,10 +5,10 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from fleettune.coordinator.rate_limiter import RateLimiter
+from fleettune.ledger.records import Tick
+from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import Tick
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.state import Device
+from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from statistics import median_low
 
 from fleettune.coordinator.outage import outage
-from fleettune.store.ledger.state import State
+from fleettune.ledger.state import State
 
 MOST_OVER_USUAL = 30
 """A device's examples count for at most this many usual devices', so that a false claim cannot take the servers."""

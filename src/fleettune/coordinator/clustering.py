@@ -13,8 +13,8 @@ from itertools import chain, combinations
 import numpy as np
 
 from fleettune.coordinator.bisection import divide, mean_of, twins
-from fleettune.store.ledger.records import Founding
-from fleettune.store.ledger.state import State
+from fleettune.ledger.records import Founding
+from fleettune.ledger.state import State
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.fingerprint import (
     FORM,

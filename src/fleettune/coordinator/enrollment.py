@@ -10,11 +10,11 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
+from fleettune.ledger.enrolment import why_not_join
+from fleettune.ledger.records import Join
+from fleettune.ledger.rules import Rejected
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.enrolment import why_not_join
-from fleettune.store.ledger.records import Join
-from fleettune.store.ledger.replica import Ledger
-from fleettune.store.ledger.rules import Rejected
+from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrolment import digest, name_in_depot
 from fleettune.wire.identity import Signer

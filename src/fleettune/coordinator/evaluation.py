@@ -4,9 +4,9 @@ import random
 from collections.abc import Sequence
 
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.ledger.state import Version
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context
-from fleettune.store.ledger.state import Version
 from fleettune.wire import fleet_pb2 as pb
 
 LIFETIME_S = 900.0

@@ -8,8 +8,8 @@ from typing import NoReturn
 
 import msgspec
 
+from fleettune.ledger.state import State
 from fleettune.store.bus import Bus
-from fleettune.store.ledger.state import State
 
 SUBJECT = "fingerprints"
 SHARE_EVERY_S = 0.05

@@ -11,7 +11,7 @@ from typing import NoReturn
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.fingerprints import Fingerprints
 from fleettune.coordinator.planning import Pace
-from fleettune.store.ledger.replica import Ledger
+from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member, Roster
 from fleettune.wire import fleet_pb2 as pb
 

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from fleettune.coordinator.settings import Settings
-from fleettune.store.ledger.records import Loss, Measurement, Outcome, Review
-from fleettune.store.ledger.releases import KEPT_REVIEWS
-from fleettune.store.ledger.state import Cluster, Measuring, State
+from fleettune.ledger.records import Loss, Measurement, Outcome, Review
+from fleettune.ledger.releases import KEPT_REVIEWS
+from fleettune.ledger.state import Cluster, Measuring, State
 
 LEAST_RISE = 0.01
 STANDARD_ERRORS = 2

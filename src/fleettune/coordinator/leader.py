@@ -13,8 +13,8 @@ from fleettune.coordinator import rounds
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.records import CloseRound, OpenRound, Tick
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import CloseRound, OpenRound, Tick
 
 log = logging.getLogger(__name__)
 

@@ -6,11 +6,11 @@ from collections.abc import Awaitable, Callable
 from fleettune.coordinator.evaluation import evaluation_ticket
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.judging import history, trusted_nights
+from fleettune.ledger.records import Measurement
+from fleettune.ledger.releases import is_drawn
+from fleettune.ledger.state import Device
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import Measurement
-from fleettune.store.ledger.releases import is_drawn
-from fleettune.store.ledger.state import Device
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 

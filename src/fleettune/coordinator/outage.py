@@ -5,7 +5,7 @@ Devices fail one by one, and links fail for many at once. So silence means an ou
 
 from collections import Counter
 
-from fleettune.store.ledger.state import State
+from fleettune.ledger.state import State
 from fleettune.wire.enrolment import depot_of
 
 FEW = 4

@@ -11,8 +11,8 @@ from itertools import accumulate, cycle
 from typing import NamedTuple
 
 from fleettune.coordinator.planning import SLOW_TIMES, Forecast
-from fleettune.store.ledger.records import Concurrency, Plan
-from fleettune.store.ledger.state import State
+from fleettune.ledger.records import Concurrency, Plan
+from fleettune.ledger.state import State
 from fleettune.store.presence import Member
 
 HAND_IN_CYCLES = 3

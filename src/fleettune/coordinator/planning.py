@@ -4,13 +4,13 @@ from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from typing import NamedTuple
 
+from fleettune.ledger.records import Plan
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_bytes, device_flops, server_flops
 from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import MOST_DEVICE_RANK, Recipe
 from fleettune.model.tokens import DEFAULT_LIMIT
-from fleettune.store.ledger.records import Plan
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 from fleettune.wire.tensors import max_positions

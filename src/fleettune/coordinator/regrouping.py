@@ -9,9 +9,9 @@ from typing import NoReturn
 
 from fleettune.coordinator import clustering, rounds
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.ledger.records import Regroup
+from fleettune.ledger.state import State
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import Regroup
-from fleettune.store.ledger.state import State
 
 log = logging.getLogger(__name__)
 

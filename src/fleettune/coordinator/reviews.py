@@ -8,9 +8,9 @@ from typing import NoReturn
 
 from fleettune.coordinator import judging
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.records import Reviewed
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import Reviewed
-from fleettune.store.ledger.replica import Ledger
+from fleettune.store.follower import Ledger
 
 log = logging.getLogger(__name__)
 

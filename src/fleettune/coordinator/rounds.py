@@ -4,7 +4,7 @@ import datetime
 
 from fleettune.coordinator.census import Census
 from fleettune.coordinator.settings import Settings
-from fleettune.store.ledger.state import State
+from fleettune.ledger.state import State
 
 DAY_S = 86_400
 ENOUGH_FINGERPRINTS = 2000

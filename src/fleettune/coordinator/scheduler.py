@@ -15,14 +15,14 @@ from fleettune.coordinator.pacing import Candidate, Choice, Demand, FleetLoad
 from fleettune.coordinator.planning import Forecast
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.wait_queue import UNCLUSTERED, WaitingDevice, WaitQueue
+from fleettune.ledger.records import Republish, Seating
+from fleettune.ledger.rules import BEHIND, Verdict
+from fleettune.ledger.state import Leg
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import WARM_FROM
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import Republish, Seating
-from fleettune.store.ledger.rules import BEHIND, Verdict
-from fleettune.store.ledger.state import Leg
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.tensors import update_codec
 

@@ -21,10 +21,10 @@ from fleettune.coordinator import usefulness
 from fleettune.coordinator.evaluation import evaluation_ticket
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.usefulness import Evidence, Finding, Losses, Standing
+from fleettune.ledger.records import Union
+from fleettune.ledger.state import State, Version
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import Union
-from fleettune.store.ledger.state import State, Version
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.fingerprint import FORM, SAME_FORM, decode_centres, squared_distances
 

@@ -13,6 +13,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, NoReturn
 
+from fleettune.ledger.records import LegSteps
 from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
@@ -22,7 +23,6 @@ from fleettune.model.server_half import Activations, ServerHalf
 from fleettune.split.pool import SlotPool
 from fleettune.split.slot import Slot
 from fleettune.split.worker import Worker
-from fleettune.store.ledger.records import LegSteps
 from fleettune.wire.refusals import Reason, Refused
 
 

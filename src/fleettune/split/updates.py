@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import TypeVar
 
+from fleettune.ledger import records
 from fleettune.model.adapter import pack, unpack
 from fleettune.model.probe import probe
 from fleettune.split.replica import Change
@@ -14,7 +15,6 @@ from fleettune.split.worker import Worker
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.labels import REPLICA, Label
-from fleettune.store.ledger import records
 from fleettune.store.presence import Roster
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused

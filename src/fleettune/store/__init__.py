@@ -1,1 +1,1 @@
-"""All durable server state: the ledger and the blobs, on NATS JetStream."""
+"""All durable server state, on NATS JetStream: the log and its followers, the blobs, and the heartbeats."""

@@ -11,13 +11,13 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fleettune.errors import UserError
+from fleettune.ledger.records import Terms
 from fleettune.model.base import BaseModel
 from fleettune.model.parts import identity_of
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.ledger.records import Terms
-from fleettune.store.ledger.replica import Ledger
+from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member
 from fleettune.wire import meters
 from fleettune.wire.identity import Credentials, Signer

@@ -7,8 +7,8 @@ from collections.abc import Callable
 
 import msgspec
 
+from fleettune.ledger.state import Version
 from fleettune.store.client import Store
-from fleettune.store.ledger.state import Version
 
 
 class Head(msgspec.Struct, frozen=True):

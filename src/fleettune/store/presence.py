@@ -7,9 +7,9 @@ from typing import NoReturn
 
 import msgspec
 
+from fleettune.ledger.records import Terms
+from fleettune.ledger.versioning import RULES, check_rules, version_of, with_version
 from fleettune.store.client import Store
-from fleettune.store.ledger.records import Terms
-from fleettune.store.ledger.versioning import RULES, check_rules, version_of, with_version
 
 BEAT_S = 1.0
 LOST_AFTER_S = 4.0

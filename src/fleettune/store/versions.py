@@ -2,11 +2,11 @@
 
 import asyncio
 
+from fleettune.ledger.state import Version
 from fleettune.model.adapter import VERSION_CODEC, Adapter, initial_adapter, pack, unpack
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store
-from fleettune.store.ledger.state import Version
 
 
 async def read_version(store: Store, config: ModelConfig, recipe: Recipe, version: Version) -> Adapter:

@@ -1,1 +1,0 @@
-"""Checks of a finished run: the promises, the scores, the leakage."""

@@ -1,1 +1,0 @@
-"""Workloads, and real device processes behind emulated links and faults."""

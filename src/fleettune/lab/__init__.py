@@ -1,0 +1,1 @@
+"""The laboratory: the emulator, workloads, the audit, scoring and leakage. Nothing outside it imports it."""

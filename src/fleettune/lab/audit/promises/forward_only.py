@@ -1,0 +1,42 @@
+"""Promise 2, as the ledger tells it and as each device saw it, across clusters, nights and restarts."""
+
+from collections.abc import Sequence
+
+from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings
+from fleettune.ops.transcript import lines
+from fleettune.ops.transcript.history import Event
+from fleettune.wire.refusals import Reason
+
+PROMISE = "Versions only move forward, and no device is handed one older than it has had."
+
+
+def check_run(evidence: Evidence) -> Findings:
+    heads: dict[str, lines.Version] = {}
+    highest: dict[str, lines.Leg] = {}
+    for line in evidence.ledger.lines:
+        if isinstance(line, lines.Version):
+            if (head := heads.get(line.cluster)) and line.version <= head.version:
+                yield Breach(f"{line.cluster} went from version {head.version} to {line.version}", [head, line])
+            heads[line.cluster] = line
+        elif isinstance(line, lines.Leg):
+            if line.version < (earlier := highest.get(line.device, line)).version:
+                yield Breach(f"leg {line.leg} was seated on an older version", [earlier, line], line.device)
+            else:
+                highest[line.device] = line
+    yield Checked("versions", len(evidence.versions))
+
+
+def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:
+    handed = [event for event in history if event.event == "handed"]
+    highest: Event | None = None
+    for event in handed:
+        if (event.cluster, event.version) not in evidence.versions:
+            yield Breach(f"it was handed version {event.version} of {event.cluster}, which never existed", [event])
+        if highest and (event.version or 0) < (highest.version or 0):
+            yield Breach(f"it was handed version {event.version} after {highest.version}", [highest, event])
+        else:
+            highest = event
+    for event in history:
+        if event.event == "refused" and event.reason == Reason.OLDER_VERSION:
+            yield Breach("it had to turn down an older version", [event])
+    yield Checked("versions handed to devices", len(handed))

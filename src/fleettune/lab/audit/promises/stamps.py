@@ -1,0 +1,58 @@
+"""Promise 3: a leg's ticket, its device's gradients, its server's log and the ledger must tell one story."""
+
+from collections.abc import Sequence
+
+from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
+from fleettune.ops.transcript.history import Event
+
+PROMISE = "Gradients apply only to the version that produced them, and stale activations are refused."
+
+
+def check_run(evidence: Evidence) -> Findings:
+    for number, accounts in evidence.server_legs.items():
+        leg = evidence.legs.get(number)
+        for account in accounts:
+            if leg is None:
+                yield Breach(f"a server trained leg {number}, which the ledger never seated", [account])
+            elif (account.device, account.version) != (leg.device, leg.version):
+                yield Breach(f"a server trained leg {number} for another device or version", [leg, account])
+    for update in evidence.updates.values():
+        if not (accounts := evidence.server_legs.get(update.leg, [])):
+            yield Unchecked("saved updates whose split server's log is gone, so that only the device vouches for them")
+        elif all(account.steps != update.steps for account in accounts):
+            yield Breach(f"{update.update} was saved with other steps than its server took", [update, *accounts])
+    yield Checked("legs in servers' logs", len(evidence.server_legs))
+
+
+def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:
+    trained = {event.leg: event for event in history if event.event == "trained"}
+    for number, event in trained.items():
+        if (leg := evidence.legs.get(number or 0)) is None or leg.device != device:
+            yield Breach(f"it trained leg {number}, which the ledger did not give it", [event])
+        elif _stamps(event) != [(leg.leg, leg.version, step) for step in range(event.steps)]:
+            yield Breach(f"in leg {number} it applied a gradient of another leg, version or step", [leg, event])
+    for update in evidence.updates_of.get(device, []):
+        if (training := trained.get(update.leg)) is None:
+            untrained = Breach(f"{update.update} was saved, but its device has no record of training it", [update])
+            yield evidence.missing_line(device, update.trained_for, untrained)
+        elif training.steps != update.steps:
+            yield Breach(f"the two halves of {update.update} took different steps", [training, update])
+    for number, event in trained.items():
+        stored = evidence.stored_steps.get(number or 0, [])
+        added_to = [(update.replica, step) for update, each in stored for step in each.steps]
+        # A leg that was given up may have one more: the step whose reply it never got.
+        if len(set(added_to) - set(event.replica_steps)) > (f"u{number}" not in evidence.updates):
+            what = f"a gradient of leg {number} was added to other weights than had produced it"
+            yield Breach(what, [event, *(update for update, _ in stored)])
+    replays = [event for event in history if event.event == "injected" and event.what == "replay"]
+    for event in replays:
+        if event.answer == "accepted":
+            yield Breach("an old step's activations were sent again, and accepted", [event])
+    yield Checked("gradients", sum(event.steps for event in trained.values()))
+    yield Checked("stale activations sent on purpose", sum(event.answer != "unanswered" for event in replays))
+
+
+def _stamps(event: Event) -> list[tuple[int, int, int]]:
+    return [
+        (leg, version, step) for leg, version, first, count in event.applied for step in range(first, first + count)
+    ]

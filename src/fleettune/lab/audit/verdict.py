@@ -1,0 +1,76 @@
+"""Runs every check over a run's folder, and says of each promise whether it held and on what evidence."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
+from fleettune.lab.audit.promises import forward_only, late_updates, no_text, saved_once, stamps
+from fleettune.ops.transcript.history import histories
+
+BREACHES_SHOWN = 10
+RECORD_WIDTH = 400
+
+_WITNESSED_BY_DEVICES = (saved_once, forward_only, stamps, late_updates)
+_PROMISES = (*_WITNESSED_BY_DEVICES, no_text)
+
+
+class Verdict(msgspec.Struct):
+    promise: int
+    words: str
+    breaches: list[Breach] = []
+    checked: Counter[str] = msgspec.field(default_factory=Counter)
+    unchecked: Counter[str] = msgspec.field(default_factory=Counter)
+
+    @property
+    def outcome(self) -> str:
+        if self.breaches:
+            return "BROKEN"
+        if not self.checked.total():
+            return "NOT CHECKED"
+        return "held, as far as it could be checked" if self.unchecked else "held"
+
+    def add(self, findings: Findings, device: str | None = None) -> None:
+        for finding in findings:
+            match finding:
+                case Breach():
+                    finding.device = finding.device or device
+                    self.breaches.append(finding)
+                case Checked(what, count):
+                    self.checked[what] += count
+                case Unchecked(what):
+                    self.unchecked[what] += 1
+
+
+def audit_run(run: Path) -> list[Verdict]:
+    evidence = Evidence(run)
+    verdicts = {checks: Verdict(number, checks.PROMISE) for number, checks in enumerate(_PROMISES, 1)}
+    for checks, verdict in verdicts.items():
+        verdict.add(checks.check_run(evidence))
+    witnesses = set()
+    for device, history in histories(run):
+        witnesses.add(device)
+        for checks in _WITNESSED_BY_DEVICES:
+            verdicts[checks].add(checks.check_device(evidence, device, history), device)
+    for _ in {leg.device for leg in evidence.legs.values()} - witnesses:
+        for checks in _WITNESSED_BY_DEVICES:
+            verdicts[checks].unchecked["devices that were seated, and whose history is not in the run"] += 1
+    return list(verdicts.values())
+
+
+def describe(verdicts: Sequence[Verdict]) -> Iterator[str]:
+    for verdict in verdicts:
+        yield f"Promise {verdict.promise} {verdict.outcome}. {verdict.words}"
+        if verdict.checked.total():
+            yield "  checked: " + ", ".join(f"{count:,} {what}" for what, count in verdict.checked.items())
+        for what, count in verdict.unchecked.items():
+            yield f"  not checked: {what}" + (f" ({count:,})" if count > 1 else "")
+        for breach in verdict.breaches[:BREACHES_SHOWN]:
+            yield "  breach: " + (f"device {breach.device}: " if breach.device else "") + breach.what
+            for record in breach.records:
+                text = msgspec.json.encode(record).decode()
+                yield f"    {text[:RECORD_WIDTH]}{'...' if len(text) > RECORD_WIDTH else ''}"
+        if (more := len(verdict.breaches) - BREACHES_SHOWN) > 0:
+            yield f"  and {more:,} more breaches, which --json lists"

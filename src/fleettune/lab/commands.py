@@ -1,0 +1,173 @@
+"""The commands that judge a run: its promises, what it learned, and what leaks."""
+
+import json
+import os
+from functools import partial
+from itertools import product
+from pathlib import Path
+from typing import Any
+
+import click
+
+from fleettune.errors import UserError
+
+
+@click.command()
+@click.argument("run", type=click.Path(path_type=Path))
+@click.option("--json", "as_json", is_flag=True, help="Print every finding, for a script.")
+def audit(run: Path, as_json: bool) -> None:
+    """Check the run in the folder RUN against each of the five promises.
+
+    It compares what the devices recorded with the ledger and the servers' logs, and says what it could not check.
+    The exit status is 0 if no promise was broken, and otherwise 1.
+    """
+    import msgspec
+
+    from fleettune.lab.audit.verdict import audit_run, describe
+
+    verdicts = audit_run(run)
+    if as_json:
+        click.echo(msgspec.json.encode([msgspec.structs.asdict(each) | {"outcome": each.outcome} for each in verdicts]))
+    else:
+        click.echo("\n".join(describe(verdicts)))
+    raise SystemExit(int(any(verdict.breaches for verdict in verdicts)))
+
+
+_cache = click.option(
+    "--cache", type=click.Path(path_type=Path), help="Where references are kept.  [default: in ~/.cache/fleettune]"
+)
+_optimizer = click.option(
+    "--optimizer", type=click.Choice(["adamw", "muon"]), default="adamw", show_default=True, help="Of the references."
+)
+
+
+@click.command()
+@click.argument("run", type=click.Path(path_type=Path))
+@click.option("--workload", type=click.Path(path_type=Path), help="Where the run's workload is, if it has moved.")
+@click.option("--night", type=click.IntRange(min=1), help="Score only this night.")
+@click.option("--losses-only", is_flag=True, help="Train no reference, and give no efficiency.")
+@_optimizer
+@_cache
+@click.option("--json", "as_json", is_flag=True, help="Print what is written to RUN/score.json.")
+def score(
+    run: Path,
+    workload: Path | None,
+    night: int | None,
+    losses_only: bool,
+    optimizer: str,
+    cache: Path | None,
+    as_json: bool,
+) -> None:
+    """Give the held-out loss and the data efficiency of each task in RUN, after each night.
+
+    Data efficiency is the examples that pooled LoRA of the same rank needs to reach that loss, over the examples that
+    the fleet has merged. The pooled references are trained as they are needed, on all usable cores, and cached.
+    """
+    references_for = _references_for(optimizer, cache)
+    from fleettune.lab.scoring.score import score_run, table
+
+    result = score_run(run, workload, night, references_for, losses_only)
+    click.echo(json.dumps(result) if as_json else table(result))
+
+
+@click.command()
+@click.argument("workload", type=click.Path(path_type=Path))
+@click.option("--model", type=click.Path(path_type=Path), help="A model's folder.  [default: the small model]")
+@click.option("--token-limit", type=click.IntRange(min=2), default=192, show_default=True)
+@click.option("--rank", type=click.IntRange(min=1), default=32, show_default=True)
+@click.option("--task", "tasks", multiple=True, help="[default: each in turn]")
+@click.option(
+    "--halvings", type=click.IntRange(min=0), multiple=True, help="2 is a quarter of the data.  [default: 4 down to 0]"
+)
+@click.option("--rate", "rates", type=float, multiple=True, help="Only this rate, of 0.001 x 2^n.  [default: tune it]")
+@_optimizer
+@_cache
+def references(
+    workload: Path,
+    model: Path | None,
+    token_limit: int,
+    rank: int,
+    tasks: tuple[str, ...],
+    halvings: tuple[int, ...],
+    rates: tuple[float, ...],
+    optimizer: str,
+    cache: Path | None,
+) -> None:
+    """Train the pooled references of WORKLOAD ahead of `fleettune score`, and print their held-out losses.
+
+    To share the work out, give each machine its own --task, --halvings or --rate, and copy their caches into one.
+    """
+    references_for = _references_for(optimizer, cache)
+    from fleettune.lab.scoring.efficiency import FIRST_HALVINGS
+    from fleettune.lab.scoring.references import RATES
+    from fleettune.model.base import SMALL_MODEL, BaseModel
+
+    if not set(rates) <= set(RATES):
+        raise UserError(f"Choose each --rate from {', '.join(map(str, RATES))}.")
+    kept = references_for(workload, BaseModel(model or SMALL_MODEL), token_limit, rank)
+    if not set(tasks) <= kept.heldout.keys():
+        raise UserError(f"Choose each --task from {', '.join(kept.heldout)}.")
+    for task, halving in product(tasks or kept.heldout, halvings or range(FIRST_HALVINGS, -1, -1)):
+        for rate, loss in kept.train(task, halving, rates or [kept.point(task, halving).rate]).items():
+            click.echo(f"{task:<14}{kept.examples(task) >> halving:>12,} examples  loss {loss:.4f}  rate {rate}")
+
+
+def _references_for(optimizer: str, cache: Path | None) -> Any:
+    """Call it before numpy is imported: each core has a process of its own, so none needs threads."""
+    os.environ |= {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
+    from fleettune.lab.scoring.pooled import Method
+    from fleettune.lab.scoring.references import References, default_cache
+
+    def references_for(workload: Path, base: Any, token_limit: int, rank: int) -> References:
+        say = partial(click.echo, err=True)
+        return References(workload, base, token_limit, Method(rank, optimizer), cache or default_cache(), say)
+
+    return references_for
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("data", type=click.Path(path_type=Path))
+@click.option("--model", type=click.Path(path_type=Path), help="A model's folder.  [default: the small model]")
+@click.option("--cut", "cuts", type=int, multiple=True, help="The device's layers.  [default: each number in turn]")
+@click.option("--codec", type=click.Choice(["exact", "half", "int8", "int4"]), default="int8")
+@click.option("--examples", type=click.IntRange(min=1), default=128, help="The length of the leg.")
+@click.option("--fingerprints", is_flag=True, help="Attack only the fingerprints.")
+@click.option("--trials", type=click.IntRange(min=1), default=1000, help="Of the attack on the fingerprints.")
+@click.option("--json", "as_json", is_flag=True, help="Print the first attack's figures for a script.")
+def leakage(
+    data: Path,
+    model: Path | None,
+    cuts: tuple[int, ...],
+    codec: str,
+    examples: int,
+    fingerprints: bool,
+    trials: int,
+    as_json: bool,
+) -> None:
+    """Run two attacks on the examples in DATA, a JSONL file.
+
+    A curious split server sees one leg and rebuilds what it can, with no text of its own.
+
+    A reader of a device's fingerprints, for 30 nights, knows all of its examples but one word, and tells that word from
+    a decoy. The guarantee is that it is right at most 59.9% of the time.
+    """
+    from fleettune.lab.leakage.curious_server import leakage_by_cut, usable_examples
+    from fleettune.lab.leakage.fingerprint_attack import guess_words
+    from fleettune.model.base import SMALL_MODEL, BaseModel
+    from fleettune.model.codec import Codec
+
+    base = BaseModel(model or SMALL_MODEL)
+    usable = usable_examples(data, base, examples)
+    guesses = guess_words(base, usable, trials)
+    rows = () if fingerprints else leakage_by_cut(base, usable, cuts, Codec[codec.upper()])
+    if as_json:
+        click.echo(json.dumps([row._asdict() for row in (guesses if fingerprints else rows)]))
+        return
+    if not fingerprints:
+        click.echo("rebuilt exactly\ncut  prompt tokens  completion tokens  whole examples")
+    for cut, prompt_tokens, completion_tokens, whole_examples in rows:
+        click.echo(f"{cut:>3}{prompt_tokens:>15.1%}{completion_tokens:>19.1%}{whole_examples:>16.1%}")
+    click.echo(f"a word told from a decoy by fingerprints, give or take {trials**-0.5:.1%}")
+    click.echo("examples on the device  as they are sent  without their noise")
+    for size, right, right_without_noise in guesses:
+        click.echo(f"{size:>22}{right:>18.1%}{right_without_noise:>21.1%}")

@@ -1,0 +1,135 @@
+"""Takes the fleet through the workload's nights, as an operator would, and calls the faults when they are due."""
+
+import asyncio
+import textwrap
+from collections.abc import Callable
+from contextlib import suppress
+
+from fleettune.errors import UserError
+from fleettune.lab.emulator.crew import Crew
+from fleettune.lab.emulator.cues import Phase, Stage, Strike
+from fleettune.lab.emulator.display import Display
+from fleettune.lab.emulator.faults import schedule
+from fleettune.lab.emulator.faults.store_health import StoreHealth
+from fleettune.lab.emulator.machine import until
+from fleettune.lab.emulator.results import Results
+from fleettune.lab.emulator.share import Share
+from fleettune.ledger import records
+from fleettune.store.client import Store
+from fleettune.store.context import running
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.follower import Ledger
+from fleettune.store.presence import Roster
+
+_JOINING_MARGIN_S = 5.0
+_ROLL_CALL_S = 10.0
+_STARTING_S = 120.0
+_OVERDUE_S = 300.0
+_LOOK_S = 0.02
+_ENROLL_AT_ONCE = 5000
+
+
+class Conductor:
+    def __init__(
+        self, share: Share, store: Store, ledger: Ledger, crew: Crew, health: StoreHealth, display: Display
+    ) -> None:
+        self._share = share
+        self._workload = share.workload
+        self._store = store
+        self._ledger = ledger
+        self._crew = crew
+        self._health = health
+        self._display = display
+        self._rosters: list[Roster] = []
+
+    async def conduct(self, results: Results) -> None:
+        """Goes on from where the ledger stands, so the conducting machine too may be restarted."""
+        state, names = self._ledger.state, [device.id for device in self._workload.devices]
+        self._rosters = [await Roster.of(self._store, role) for role in ("coordinator", "aggregator", "split")]
+        for first in range(0, len(names), _ENROLL_AT_ONCE):
+            some = names[first : first + _ENROLL_AT_ONCE]
+            await self._insist(records.Enroll(some), lambda: state.devices.keys() >= set(some))  # noqa: B023
+        await self._wait_for_machines()
+        for night in range(results.nights_recorded + 1, self._workload.nights + 1):
+            await self._night(night)
+            await results.record(night, self._store, state, self._crew)
+        if any(cluster.pending for cluster in state.clusters.values()) or state.round.open:
+            await self._merge_what_was_carried(self._workload.nights + 1)
+
+    async def _night(self, night: int) -> None:
+        state, workload = self._ledger.state, self._workload
+        await self._crew.tell(strikes=())
+        await self._crew.bring_to(Stage(night, Phase.PREPARING))
+        await self._wait_for_servers()
+        opening = records.OpenRound(night, workload.window_s, workload.last_join_s + _JOINING_MARGIN_S)
+        await self._insist(opening, lambda: state.round.number >= night)
+        taken = (strike for machine in self._crew.present() for strike in machine.taken)
+        before_a_restart = tuple(strike for strike in taken if workload.faults[strike.fault].night == night)
+        await self._crew.tell(stage=Stage(night, Phase.OPEN), strikes=before_a_restart)
+        async with running(self._call_faults(night), self._display.follow(night, self._ledger, self._crew)):
+            await self._wait_for(lambda: not state.round.open, workload.window_s, "has not closed", "coordinator")
+            await self._crew.tell(stage=Stage(night, Phase.CLOSED))
+            await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
+            measure_s = self._share.cluster.coordinator.measure_s
+            await self._wait_for(lambda: state.reviewed, measure_s, "has not been reviewed", "coordinator")
+        await self._crew.bring_to(Stage(night, Phase.SETTLED))
+
+    async def _merge_what_was_carried(self, number: int) -> None:
+        state = self._ledger.state
+        await self._insist(records.OpenRound(number, 0.0), lambda: state.round.number >= number)
+        await self._insist(records.CloseRound(number, "only to merge late updates"), lambda: not state.round.open)
+        await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
+
+    async def _call_faults(self, night: int) -> None:
+        faults, crew = self._workload.faults, self._crew
+        while schedule.due(faults, night, 1.0, crew.cue.strikes):
+            totals = crew.totals(night)
+            for index in schedule.due(faults, night, totals["trained"] / max(1, totals["examples"]), crew.cue.strikes):
+                fault, ailing = faults[index], crew.ailing()
+                if fault.role != "store":
+                    load = schedule.load_by_server(self._ledger.state)
+                else:
+                    load, lagging = await self._health.ask()
+                    ailing |= lagging if fault.alone else set()
+                if names := schedule.victims(fault, self._share.cluster, load, ailing):
+                    await crew.tell(strikes=(*crew.cue.strikes, *(Strike(index, name) for name in names)))
+                    self._display.say_fault(fault, names)
+            await asyncio.sleep(5 * _LOOK_S)
+
+    async def _wait_for_machines(self) -> None:
+        """For all of them before the first night. Later, one that does not answer soon may be gone for good."""
+
+        def missing() -> list[str]:
+            return sorted({*self._share.cluster.hosts} - {machine.host for machine in self._crew.present()})
+
+        while not await until(lambda: not missing(), _ROLL_CALL_S) and self._ledger.state.round.number == 0:
+            self._display.say(f"Waiting for the same command on {textwrap.shorten(', '.join(missing()), 80)}")
+
+    async def _wait_for_servers(self) -> None:
+        def missing() -> set[str]:
+            heard = {member.name for roster in self._rosters for member in roster.serving()}
+            wanted = {server.name for server in self._share.cluster.servers.values() if server.role != "store"}
+            return wanted - heard - self._crew.ailing()
+
+        if not await until(lambda: not missing(), _STARTING_S):
+            name = min(missing())
+            raise UserError(f"{name} has not come up: see its log, in {self._share.cluster.data / name}.")
+
+    async def _wait_for(self, condition: Callable[[], bool], due_s: float, trouble: str, role: str) -> None:
+        if not await until(condition, due_s + _OVERDUE_S):
+            raise UserError(
+                f"Round {self._ledger.state.round.number} {trouble}, {_OVERDUE_S:.0f} s after its time: leave one "
+                f"{role} and two store nodes alive, or see the logs in {self._share.cluster.data}."
+            )
+
+    async def _insist(self, record: records.AnyRecord, has_landed: Callable[[], bool]) -> None:
+        try:
+            async with asyncio.timeout(_OVERDUE_S):
+                while not has_landed():
+                    with suppress(StoreUnavailable):
+                        await self._ledger.propose(record)
+        except TimeoutError:
+            raise UserError(
+                f"The store has taken no write for {_OVERDUE_S:.0f} s: leave two of its nodes alive, "
+                f"or see the logs in {self._share.cluster.data}."
+            ) from None

@@ -1,0 +1,98 @@
+"""The parent of a machine's devices. It loads what they have in common, then forks them, so that they share it."""
+
+import gc
+import json
+import os
+import sys
+import traceback
+from collections.abc import Callable
+from functools import partial
+
+from fleettune.device.backlog import Backlog
+from fleettune.device.examples import encoder
+from fleettune.device.fingerprint import fingerprint
+from fleettune.device.gradient import Sketcher
+from fleettune.device.inventory import Inventory
+from fleettune.device.sources import Source
+from fleettune.lab.emulator.devices.board import OVER_CAP_CODE, RESTART_CODE, Board
+from fleettune.lab.emulator.devices.life import Life
+from fleettune.lab.emulator.disks import replace_disk
+from fleettune.lab.emulator.meter import status_bytes
+from fleettune.lab.emulator.share import Share
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.base import BaseModel
+from fleettune.model.halves import DeviceHalf
+from fleettune.model.parts import identity_of
+from fleettune.ops.capacity.workload import bytes_per_mb
+from fleettune.ops.launch.children import die_with
+from fleettune.wire.identity import Authority
+
+_HEAP_BYTES = 2 << 20
+"""The part of the fixed cost that cannot be measured beforehand: connections and their buffers."""
+
+
+def raise_devices(share: Share, board: Board, tap: int | None) -> None:
+    cluster, authority = share.cluster, Authority.load(share.cluster.authority)
+    credentials = [authority.issue("device", spec.id) for spec in share.devices]
+    _shared = encoder(cluster.model, cluster.token_limit)  # while this holds it, no device loads its own
+    _warm(BaseModel(cluster.model), cluster.token_limit)
+    gc.collect()
+    fixed_bytes = status_bytes(os.getpid(), "VmData") + _HEAP_BYTES
+    # The weights that every device needs are shared too, but come out of its own allowance.
+    _warm(base := BaseModel(cluster.model), cluster.token_limit)
+    scale = bytes_per_mb(base.config, cluster.recipe, cluster.token_limit)
+    coordinators = [server.address for server in cluster.of_role("coordinator")]
+    life = Life(share, board, base, coordinators, fixed_bytes, scale, tap)
+    gc.freeze()
+
+    living: dict[int, int] = {}
+
+    def start(index: int) -> None:
+        pid = board.rows["pid"][index] = _fork(partial(life.live, index, credentials[index]))
+        living[pid] = index
+
+    for index in range(len(share.devices)):
+        start(index)
+    while living:
+        pid, status = os.wait()
+        index, code = living.pop(pid), os.waitstatus_to_exitcode(status)
+        spec, row = share.devices[index], board.rows[index]
+        row["pid"] = 0
+        if code != RESTART_CODE:
+            row["exit_code"] = code
+            continue
+        if spec.restart_disk != "same":
+            replace_disk(share.device_folder(spec), life.old_disk(spec) if spec.restart_disk == "old" else None)
+        start(index)
+
+
+def _fork(work: Callable[[], None]) -> int:
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    code = 1
+    try:
+        die_with(parent)
+        work()
+        code = 0
+    except MemoryError:
+        code = OVER_CAP_CODE
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(code)
+
+
+def _warm(base: BaseModel, token_limit: int) -> None:
+    """Runs what every device will, so that no device pays for the imports, tables and buffers that this leaves."""
+    inventory, source = Inventory(), Source("", lambda: [("Warm up.", "Done.")] * 64)
+    examples = Backlog(inventory, [source], encoder(base.folder, token_limit)).examples
+    inventory.bookmark(len(examples)).encrypt(bytes(32))
+    fingerprint(Sketcher(base), [examples[0]])
+    identity_of(base)
+    half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0, exact=False)
+    half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))
+
+
+if __name__ == "__main__":
+    raise_devices(Share.from_arguments(*sys.argv[1:4]), Board(json.loads(sys.argv[4])), json.loads(sys.argv[5]))

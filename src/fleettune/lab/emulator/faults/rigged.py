@@ -1,0 +1,79 @@
+"""Runs a server of the cluster file rigged for faults: it can stop at a named point, its clock can be set wrong and
+its disk slowed.
+
+The server's code is unchanged. The points are the moments just before and after its calls to the store and the merge.
+"""
+
+import json
+import mmap
+import os
+import signal
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from fleettune.aggregator.merge import Merge
+from fleettune.lab.emulator.faults.slow_disk import delay_syncs
+from fleettune.ledger import records
+from fleettune.ops.launch.serve import Wiring, serve
+from fleettune.store.blobs import Blobs
+from fleettune.store.follower import Ledger
+from fleettune.store.labels import HALF, REPLICA
+
+_SWITCHES = np.dtype([("point", "S16"), ("skew_s", np.float64), ("sync_s", np.float64), ("slows_disk", np.bool_)])
+_AROUND_PROPOSAL: dict[type, tuple[str | None, str | None]] = {
+    records.Update: (None, "acknowledging"),
+    records.Publish: ("publishing", "published"),
+    records.Seating: ("seating", "seated"),
+    records.Regroup: (None, "regrouped"),
+    records.CloseRound: ("closing", "closed"),
+}
+
+
+def switches(path: Path) -> np.void:
+    """A record that the emulator sets and the server reads, in a file that both have mapped."""
+    with path.open("a+b") as file:
+        file.truncate(_SWITCHES.itemsize)
+        return np.frombuffer(mmap.mmap(file.fileno(), 0), _SWITCHES)[0]
+
+
+def _rig(switch: np.void) -> None:
+    def reach(point: str | None) -> None:
+        if point and switch["point"] == point.encode():
+            switch["point"] = b""
+            os.kill(os.getpid(), signal.SIGSTOP)  # the emulator sees this, and does the rest
+
+    def surround(owner: type, name: str, points: Callable[[Any], tuple[str | None, str | None]]) -> None:
+        method = getattr(owner, name)
+
+        async def surrounded(self: object, first: object, *others: object) -> object:
+            before, after = points(first)
+            reach(before)
+            result = await method(self, first, *others)
+            reach(after)
+            return result
+
+        setattr(owner, name, surrounded)
+
+    def add_then_stop(*arguments: Any, **named: Any) -> None:
+        add(*arguments, **named)
+        reach("merging")
+
+    add, true_time = Merge.add, time.time
+    surround(Ledger, "propose", lambda record: _AROUND_PROPOSAL.get(type(record), (None, None)))
+    surround(Blobs, "put", lambda label: ("saving", "saved") if label.startswith((HALF, REPLICA)) else (None, None))
+    surround(Blobs, "delete", lambda key: (None, "deleting"))
+    Merge.add = add_then_stop  # type: ignore[method-assign]
+    time.time = lambda: true_time() + float(switch["skew_s"])
+    if switch["slows_disk"]:
+        delay_syncs(lambda: float(switch["sync_s"]))
+
+
+if __name__ == "__main__":
+    cluster_file, name, wiring, switch_file = sys.argv[1:]
+    _rig(switches(Path(switch_file)))
+    serve(Path(cluster_file), name, Wiring(**json.loads(wiring)))

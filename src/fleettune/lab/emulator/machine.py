@@ -1,0 +1,167 @@
+"""One machine's part in an emulation: it runs its servers and devices, follows the cues, and says how it is doing."""
+
+import asyncio
+import logging
+import os
+import secrets
+import time
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from typing import NoReturn
+
+from fleettune.lab.emulator.cues import GATHERING, OVER, START, Cue, Fired, Phase, Progress, Stage, Strike
+from fleettune.lab.emulator.devices.fleet import Fleet
+from fleettune.lab.emulator.faults.victim import Victim
+from fleettune.lab.emulator.meter import Meter
+from fleettune.lab.emulator.share import Share
+from fleettune.ops.launch.supervisor import check_ports, supervising
+from fleettune.store.context import running
+
+log = logging.getLogger(__name__)
+
+_SAMPLE_S = 0.25
+_LOOK_S = 0.05
+_DRAIN_S = 1.0
+_STRAGGLERS_S = 180.0
+"""How long the devices get, after a night's last version, to have their late updates answered."""
+
+
+class Machine:
+    def __init__(self, share: Share, victims: dict[str, Victim], fleet: Fleet) -> None:
+        self.share = share
+        self.stage = START
+        self._victims = victims
+        self._fleet = fleet
+        self._meter = Meter(self._processes)
+        self._has_a_past = (share.run / "devices").exists()
+        self._first_night = 0
+        self._boot = secrets.randbits(63)
+        self._cue: Cue | None = None
+        self._cued = asyncio.Event()
+        self._strikes: dict[Strike, asyncio.Task[None] | None] = {}
+        self._fired: list[Fired] = []
+        self._ailing: set[str] = set()
+
+    @classmethod
+    @asynccontextmanager
+    async def running(cls, share: Share, capture: bool) -> AsyncIterator["Machine"]:
+        check_ports(servers := share.cluster.on(share.host))
+        victims = {server.name: Victim(share, server) for server in servers}
+        async with AsyncExitStack() as stack:
+            for victim in victims.values():
+                stack.push_async_callback(victim.cable.close)
+                await victim.rig()
+            await stack.enter_async_context(supervising([each.supervised for each in victims.values()], _DRAIN_S))
+            machine = cls(share, victims, stack.enter_context(Fleet.running(share, capture)))
+            async with running(machine._watch(), machine._follow()):
+                yield machine
+
+    def obey(self, cue: Cue) -> None:
+        """The strikes in the first cue that it hears were meant for an earlier life of this machine."""
+        for strike in cue.strikes:
+            if strike.server in self._victims and strike not in self._strikes:
+                self._strikes[strike] = asyncio.create_task(self._strike(strike)) if self._cue else None
+        self._cue = cue
+        self._cued.set()
+
+    def progress(self) -> Progress:
+        rows = self._fleet.board.rows
+        return Progress(
+            host=self.share.host,
+            boot=self._boot,
+            cores=len(os.sched_getaffinity(0)),
+            stage=self.stage,
+            resumed=self._has_a_past and self.stage.night == self._first_night,
+            examples=int(rows["examples"].sum()),
+            trained=int(rows["trained"].sum()),
+            finished=int((rows["finished"] >= self.stage.night).sum()),
+            ended=self._fleet.ended(),
+            usage=self._meter.usage,
+            fired=list(self._fired),
+            taken=list(self._strikes),
+            ailing=sorted(self._ailing),
+            crashes={name: each.supervised.crashes for name, each in self._victims.items() if each.supervised.crashes},
+        )
+
+    async def _follow(self) -> None:
+        self._first_night = (await self._reach(Stage(1, Phase.PREPARING))).night
+        for night in range(self._first_night, self.share.workload.nights + 1):
+            await self._night(night)
+        await self._reach(GATHERING)
+        await self._fleet.stop()
+        self.stage = GATHERING
+        self.stage = await self._reach(OVER)
+
+    async def _night(self, night: int) -> None:
+        board = self._fleet.board
+        await self._reach(preparing := Stage(night, Phase.PREPARING))
+        board.announce(preparing)
+        for victim in self._victims.values():
+            await victim.prepare(night)
+        await until(lambda: self._fleet.all_are("ready", night), _STRAGGLERS_S)
+        self._meter.clear()
+        self.stage, self._fired = preparing, []
+
+        await self._reach(opened := Stage(night, Phase.OPEN))
+        self._meter.start()
+        board.announce(opened)
+        self.stage = opened
+
+        await self._reach(closed := Stage(night, Phase.CLOSED))
+        board.announce(closed)
+
+        await self._reach(settled := Stage(night, Phase.SETTLED))
+        self._meter.stop()
+        board.announce(settled)
+        # A day passes between two nights, so a fault that would end by itself has ended.
+        under_way = [task for task in self._strikes.values() if task and task.cancel()]
+        await asyncio.gather(*under_way, return_exceptions=True)
+        if not await until(lambda: self._fleet.all_are("finished", night), _STRAGGLERS_S):
+            log.warning("some devices on %s were still busy %d s after night %d", self.share.host, _STRAGGLERS_S, night)
+        self.stage = settled
+
+    async def _reach(self, stage: Stage) -> Stage:
+        while self._cue is None or self._cue.stage < stage:
+            self._cued.clear()
+            await self._cued.wait()
+        return self._cue.stage
+
+    async def _strike(self, strike: Strike) -> None:
+        fault, victim = self.share.workload.faults[strike.fault], self._victims[strike.server]
+        self._ailing.add(strike.server)
+        try:
+            if fault.point:
+                await victim.stop_at(fault.point)
+        except asyncio.CancelledError:
+            self._ailing.discard(strike.server)
+            raise
+        self._meter.sample()
+        undo = victim.suffer(fault)
+        self._fired.append(Fired(strike, time.time()))
+        if fault.for_s is not None:
+            try:
+                await asyncio.sleep(fault.for_s)
+            finally:
+                undo()
+                self._ailing.discard(strike.server)
+
+    async def _watch(self) -> NoReturn:
+        while True:
+            self._fleet.check()
+            self._meter.sample()
+            await asyncio.sleep(_SAMPLE_S)
+
+    def _processes(self) -> Iterator[tuple[str, int]]:
+        yield "emulator", os.getpid()
+        yield from ((victim.server.role, pid) for victim in self._victims.values() for pid in victim.pids())
+        yield from self._fleet.processes()
+
+
+async def until(condition: Callable[[], object], timeout_s: float | None = None) -> bool:
+    """Whether it came true in time."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            while not condition():
+                await asyncio.sleep(_LOOK_S)
+            return True
+    return False

@@ -1,0 +1,89 @@
+"""What the conductor writes down after each night: the adapters, and `emulation.json` for the report and the audit."""
+
+import json
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Any
+
+from fleettune.lab.emulator.crew import Crew
+from fleettune.lab.emulator.cues import Phase, Progress
+from fleettune.lab.emulator.share import Share
+from fleettune.ledger.state import State
+from fleettune.model.config import ModelConfig
+from fleettune.model.export import export_peft
+from fleettune.ops.launch.cluster import SERVER_ROLES
+from fleettune.store.client import Store
+from fleettune.store.versions import read_version
+from fleettune.wire.files import replace_file
+
+
+class Results:
+    def __init__(self, share: Share) -> None:
+        self._share = share
+        self._path = share.run / "emulation.json"
+        self.nights: list[dict[str, Any]] = json.loads(self._path.read_text())["nights"] if self._path.exists() else []
+
+    @property
+    def nights_recorded(self) -> int:
+        return len(self.nights)
+
+    async def record(self, night: int, store: Store, state: State, crew: Crew) -> None:
+        await self._export_adapters(night, store, state)
+        workload, cluster = self._share.workload, self._share.cluster
+        self.nights.append({"night": night, **self._figures(crew.of_night(night))})
+        emulation = {
+            "workload": str(workload.folder),
+            "name": workload.name,
+            "model": str(cluster.model),
+            "machines": len(cluster.hosts),
+            "cores": crew.totals(night)["cores"],
+            "settings": cluster.model_dump(mode="json"),
+            "nights": self.nights,
+            "devices": {
+                device.id: {"kind": device.kind, "normal": device.is_normal, "slow": device.slowdown > 1}
+                for device in workload.devices
+            },
+        }
+        replace_file(self._path, json.dumps(emulation, indent=1).encode() + b"\n")
+
+    async def _export_adapters(self, night: int, store: Store, state: State) -> None:
+        config = ModelConfig.load(self._share.cluster.model)
+        for name, cluster in state.clusters.items():
+            if version := cluster.kept.get(night):
+                adapter = await read_version(store, config, self._share.cluster.recipe, version)
+                folder = self._share.run / "adapters" / f"night-{night}" / name
+                export_peft(adapter, config, folder, str(self._share.cluster.model.resolve()))
+
+    def _figures(self, machines: list[Progress]) -> dict[str, Any]:
+        def cpu_seconds(role: str) -> float:
+            return round(sum(machine.usage.cpu_seconds.get(role, 0.0) for machine in machines), 2)
+
+        def peak_mb(role: str) -> float:
+            return round(max(machine.usage.peak_mb.get(role, 0.0) for machine in machines), 1)
+
+        return {
+            "cpu_seconds": {role: cpu_seconds(role) for role in ("device", *SERVER_ROLES)},
+            "emulator_cpu_seconds": cpu_seconds("emulator"),
+            "peak_mb": {role: peak_mb(role) for role in SERVER_ROLES},
+            "faults": self._faults(machines),
+            "ended": {device: why for machine in machines for device, why in machine.ended.items()},
+            "histories_cut_short": [
+                device.id
+                for host in sorted(
+                    {each.host for each in machines if each.resumed or each.stage.phase != Phase.SETTLED}
+                )
+                for device in replace(self._share, host=host).devices
+            ],
+            "crashes": sum((Counter(machine.crashes) for machine in machines), Counter()),
+        }
+
+    def _faults(self, machines: Iterable[Progress]) -> list[dict[str, Any]]:
+        by_fault = defaultdict(list)
+        for fired in sorted((fired for machine in machines for fired in machine.fired), key=lambda fired: fired.t):
+            by_fault[fired.strike.fault].append(fired)
+        return [
+            self._share.workload.faults[index].model_dump(exclude_defaults=True)
+            | {"t": firings[0].t, "nodes": [fired.strike.server for fired in firings]}
+            for index, firings in by_fault.items()
+        ]

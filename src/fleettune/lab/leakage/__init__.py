@@ -1,0 +1,1 @@
+"""Attacks that measure what a server can learn of a device's text."""

@@ -1,0 +1,84 @@
+"""How much of a leg's text a curious split server rebuilds: a real leg is trained, with an eavesdropper on its link."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.errors import UserError
+from fleettune.lab.leakage.eavesdropper import Eavesdropper
+from fleettune.lab.scoring.truth import encoded, read_examples
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.arrays import Floats, Indices
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Batch
+from fleettune.model.codec import Codec, decode, encode
+from fleettune.model.halves import DeviceHalf
+from fleettune.model.prediction import decode_prediction, encode_prediction
+from fleettune.model.recipe import Recipe
+from fleettune.model.server_half import ServerHalf
+from fleettune.model.tokens import Encoded, Encoder
+
+DEVICE_RANK, BATCH = 8, 8
+
+
+class Leakage(NamedTuple):
+    """The shares that were rebuilt exactly."""
+
+    cut: int
+    prompt_tokens: float
+    completion_tokens: float
+    whole_examples: float
+
+
+def usable_examples(data: Path, base: BaseModel, count: int) -> list[Encoded]:
+    if not (examples := encoded(Encoder(base.folder), read_examples(data))[:count]):
+        raise UserError(f'{data} has no usable example: give a file with one {{"prompt", "completion"}} a line.')
+    return examples
+
+
+def leakage_by_cut(
+    base: BaseModel, examples: Sequence[Encoded], cuts: Sequence[int], codec: Codec
+) -> Iterator[Leakage]:
+    possible = range(1, base.config.layers)
+    if not set(cuts) <= set(possible):
+        raise UserError(f"This model has {base.config.layers} layers: give a --cut from 1 to {possible[-1]}.")
+    return (leakage_at(cut, base, examples, codec) for cut in cuts or possible)
+
+
+def leakage_at(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: Codec) -> Leakage:
+    rebuilt = overhear_leg(cut, base, examples, codec)
+    hits = [(guess == example.ids, example.answer) for guess, example in zip(rebuilt, examples, strict=True)]
+    return Leakage(
+        cut,
+        prompt_tokens=float(np.concatenate([hit[:-answer] for hit, answer in hits]).mean()),
+        completion_tokens=float(np.concatenate([hit[-answer:] for hit, answer in hits]).mean()),
+        whole_examples=float(np.mean([hit.all() for hit, _ in hits])),
+    )
+
+
+def overhear_leg(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: Codec) -> list[Indices]:
+    def sent(tensor: Floats) -> Floats:
+        return decode(encode(tensor, codec), tensor.shape, codec)
+
+    recipe = Recipe()
+    version = initial_adapter(base.config, recipe.version_rank)
+    rate = recipe.rate(progress=0, night=1, width=base.config.width)
+    device = DeviceHalf(base, version, cut, DEVICE_RANK, rate)
+    server = ServerHalf(base, version)
+    eavesdropper = Eavesdropper(base, version, cut, DEVICE_RANK, rate)
+    rebuilt: list[Indices] = []
+    for start in range(0, len(examples), BATCH):
+        batch = Batch.of([(np.array(example.ids), example.answer) for example in examples[start : start + BATCH]])
+        hidden_TD = sent(device.forward(batch))
+        exact, activations = server.forward(hidden_TD, batch.layout, cut, keep_graph=True)
+        prediction = decode_prediction(encode_prediction(exact, codec), exact.hidden_AD.shape, codec)
+        gradient_AD = sent(device.loss(prediction)[1])
+        guesses = eavesdropper.rebuild(batch.layout, hidden_TD, prediction.mean_row_AD, gradient_AD)
+        gradient_TD = sent(server.backward(activations, gradient_AD))
+        server.step(rate)
+        eavesdropper.follow(batch.layout, guesses, gradient_TD.copy())
+        device.backward(gradient_TD)
+        rebuilt += guesses
+    return rebuilt

@@ -1,0 +1,102 @@
+"""A workload folder's two descriptions, `workload.toml` and `devices.csv`, read and checked."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, Self
+
+from pydantic import BaseModel, ConfigDict, Field, NonNegativeFloat, PositiveFloat, PositiveInt, model_validator
+
+from fleettune.lab.workloads.fleet import BEHAVIOURS
+from fleettune.ops.capacity.workload import DeviceRow, Header, Share, read_devices, read_header
+
+Role = Literal["split", "aggregator", "coordinator", "store"]
+Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew", "slow_disk"]
+
+POINTS: dict[str, tuple[str, ...]] = {
+    "split": ("saving", "saved"),
+    "aggregator": ("saving", "saved", "acknowledging", "merging", "publishing", "published", "deleting"),
+    "coordinator": ("seating", "seated", "regrouped", "closing", "closed"),
+    "store": (),
+}
+"""The moments in each role's work at which a fault can be made to strike."""
+
+
+class _Checked(BaseModel):
+    model_config = ConfigDict(extra="forbid", frozen=True, allow_inf_nan=False)
+
+
+class Fault(_Checked):
+    night: PositiveInt
+    at: Share
+    role: Role
+    count: PositiveInt = 1
+    action: Action
+    for_s: NonNegativeFloat | None = None
+    point: str | None = None
+    direction: Literal["both", "in", "out"] = "both"
+    by_s: float = 3600.0
+    sync_s: PositiveFloat = 1.0
+    alone: bool = False
+    """Waits until every server of the role is back from earlier faults."""
+
+    @model_validator(mode="after")
+    def _suits_its_role(self) -> Self:
+        if self.point is not None and self.point not in POINTS[self.role]:
+            fix = f"choose from {', '.join(POINTS[self.role])}" if POINTS[self.role] else "leave `point` out"
+            raise ValueError(f"the role {self.role} has no point {self.point!r}: {fix}")
+        if self.action == "clock_skew" and self.role == "store":
+            raise ValueError("a store node's clock cannot be skewed without root: choose another role")
+        return self
+
+
+class DeviceSpec(DeviceRow, _Checked):
+    """A row of `devices.csv`."""
+
+    behaviour: Literal[BEHAVIOURS] | None = None  # type: ignore[valid-type]
+
+    lost_acks: float = Field(default=0.0, ge=0, lt=1)
+    lost_replies: float = Field(default=0.0, ge=0, lt=1)
+    deaf_at: Share | None = None
+    deaf_for_s: NonNegativeFloat = 10.0
+    restart_at: Share | None = None
+    restart_point: Literal["step", "sending", "acknowledged"] = "step"
+    restart_disk: Literal["same", "old", "empty"] = "same"
+    clock_skew_s: float = 0.0
+
+    @property
+    def is_normal(self) -> bool:
+        return self.slowdown == 1 and self.silent_at is None and self.behaviour is None
+
+
+class _Header(Header, _Checked):
+    name: str
+    nights: PositiveInt
+    faults: list[Fault] = []
+
+    @model_validator(mode="after")
+    def _faults_fall_on_its_nights(self) -> Self:
+        if (last := max((fault.night for fault in self.faults), default=0)) > self.nights:
+            raise ValueError(f"a fault is set for night {last}: move it, or raise `nights` from {self.nights}")
+        return self
+
+
+@dataclass(frozen=True)
+class Workload:
+    folder: Path
+    name: str
+    nights: int
+    window_s: float
+    faults: list[Fault]
+    devices: list[DeviceSpec]
+
+    @classmethod
+    def read(cls, folder: Path) -> Self:
+        header, devices = read_header(folder, _Header), read_devices(folder, DeviceSpec)
+        return cls(folder.resolve(), header.name, header.nights, header.window_s, header.faults, devices)
+
+    @property
+    def last_join_s(self) -> float:
+        return max((device.join_s for device in self.devices if device.join_s < self.window_s), default=0.0)
+
+    def data_folder(self, device: DeviceSpec) -> Path:
+        return self.folder / "data" / device.id

@@ -1,0 +1,48 @@
+"""The rules for tokens, and for the devices that join with them. Each says why not, or None."""
+
+from fleettune.ledger.records import Invite, Join, Withdraw
+from fleettune.ledger.state import Device, Invitation, State
+
+
+def invite(state: State, record: Invite) -> str | None:
+    if not record.is_depot and (device := state.devices.get(record.name)) and device.revoked:
+        return f"{record.name} has been revoked, and a revoked name is never used again"
+    invitation = Invitation(record.name, record.is_depot, record.uses, state.time + record.lifetime_s)
+    state.invitations.setdefault(record.token, invitation)
+    return None
+
+
+def drop_expired(state: State) -> None:
+    state.invitations = {token: each for token, each in state.invitations.items() if each.expires_at > state.time}
+
+
+def withdraw(state: State, record: Withdraw) -> str | None:
+    before = len(state.invitations)
+    state.invitations = {token: each for token, each in state.invitations.items() if each.name != record.name}
+    return None if len(state.invitations) < before else f"there is no device or token called {record.name!r}"
+
+
+def withdraw_known_to(state: State, device: str) -> None:
+    """Whoever has a revoked device has its token too, and must not join again under another name."""
+    state.invitations = {
+        token: each for token, each in state.invitations.items() if device not in each.used_by.values()
+    }
+
+
+def join(state: State, record: Join) -> str | None:
+    if why := why_not_join(state, record, state.time):
+        return why
+    state.invitations[record.token].used_by[record.key] = record.device
+    state.devices.setdefault(record.device, Device())
+    return None
+
+
+def why_not_join(state: State, record: Join, now: float) -> str | None:
+    """Only a token that names a device can give that name to a new key: it is how a wiped device keeps its place."""
+    if (invitation := state.invitations.get(record.token)) is None or now > invitation.expires_at:
+        return "the token has expired or been withdrawn"
+    if record.key not in invitation.used_by and len(invitation.used_by) >= invitation.uses:
+        return "the token has been used up"
+    if (device := state.devices.get(record.device)) and device.revoked:
+        return f"{record.device} has been revoked"
+    return None

@@ -1,0 +1,97 @@
+"""The rules that end a cluster's lineage, so that work which can no longer be trusted never moves its adapter.
+
+Each gives the cluster a new head. Legs in flight are void, and their examples are trained again. An acknowledged update
+cannot be taken back, so it is *muted*: the new head is the one version that holds it, with a weight of zero.
+"""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from fleettune.ledger.answers import Answer
+from fleettune.ledger.records import Rollback
+from fleettune.ledger.state import Cluster, Saved, State, Version
+from fleettune.wire.refusals import Reason
+
+
+def roll_back(state: State, record: Rollback) -> str | None:
+    """Says why not, or None. A cluster that has ended can be rolled back too, for the sake of those founded from it."""
+    if (cluster := state.clusters.get(record.cluster)) is None:
+        return "there is no such cluster"
+    if (target := next((each for each in cluster.versions if each.number == record.version), None)) is None:
+        return f"version {record.version} of {record.cluster} is not kept"
+    _go_back(state, record.cluster, target, f"{record.cluster} was rolled back to version {target.number}", set())
+    return None
+
+
+def _go_back(state: State, root: str, target: Version, why: str, done: set[str]) -> None:
+    """An heir that has absorbed discarded weights goes back too, to its last version from before."""
+    descendants = [name for name in _founded_since(state, root, target) if name not in done]
+    done |= {root, *descendants}
+    clusters = {name: state.clusters[name] for name in (root, *descendants)}
+    absorbed = [each for each in clusters.values() if each.absorbed_in and each.head.weights != target.weights]
+    for name, cluster in clusters.items():
+        begin(state, name, target, why)
+        _release_head(cluster, target)
+    for name in descendants:
+        state.clusters[name].founded_from = target
+    for cluster in sorted(absorbed, key=lambda each: each.absorbed_in):
+        if cluster.heir and cluster.heir not in done:
+            earlier = [each for each in state.clusters[cluster.heir].versions if each.number < cluster.absorbed_in]
+            _go_back(state, cluster.heir, max(earlier, key=lambda each: each.number, default=Version(0, 0)), why, done)
+        cluster.absorbed_in = 0
+
+
+def shut_out(state: State, device: str) -> None:
+    """Mutes only what holds this device's work. The rest is as sound as the versions that it was trained on."""
+
+    def is_its(saved: Saved) -> bool:
+        return device in saved.devices
+
+    leg = state.legs.get(state.devices[device].leg or 0)
+    for name, cluster in state.clusters.items():
+        if (leg and leg.seating.cluster == name) or any(map(is_its, cluster.pending.values())):
+            begin(state, name, cluster.head, f"{device} was revoked", is_its)
+
+
+def resume_from_backup(state: State) -> None:
+    def is_revoked(saved: Saved) -> bool:
+        return any(state.devices[device].revoked for device in saved.devices)
+
+    for name, cluster in state.clusters.items():
+        begin(state, name, cluster.head, "a backup was restored", is_revoked)
+
+
+def _founded_since(state: State, name: str, target: Version) -> list[str]:
+    """The clusters that began from a later version of this one, and all of their descendants."""
+    found: list[str] = []
+    for other, cluster in state.clusters.items():  # a parent comes before its children
+        start = cluster.founded_from
+        is_later = start.number > target.number and start.weights != target.weights
+        if cluster.parent in found or (cluster.parent == name and is_later):
+            found.append(other)
+    return found
+
+
+def _release_head(cluster: Cluster, target: Version) -> None:
+    """A rollback is the operator's verdict on every night since, and on the version itself."""
+    cluster.released, cluster.measuring = cluster.head, None
+    for index, review in enumerate(cluster.reviews):
+        if review.weights == target.weights:
+            if review.outcome not in ("released", "changed"):
+                cluster.reviews[index] = replace(review, outcome="overruled")
+        elif review.version > target.number:
+            cluster.reviews[index] = replace(review, outcome="withdrawn")
+
+
+def begin(
+    state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool] = lambda _: True
+) -> None:
+    cluster = state.clusters[name]
+    for leg in [leg for leg in state.legs.values() if leg.seating.cluster == name]:
+        state.void_leg(state.devices[leg.seating.device])
+        state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
+    cluster.pending = {leg: saved for leg, saved in cluster.pending.items() if not is_muted(saved)}
+    # A new generation, even with the same weights, makes the owner throw away the sums that it has begun.
+    cluster.head = Version(state.number, cluster.head.generation + 1, start.weights, start.rank, lineage=state.number)
+    cluster.lineage_why, cluster.cycle_ends = why, 0.0

@@ -1,0 +1,385 @@
+"""What can be written to the ledger. A record is only a proposal: the rules decide, from its place in the log."""
+
+from typing import Literal
+
+import msgspec
+
+from fleettune.ledger.versioning import RULES, OtherRules, version_of, with_version
+from fleettune.wire.refusals import Reason
+
+
+class Record(msgspec.Struct, tag=True, frozen=True, array_like=True, gc=False):
+    """Stored by position: add new fields only at the end, with defaults."""
+
+
+class Tick(Record, frozen=True):
+    """Changes nothing. Whoever sees their own tick has seen everything that was written before it."""
+
+
+class Enroll(Record, frozen=True):
+    devices: list[str]
+
+
+class Terms(Record, frozen=True):
+    """What every server must have in common for its work to be merged with the others'. The first one stands."""
+
+    model: str
+    version_rank: int
+
+
+class Invite(Record, frozen=True):
+    """A token, named by the hash of its secret."""
+
+    token: str
+    name: str
+    is_depot: bool
+    """If so, each device that joins is called by this name and a part of its key's hash."""
+    uses: int
+    lifetime_s: float
+
+
+class Withdraw(Record, frozen=True):
+    """Ends the tokens for this device or depot."""
+
+    name: str
+
+
+class Join(Record, frozen=True):
+    token: str
+    device: str
+    key: str
+    """The hash of its public key."""
+
+
+class Revoke(Record, frozen=True):
+    device: str
+
+
+class OpenRound(Record, frozen=True):
+    number: int
+    window_s: float
+    at_least_s: float = 0.0
+    """Before this, a device that has not called yet is not counted as unheard."""
+
+
+class CloseRound(Record, frozen=True):
+    number: int
+    why: str
+
+
+class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a device made of its new lines in a round. `fleet.proto` says what each counts."""
+
+    usable: int = 0
+    broken: int = 0
+    skipped: int = 0
+    trimmed: int = 0
+    unsure: int = 0
+    repeated: int = 0
+    missing: int = 0
+    held_back: int = 0
+
+
+class Sighting(Record, frozen=True):
+    """What a device has to train: written at its first check-in of a round, and when that changes."""
+
+    device: str
+    round: int
+    kind: str
+    total: int
+    cluster: str | None
+    excuse: Reason | None = None
+    """Why it cannot train at all."""
+    lines: LineCounts = LineCounts()
+    pause: str = ""
+    """Why its application has told it to wait."""
+    measures: bool = False
+    """It holds examples back, and will stay to measure the night's last version."""
+
+
+class Founding(msgspec.Struct, frozen=True, array_like=True):
+    centre: bytes
+    parent: str | None
+
+
+class Regroup(Record, frozen=True):
+    grouping: int
+    """The grouping that this one replaces."""
+    kept: dict[str, list[bytes]]
+    """The centres of the clusters that go on."""
+    founded: list[Founding]
+    why: str
+
+
+class Union(Record, frozen=True):
+    """Ends a cluster, since its heir's adapter serves its devices nearly as well."""
+
+    cluster: str
+    heir: str
+    share: float
+    """Of its head in the mean of the two."""
+    why: str
+
+
+class Absorption(Record, frozen=True):
+    """A cluster's next version: the weighted mean of its head and that of a cluster which has joined it."""
+
+    cluster: str
+    term: int
+    parent: int
+    weights: str
+    rank: int
+    other: str
+    other_version: int
+    share: float
+    probe: list[float]
+    dropped: float
+
+
+class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    cut: int
+    rank: int
+    batch: int
+    max_positions: int
+    codec: int
+    why: str
+    skips: int = 0
+    """Steps in which the device's own layers are not trained, after each in which they are."""
+
+
+class Concurrency(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How many share a cluster's work, which is what their updates are averaged over."""
+
+    replicas: float = 1.0
+    """As equally busy servers. One that has only a few of the legs counts for little."""
+    legs: float = 1.0
+
+    def at_least(self, other: "Concurrency") -> "Concurrency":
+        return Concurrency(max(self.replicas, other.replicas), max(self.legs, other.legs))
+
+    def faded(self, kept: float) -> "Concurrency":
+        return Concurrency(max(1.0, kept * self.replicas), max(1.0, kept * self.legs))
+
+
+class Seating(Record, frozen=True):
+    """Starts a leg. The rules, not the proposer, say which version it gets."""
+
+    device: str
+    round: int
+    cluster: str
+    position: int
+    floor: int
+    """The highest version that the device says it has trained on."""
+    plan: Plan
+    server: str
+    server_boot: int
+    duty: float
+    """The share of that server's time which the leg is expected to take."""
+    cycle_s: float
+    """How long the cluster's cycles should be from now on."""
+    leg_s: float
+    patience_s: float
+    coordinator: str
+    seen: int
+    """The last sequence that the coordinator had read when it chose the server."""
+    examples: float = 0.0
+    """The cluster's, in this round, trained or not."""
+    rate: float = 0.0
+    concurrency: Concurrency = Concurrency()
+    gave_up: bool = False
+    """The device has left its last leg unfinished, although that leg's server is still running."""
+    is_slow: bool = False
+    """Beside the fleet's usual device."""
+
+
+class Work(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    steps: int
+    examples: int
+    tokens: int
+    answer_tokens: int
+    seconds: float
+
+
+class Update(Record, frozen=True):
+    """The change to a device's own layers is in the store."""
+
+    leg: int
+    factors: str
+    work: Work
+    loss: float
+    probe: bytes
+    """Little-endian float32."""
+    bookmark: bytes = b""
+
+
+class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    leg: int
+    device: str
+    examples: int
+    steps: tuple[int, ...]
+    """The replica's steps that its gradients were added to."""
+
+
+class ReplicaUpdate(Record, frozen=True):
+    """The change that many legs have made to one replica of the server half is in the store."""
+
+    server: str
+    server_boot: int
+    index: int
+    """Rises with each update of that boot, so that one which is sent again counts once."""
+    replica: int
+    cluster: str
+    lineage: int
+    factors: str
+    codec: int
+    legs: list[LegSteps]
+    probe: bytes
+
+
+class Refusal(Record, frozen=True):
+    leg: int
+    reason: Reason
+    why: str
+
+
+class Takeover(Record, frozen=True):
+    cluster: str
+    aggregator: str
+    term: int
+
+
+class Arithmetic(msgspec.Struct, frozen=True, array_like=True):
+    """What an audit needs to check a merge's sums. The identities are in `aggregator/merge.py`."""
+
+    sum: list[float]
+    momentum: float
+    velocity: list[float]
+    residual: list[float]
+    version: list[float]
+    sum_tolerance: float
+    state_tolerance: float
+
+
+class Publish(Record, frozen=True):
+    """A cluster's next version, and exactly which updates are in it."""
+
+    cluster: str
+    term: int
+    parent: int
+    """The generation that it was merged into."""
+    weights: str
+    rank: int
+    updates: dict[int, float]
+    """Each one's number, with the weight that it had in the sum."""
+    arithmetic: Arithmetic
+    dropped: float
+
+
+class Republish(Record, frozen=True):
+    """Gives a cluster's head a new number: for a device that has been further elsewhere."""
+
+    cluster: str
+    version: int
+
+
+class Rollback(Record, frozen=True):
+    """Publishes the weights of a kept version under a new number, there and in the clusters founded from it since."""
+
+    cluster: str
+    version: int
+
+
+class NameCluster(Record, frozen=True):
+    cluster: str
+    label: str
+
+
+class Measurement(Record, frozen=True):
+    """One device's loss on each of its held-back examples, under a night's last version and under the released one."""
+
+    cluster: str
+    round: int
+    weights: str
+    device: str
+    kind: str
+    is_slow: bool
+    nights: list[int]
+    """The round in which each example was held back."""
+    losses: list[float]
+    released_losses: list[float]
+
+
+class Loss(msgspec.Struct, frozen=True):
+    examples: int
+    loss: float
+    released_loss: float
+    """On the same examples, of the version that was the released one then."""
+
+
+Outcome = Literal["released", "changed", "held", "unmeasured", "deserted", "overruled", "withdrawn"]
+"""`changed` is released, for a task that has changed. The last two are an operator's later `release` and `rollback`."""
+
+
+class Review(msgspec.Struct, frozen=True):
+    """The verdict on a night's last version."""
+
+    cluster: str
+    round: int
+    version: int
+    weights: str
+    outcome: Outcome
+    why: str
+    devices: int
+    losses: dict[str, Loss]
+    """For `all` examples that count, those of `tonight`, of `earlier` nights, of `slow` devices, and each `kind:`."""
+
+
+class Reviewed(Record, frozen=True):
+    review: Review
+
+
+class Release(Record, frozen=True):
+    """The operator releases the latest night's version, which was held or not measured."""
+
+    cluster: str
+    version: int
+
+
+class Restored(Record, frozen=True):
+    """The log was put back from a backup, so the numbers that followed it may have been used already."""
+
+    epoch: int
+    missing: list[str] = []
+    """Blobs that the log needs and the backup lacks."""
+    revoked: list[str] = []
+    """Every device that the operator ever revoked, since the backup may be older than that."""
+
+
+AnyRecord = (
+    Tick | Enroll | Revoke | OpenRound | CloseRound | Sighting | Regroup | Union | Absorption | Seating
+    | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
+    | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
+)  # fmt: skip
+
+
+class Envelope(msgspec.Struct, frozen=True, array_like=True):
+    record: AnyRecord
+    nonce: int
+    """Lets the proposer recognise its record."""
+    at: float | None
+    """The ledger's time by the proposer's monotonic clock; None from one that has only just started."""
+
+
+_encoder, _decoder = msgspec.msgpack.Encoder(), msgspec.msgpack.Decoder(Envelope)
+_VOID = Envelope(Tick(), 0, 0.0)
+
+
+def encode(envelope: Envelope) -> bytes:
+    return with_version(_encoder.encode(envelope))
+
+
+def decode(data: bytes) -> Envelope:
+    """Later rules begin at their first record. What an old server wrote after its own had ended changes nothing."""
+    if (rules := version_of(data)) > RULES:
+        raise OtherRules(rules)
+    return _decoder.decode(data[1:]) if rules == RULES else _VOID

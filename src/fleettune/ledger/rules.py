@@ -1,0 +1,312 @@
+"""The ledger's rules: a pure function from a state and the next record to a verdict.
+
+Every reader runs them over the same log and so reaches the same verdicts. A record from a paused, deposed or
+ill-informed server is simply rejected where it lands. Promises 1, 2 and 4 are kept here and nowhere else.
+"""
+
+from typing import assert_never
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from fleettune.ledger import enrolment, lineage, recovery, releases, unions
+from fleettune.ledger import records as r
+from fleettune.ledger.answers import Answer
+from fleettune.ledger.state import Cluster, Device, Leg, Round, SavedLeg, SavedReplica, State, Version
+from fleettune.wire.refusals import OWN_LIMITS, Reason
+
+KEPT_ROUNDS = 14
+FADES_IN = 0.2
+"""The share of a night's examples in which a cluster's past concurrency falls to about a third."""
+MAX_STRIKES = 3
+MAX_ABANDONED = 8
+"""An abandoned leg's examples are trained again, so the server half sees them twice. This bounds that."""
+
+
+class Rejected(Struct, frozen=True):
+    why: str
+
+
+BEHIND = Rejected("the cluster's head is older than a version that the device has trained on")
+
+Verdict = Rejected | Leg | Answer | None
+"""A seating yields its leg, an update or a refusal the update's one answer, and any other accepted record None."""
+
+
+def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) -> Verdict:
+    _advance_clock(state, store_time, envelope.at)
+    state.sequence = sequence
+    match record := envelope.record:
+        case r.Tick():
+            return None
+        case r.Enroll():
+            state.devices.update({name: Device() for name in record.devices if name not in state.devices})
+            return None
+        case r.Terms():
+            state.terms = state.terms or record
+            return _rejected_if(None if state.terms == record else "the cluster has other terms")
+        case r.Invite():
+            return _rejected_if(enrolment.invite(state, record))
+        case r.Withdraw():
+            return _rejected_if(enrolment.withdraw(state, record))
+        case r.Join():
+            return _rejected_if(enrolment.join(state, record))
+        case r.Revoke():
+            return _revoke(state, record)
+        case r.OpenRound():
+            return _open_round(state, record)
+        case r.CloseRound():
+            return _close_round(state, record)
+        case r.Sighting():
+            return _sight(state, record)
+        case r.Regroup():
+            return _regroup(state, record)
+        case r.Union():
+            return _rejected_if(unions.unite(state, record))
+        case r.Absorption():
+            return _rejected_if(unions.absorb(state, record))
+        case r.Seating():
+            return _seat(state, record)
+        case r.Update() | r.Refusal():
+            return _answer(state, record)
+        case r.ReplicaUpdate():
+            return _save_replica(state, record)
+        case r.Takeover():
+            return _take_over(state, record)
+        case r.Publish():
+            return _publish(state, record)
+        case r.Republish():
+            return _republish(state, record)
+        case r.Rollback():
+            return _rejected_if(lineage.roll_back(state, record))
+        case r.NameCluster():
+            return _rejected_if(releases.name_cluster(state, record))
+        case r.Measurement():
+            return _rejected_if(releases.measure(state, record))
+        case r.Reviewed():
+            return _rejected_if(releases.review(state, record.review))
+        case r.Release():
+            return _rejected_if(releases.overrule(state, record))
+        case r.Restored():
+            return _restore(state, record)
+        case _:
+            assert_never(record)
+
+
+def _rejected_if(why: str | None) -> Verdict:
+    return Rejected(why) if why else None
+
+
+def _advance_clock(state: State, store_time: float, proposed_at: float | None) -> None:
+    """Running servers carry the time on monotonic clocks. The store's wall clock only bridges a gap with none.
+
+    It may be hours out, so it bridges nothing during a round: a window counts only time that a server has measured.
+    """
+    bridged = state.time if state.round.open else state.time + store_time - state.store_time
+    state.time = max(state.time, bridged if proposed_at is None else proposed_at)
+    state.store_time = store_time
+
+
+def _revoke(state: State, record: r.Revoke) -> Verdict:
+    if (device := state.devices.get(record.device)) is None:
+        return Rejected("no such device")
+    device.revoked = True
+    enrolment.withdraw_known_to(state, record.device)
+    lineage.shut_out(state, record.device)
+    return None
+
+
+def _open_round(state: State, record: r.OpenRound) -> Verdict:
+    if state.round.open or record.number != state.round.number + 1:
+        return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
+    state.round = Round(record.number, True, state.time, record.window_s, record.at_least_s, heard_at=state.time)
+    for device in state.devices.values():
+        device.sighting, device.excuse, device.strikes, device.abandoned = None, None, 0, 0
+    for cluster in state.clusters.values():
+        cluster.earlier_nights += cluster.trained > 0
+        cluster.trained, cluster.examples, cluster.cycle_ends = 0, 0.0, 0.0
+        cluster.concurrency = r.Concurrency()
+    releases.set_held_aside(state)
+    return None
+
+
+def _close_round(state: State, record: r.CloseRound) -> Verdict:
+    now = state.round
+    if not now.open or record.number != now.number:
+        return Rejected(f"round {record.number} is not open")
+    now.open, now.closed_at, now.why_closed = False, state.time, record.why
+    for leg in [leg for leg in state.legs.values() if leg.seating.round < now.number]:
+        state.void_leg(state.devices[leg.seating.device])
+    enrolment.drop_expired(state)
+    state.answers.close_round(now.number)
+    state.last_stored = {boot: last for boot, last in state.last_stored.items() if last[0] == now.number}
+    for cluster in state.clusters.values():
+        cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
+        if not cluster.ended:
+            cluster.kept[now.number] = cluster.head
+    releases.begin_measuring(state)
+    return None
+
+
+def _sight(state: State, record: r.Sighting) -> Verdict:
+    if not state.round.open or record.round != state.round.number:
+        return Rejected(f"round {record.round} is not open")
+    if (device := state.devices.get(record.device)) is None or device.revoked:
+        return Rejected("the device is not enrolled")
+    device.sighting = record
+    if device.excuse in (None, *OWN_LIMITS):
+        device.excuse = record.excuse
+    if record.cluster in state.clusters:
+        device.cluster = record.cluster
+    state.round.hear(record.device, state.time)
+    return None
+
+
+def _regroup(state: State, record: r.Regroup) -> Verdict:
+    named = {*record.kept, *(new.parent for new in record.founded if new.parent)}
+    if record.grouping != state.grouping or not named <= state.centres.keys():
+        return Rejected("the clusters have changed since")
+    state.grouping += 1
+    for name, centres in record.kept.items():
+        state.clusters[name].centres = centres
+    for new in record.founded:
+        start = state.clusters[new.parent].head if new.parent else Version(0, 0)
+        head = Version(state.number, 0, start.weights, rank=start.rank)
+        released = state.clusters[new.parent].released if new.parent else start
+        cluster = Cluster(head, [new.centre], new.parent, founded_from=start, released=released)
+        state.clusters[f"c{len(state.clusters) + 1}"] = cluster
+    return None
+
+
+def _seat(state: State, record: r.Seating) -> Verdict:
+    device, cluster = state.devices.get(record.device), state.clusters.get(record.cluster)
+    if not state.round.open or record.round != state.round.number:
+        return Rejected(f"round {record.round} is not open")
+    if device is None or device.revoked or device.excuse:
+        return Rejected("the device may not train")
+    if cluster is None or cluster.ended:
+        return Rejected("the cluster has ended")
+    if record.position != device.position:
+        return Rejected("those examples are already acknowledged")
+    if device.leg is not None and state.legs[device.leg].seating.seen > record.seen:
+        return Rejected("the device has been seated since")
+    seated_at, by = state.last_seating.get(record.server, (0, record.coordinator))
+    if seated_at > record.seen and by != record.coordinator:
+        return Rejected("another coordinator has filled that server since")
+    if cluster.head.number < max(device.highest_version, record.floor):
+        return BEHIND
+
+    if record.gave_up and device.leg is not None and state.legs[device.leg].stored_steps:
+        device.abandoned += 1
+        device.excuse = Reason.LEG_VOID if device.abandoned >= MAX_ABANDONED else None
+    cluster.cycle_s, cluster.examples = record.cycle_s, record.examples
+    cluster.concurrency = cluster.concurrency.at_least(record.concurrency)
+    if not cluster.cycle_ends or state.time > cluster.cycle_ends + 2 * cluster.cycle_s:
+        cluster.cycle_ends = state.time + cluster.cycle_s
+    leg = Leg(state.number, record, cluster.head, state.time, min(state.time + record.leg_s, state.round.last_call))
+    # One leg at a time, and only its update moves the position: so no example can be counted twice.
+    state.void_leg(device)
+    state.legs[leg.number] = leg
+    device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
+    device.is_slow = record.is_slow
+    state.last_seating[record.server] = state.sequence, record.coordinator
+    state.round.hear(record.device, state.time)
+    return leg
+
+
+def _answer(state: State, record: r.Update | r.Refusal) -> Answer:
+    """The first record about a leg decides, and every later one gets the same answer."""
+    if (answer := state.answers.get(record.leg)) is None:
+        answer = state.answers[record.leg] = _first_answer(state, record)
+    return answer
+
+
+def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
+    now = state.round
+    if (leg := state.legs.get(record.leg)) is None:
+        return Answer(now.number, reason=Reason.LEG_VOID, why="the leg has expired, or a later one has replaced it")
+    device, cluster = state.devices[leg.seating.device], state.clusters[leg.seating.cluster]
+    state.void_leg(device)
+    now.hear(leg.seating.device, state.time)
+    if isinstance(record, r.Refusal):
+        device.strikes += 1
+        if device.strikes >= MAX_STRIKES:
+            device.excuse = record.reason
+        return Answer(now.number, reason=record.reason, why=record.why)
+    if cluster.ended:
+        return Answer(now.number, reason=Reason.CLUSTER_ENDED, why=f"cluster {leg.seating.cluster} has ended")
+    if (leg.stored_steps, leg.stored_examples) != (record.work.steps, record.work.examples):
+        why = f"{leg.stored_steps} of its {record.work.steps} steps are in updates of the server half"
+        return Answer(now.number, reason=Reason.LEG_VOID, why=why)
+
+    concurrency = cluster.concurrency.at_least(leg.seating.concurrency)
+    cluster.pending[leg.number] = SavedLeg(leg, record, now.merging_in, state.time, concurrency)
+    cluster.concurrency = cluster.concurrency.faded(1 - record.work.examples / (FADES_IN * cluster.examples + 1))
+    cluster.trained += record.work.examples
+    device.position, device.bookmark = leg.seating.position + record.work.examples, record.bookmark
+    device.strikes = device.abandoned = 0
+    return Answer(now.number, carried=now.merging_in != leg.seating.round)
+
+
+def _save_replica(state: State, record: r.ReplicaUpdate) -> Verdict:
+    """It is merged once, whichever of its legs hand in. A leg is acknowledged only when all its steps are in these."""
+    cluster = state.clusters.get(record.cluster)
+    if cluster is None or cluster.ended or cluster.head.lineage != record.lineage:
+        return Rejected("it was trained from weights that have been given up")
+    if record.index <= state.last_stored.get(record.server_boot, (0, 0))[1]:
+        return Rejected("it has been saved already")
+    if not (live := [(state.legs[each.leg], each) for each in record.legs if each.leg in state.legs]):
+        return Rejected("all its legs are void")
+    if any(each.device not in state.devices or state.devices[each.device].revoked for each in record.legs):
+        return Rejected("it holds the work of a revoked device")
+    for leg, each in live:
+        leg.stored_steps += len(each.steps)
+        leg.stored_examples += each.examples
+    concurrency = cluster.concurrency.at_least(live[0][0].seating.concurrency)
+    cluster.pending[state.number] = SavedReplica(state.number, record, state.round.merging_in, state.time, concurrency)
+    state.last_stored[record.server_boot] = state.round.number, record.index
+    return None
+
+
+def _take_over(state: State, record: r.Takeover) -> Verdict:
+    cluster = state.clusters.get(record.cluster)
+    if cluster is None or record.term != cluster.term + 1:
+        return Rejected("another aggregator took the cluster first")
+    cluster.owner, cluster.term = record.aggregator, record.term
+    return None
+
+
+def _publish(state: State, record: r.Publish) -> Verdict:
+    cluster = state.clusters.get(record.cluster)
+    if cluster is None or record.term != cluster.term:
+        return Rejected("the aggregator has been deposed")
+    if record.parent != cluster.head.generation:
+        return Rejected("the cluster has a newer version")
+    if not record.updates or not record.updates.keys() <= {saved.number for saved in state.mergeable(cluster)}:
+        return Rejected("an update is not waiting to be merged")
+    for number in record.updates:
+        del cluster.pending[number]
+    cluster.cycle_ends = state.time + cluster.cycle_s
+    cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage)
+    cluster.kept[state.round.number] = cluster.head
+    return None
+
+
+def _republish(state: State, record: r.Republish) -> Verdict:
+    if (cluster := state.clusters.get(record.cluster)) is None or cluster.ended:
+        return Rejected("there is no such cluster")
+    if record.version != cluster.head.number:
+        return Rejected("the cluster has a newer version")
+    cluster.head = replace(cluster.head, number=state.number)
+    return None
+
+
+def _restore(state: State, record: r.Restored) -> Verdict:
+    if record.epoch <= state.epoch:
+        return Rejected(f"the ledger is already in epoch {state.epoch}")
+    state.epoch, state.invitations = record.epoch, {}
+    for name in record.revoked:
+        state.devices.setdefault(name, Device()).revoked = True
+    recovery.do_without(state, set(record.missing))
+    lineage.resume_from_backup(state)
+    return None

@@ -1,0 +1,291 @@
+"""What the ledger adds up to. Only `rules.apply` changes it.
+
+What there is one of for each device or leg, here and in the records, is hidden from the garbage collector. None is in a
+cycle, and walking them took most of a reader's time.
+"""
+
+from msgspec import Struct, field
+
+from fleettune.ledger.answers import Answers
+from fleettune.ledger.records import (
+    Concurrency,
+    LineCounts,
+    Measurement,
+    ReplicaUpdate,
+    Review,
+    Seating,
+    Sighting,
+    Terms,
+    Update,
+)
+from fleettune.wire.refusals import Reason
+
+EPOCH = 10**10
+"""Version and leg numbers are `epoch * EPOCH + sequence`."""
+LAST_HEARD = 8
+
+
+class Round(Struct):
+    number: int = 0
+    open: bool = False
+    opened_at: float = 0.0
+    window_s: float = 0.0
+    at_least_s: float = 0.0
+    heard_at: float = 0.0
+    """When a device last caused a record."""
+    closed_at: float = 0.0
+    why_closed: str = ""
+    last_heard: list[str] = []
+    """The latest devices to have caused a record."""
+
+    def hear(self, device: str, time: float) -> None:
+        self.heard_at = time
+        self.last_heard = [*(name for name in self.last_heard if name != device), device][-LAST_HEARD:]
+
+    @property
+    def ends_at(self) -> float:
+        return self.opened_at + self.window_s
+
+    @property
+    def merging_in(self) -> int:
+        """The round whose versions will hold an update that is saved now."""
+        return self.number if self.open else self.number + 1
+
+    @property
+    def last_call(self) -> float:
+        """No leg runs past this, so that its update is in before the round closes."""
+        return self.ends_at - min(self.window_s / 20, 60)
+
+
+class Version(Struct, frozen=True, gc=False):
+    number: int
+    generation: int
+    """Counts changes of the weights. A version that is only renumbered keeps it."""
+    weights: str = ""
+    """A blob; empty for the initial adapter."""
+    rank: int = 0
+    lineage: int = 0
+    """Inherited from version to version. It rises when work in flight can no longer be trusted: see `lineage.py`."""
+
+
+class Leg(Struct, gc=False):
+    number: int
+    seating: Seating
+    version: Version
+    seated_at: float
+    ends: float
+    stored_steps: int = 0
+    """Those that are in replicas' updates."""
+    stored_examples: int = 0
+
+    @property
+    def update_id(self) -> str:
+        return f"u{self.number}"
+
+
+class SavedLeg(Struct, frozen=True, tag=True, gc=False):
+    leg: Leg
+    update: Update
+    round: int
+    saved_at: float
+    concurrency: Concurrency = Concurrency()
+
+    @property
+    def number(self) -> int:
+        return self.leg.number
+
+    @property
+    def devices(self) -> list[str]:
+        return [self.leg.seating.device]
+
+
+class SavedReplica(Struct, frozen=True, tag=True, gc=False):
+    number: int
+    update: ReplicaUpdate
+    round: int
+    saved_at: float
+    concurrency: Concurrency = Concurrency()
+
+    @property
+    def devices(self) -> list[str]:
+        return [each.device for each in self.update.legs]
+
+
+Saved = SavedLeg | SavedReplica
+"""An update that is in no version yet."""
+
+
+class Measuring(Struct):
+    awaited: list[str]
+    reports: list[tuple[float, Measurement]] = []
+    """Each with the time at which it came."""
+
+
+class Cluster(Struct):
+    head: Version
+    centres: list[bytes] = []
+    """The mean fingerprints of its groups of devices."""
+    parent: str | None = None
+    ended: bool = False
+    heir: str | None = None
+    """The cluster that it has joined."""
+    absorbed_in: int = 0
+    """The heir's first version that holds what it had learnt."""
+    to_absorb: dict[str, float] = {}
+    """Clusters that have joined it and are not in its head yet, each with its share."""
+    owner: str | None = None
+    term: int = 0
+    pending: dict[int, Saved] = {}
+    cycle_ends: float = 0.0
+    """When its replicas should next store their updates."""
+    cycle_s: float = 0.0
+    examples: float = 0.0
+    """In this round, trained or not, by the latest estimate."""
+    concurrency: Concurrency = Concurrency()
+    """The most of late. It fades with the examples trained, and not with time: otherwise the last few slow devices
+    would each count for hundreds of the earlier ones, and undo the night."""
+    trained: int = 0
+    """Examples acknowledged in this round."""
+    earlier_nights: int = 0
+    """Rounds before this one in which it trained."""
+    kept: dict[int, Version] = {}
+    """The last version of each recent round."""
+    founded_from: Version = Version(0, 0)
+    """The parent's version whose weights it began with."""
+    lineage_why: str = ""
+    """Why the head's lineage began."""
+    label: str = ""
+    """The operator's name for it."""
+    released: Version = Version(0, 0)
+    """The version to use. Until there is one, the initial adapter stands in, with the number 0."""
+    measuring: Measuring | None = None
+    """From a round's close until its last version has been reviewed."""
+    reviews: list[Review] = []
+
+    @property
+    def versions(self) -> list[Version]:
+        """All whose weights the store must keep."""
+        return [self.head, self.released, *self.kept.values()]
+
+    @property
+    def is_held(self) -> bool:
+        return bool(self.reviews) and self.reviews[-1].outcome == "held"
+
+    @property
+    def is_unreleased(self) -> bool:
+        """Its latest night's version waits for the operator."""
+        return bool(self.reviews) and self.reviews[-1].outcome in ("held", "unmeasured")
+
+
+class Device(Struct, gc=False):
+    revoked: bool = False
+    position: int = 0
+    """How many of its examples have ever been acknowledged."""
+    bookmark: bytes = b""
+    """Which those are, in a form that only the device can read."""
+    highest_version: int = 0
+    cluster: str | None = None
+    sighting: Sighting | None = None
+    """From this round."""
+    leg: int | None = None
+    strikes: int = 0
+    """Refused updates in a row."""
+    abandoned: int = 0
+    """Legs in a row that moved the server half and were not handed in."""
+    excuse: Reason | None = None
+    """Why it sits out the rest of this round."""
+    is_slow: bool = False
+    """In its latest leg."""
+
+    @property
+    def remaining(self) -> int:
+        if (seen := self.sighting) is None or self.excuse or self.revoked:
+            return 0
+        return max(0, seen.total - self.position)
+
+    @property
+    def unsaved(self) -> int:
+        """Unlike `remaining`, this has the examples that it will not train in this round."""
+        return max(0, seen.total - self.position) + seen.lines.unsure if (seen := self.sighting) else 0
+
+    @property
+    def done(self) -> bool:
+        return self.revoked or (self.sighting is not None and self.remaining == 0 and not self.sighting.pause)
+
+    @property
+    def is_blocked_by_data(self) -> bool:
+        """It has examples that are not saved and that it will not train, or new lines of which it could use none."""
+        lines = self.sighting.lines if self.sighting else LineCounts()
+        return bool(lines.unsure or (not lines.usable and lines.broken + lines.skipped))
+
+
+class Invitation(Struct):
+    name: str
+    is_depot: bool
+    uses: int
+    expires_at: float
+    used_by: dict[str, str] = {}
+    """The hash of each key that has joined, with its device."""
+
+
+class State(Struct):
+    sequence: int = 0
+    epoch: int = 0
+    time: float = 0.0
+    store_time: float = 0.0
+    round: Round = field(default_factory=Round)
+    terms: Terms | None = None
+    invitations: dict[str, Invitation] = {}
+    devices: dict[str, Device] = {}
+    clusters: dict[str, Cluster] = {}
+    grouping: int = 0
+    legs: dict[int, Leg] = {}
+    """Seated and not yet answered: at most one for each device."""
+    answers: Answers = field(default_factory=Answers)
+    last_seating: dict[str, tuple[int, str]] = {}
+    """For each split server: the sequence of its latest seating, and the coordinator that made it."""
+    last_stored: dict[int, tuple[int, int]] = {}
+    """For each boot of a split server: the round and the index of its latest update."""
+
+    @property
+    def number(self) -> int:
+        """What a leg or a version made by the latest record is called."""
+        return self.epoch * EPOCH + self.sequence
+
+    @property
+    def centres(self) -> dict[str, list[bytes]]:
+        return {name: cluster.centres for name, cluster in self.clusters.items() if not cluster.ended}
+
+    def mergeable(self, cluster: Cluster) -> list[Saved]:
+        """Its pending updates, less those that are carried into a round which has not opened."""
+        return [saved for saved in cluster.pending.values() if saved.round <= self.round.number]
+
+    def is_unfinished(self, cluster: Cluster) -> bool:
+        """Its head lacks something that its owner can give it."""
+        return bool(cluster.to_absorb or self.mergeable(cluster))
+
+    def title(self, cluster: str) -> str:
+        """What to call a cluster before a person."""
+        return self.clusters[cluster].label or cluster
+
+    def progress(self, name: str, now: float) -> float:
+        """How far a cluster is through its examples, or through the window if that will run out first."""
+        cluster = self.clusters[name]
+        in_flight = sum(leg.stored_examples for leg in self.legs.values() if leg.seating.cluster == name)
+        by_examples = (cluster.trained + in_flight) / cluster.examples if cluster.examples else 0.0
+        return min(1.0, max(by_examples, (now - self.round.opened_at) / max(self.round.window_s, 1e-9)))
+
+    def void_leg(self, device: Device) -> None:
+        if device.leg is not None:
+            del self.legs[device.leg]
+            device.leg = None
+
+    @property
+    def reviewed(self) -> bool:
+        """The round is closed, and each of its last versions is released or held."""
+        return self.settled and not any(cluster.measuring for cluster in self.clusters.values())
+
+    @property
+    def settled(self) -> bool:
+        """The round is closed and has its last versions."""
+        return not self.round.open and not any(map(self.is_unfinished, self.clusters.values()))

@@ -1,0 +1,55 @@
+"""Copies the ledger's records out of the store before they are trimmed, as lines that any release can read."""
+
+import gzip
+import os
+from contextlib import aclosing
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from fleettune.ledger import records
+from fleettune.ledger.state import EPOCH, State
+from fleettune.ops.transcript.export import transcribe
+from fleettune.store.client import Store
+from fleettune.store.snapshots import Snapshot, oldest_first, starting_state
+
+
+@dataclass(frozen=True)
+class Archived:
+    file: str | None
+    records: int
+    gap: bool
+    """Some records since the folder's last had been trimmed already, or were written under other rules."""
+
+
+async def archive(store: Store, folder: Path) -> Archived:
+    """Adds one file of all that the folder lacks. In the order of their names, its files make one `ledger.jsonl`."""
+    folder.mkdir(parents=True, exist_ok=True)
+    archived = max((int(file.name.split(".")[1]) for file in folder.glob("ledger.*.jsonl.gz")), default=0)
+    state, last = await _state_before(store, archived), await store.log.last_sequence()
+    gap, count, encoder, unfinished = state.number > archived, 0, msgspec.json.Encoder(), folder / "unfinished"
+    with unfinished.open("wb") as raw:
+        with gzip.GzipFile("", "wb", 3, raw) as file:
+            async with aclosing(store.log.follow(state.sequence)) as entries:
+                while state.sequence < last:
+                    entry = await anext(entries)
+                    lines = transcribe(state, entry.sequence, entry.time, records.decode(entry.data))
+                    if state.number > archived:
+                        count += 1
+                        file.write(encoder.encode_lines(lines))
+        raw.flush()
+        os.fsync(raw.fileno())
+    if not count:
+        unfinished.unlink()
+        return Archived(None, 0, gap)
+    return Archived(str(unfinished.replace(folder / f"ledger.{state.number:018}.jsonl.gz")), count, gap)
+
+
+async def _state_before(store: Store, number: int) -> State:
+    def nearest(kept: list[Snapshot]) -> list[Snapshot | None]:
+        return [*(each for each in reversed(kept) if each.sequence <= number % EPOCH), *oldest_first(kept)]
+
+    state = await starting_state(store, nearest)
+    # After a restore, a lower sequence may be in a later epoch.
+    return state if state.number <= number else await starting_state(store, oldest_first)

@@ -1,0 +1,149 @@
+"""Serves the live page. It can only be read, and its cost does not grow with the number of people who look."""
+
+import asyncio
+import hmac
+import ipaddress
+import math
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import replace
+from pathlib import Path
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from fleettune.errors import UserError
+from fleettune.ops.console import charts
+from fleettune.ops.console.explain import explain_device, explain_update
+from fleettune.ops.console.overview import Overview, overview
+from fleettune.ops.console.pages import render
+from fleettune.ops.console.report import write_report
+from fleettune.ops.console.trends import Trend
+from fleettune.ops.console.watch import Watch
+
+FRESH_S = 1.0
+MAP_FRESH_S = 10.0
+COOKIE = "fleettune"
+
+_HEADERS = {
+    "Cache-Control": "no-store",
+    "Content-Security-Policy": "default-src 'self'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'",
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+def is_loopback(host: str | None) -> bool:
+    try:
+        return ipaddress.ip_address(host or "").is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+class Dashboard:
+    def __init__(self, watch: Watch, token: str | None) -> None:
+        self._watch = watch
+        self._token = token
+        self._drawing = asyncio.Lock()
+        self._panels = ""
+        self._dots: list[charts.Dot] = []
+        self._drawn_at = self._mapped_at = -math.inf
+        self._reported = 0
+        self._report: Path | None = None
+
+    async def write_report(self, reports: Path) -> Path | None:
+        """Once for each night, when it has been reviewed. Returns the folder if it wrote one."""
+        watch, state = self._watch, self._watch.state
+        if not (state.reviewed and watch.tonight and watch.tonight.is_whole) or self._reported == state.round.number:
+            return None
+        self._reported, folder = state.round.number, reports / f"night-{state.round.number}"
+        read = watch.tonight.as_run(state)
+        folder.mkdir(parents=True, exist_ok=True)
+        await asyncio.to_thread(lambda: write_report(folder, read()))
+        self._report = folder / "report.html"
+        return folder
+
+    @asynccontextmanager
+    async def serving(self, host: str, port: int) -> AsyncIterator[int]:
+        """Yields the port, for when 0 was asked for."""
+        app = web.Application(middlewares=[self._guard])
+        routes = {"/": self._page, "/panels": self._live, "/explain": self._explain, "/live.js": self._script}
+        routes["/report"] = self._last_report
+        app.add_routes(web.get(path, handler) for path, handler in routes.items())
+        await (runner := web.AppRunner(app, access_log=None)).setup()
+        try:
+            try:
+                await web.TCPSite(runner, host, port).start()
+            except OSError as error:
+                raise UserError(f"Cannot listen on {host}:{port} ({error.strerror}): choose another --port.") from None
+            yield runner.addresses[0][1]
+        finally:
+            await runner.cleanup()
+
+    @web.middleware
+    async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        if self._token is None:
+            # Any web page can point a name of its own at 127.0.0.1, but it cannot hide that name.
+            if not is_loopback(request.url.host):
+                raise web.HTTPForbidden(text="Without a token, this dashboard answers only to localhost.")
+        elif self._is_token(request.query.get("token", "")):
+            onward = web.HTTPFound("/", headers=_HEADERS)
+            onward.set_cookie(COOKIE, self._token, httponly=True, samesite="Lax")
+            raise onward
+        elif not self._is_token(request.cookies.get(COOKIE, "")):
+            raise web.HTTPUnauthorized(text="Open the address that fleettune dashboard printed, with its token.")
+        response = await handler(request)
+        response.headers.update(_HEADERS)
+        return response
+
+    def _is_token(self, given: str) -> bool:
+        return hmac.compare_digest(given.encode(errors="replace"), (self._token or "").encode())
+
+    async def _page(self, request: web.Request) -> web.Response:
+        return web.Response(text=render("dashboard.html", panels=await self._draw()), content_type="text/html")
+
+    async def _live(self, request: web.Request) -> web.Response:
+        return web.Response(text=await self._draw(), content_type="text/html")
+
+    async def _last_report(self, request: web.Request) -> web.Response:
+        if self._report is None or not self._report.exists():
+            raise web.HTTPNotFound(text="There is no report yet: one is written when a night has ended.")
+        return web.Response(body=self._report.read_bytes(), content_type="text/html")
+
+    async def _script(self, request: web.Request) -> web.Response:
+        return web.Response(text=render("live.js"), content_type="text/javascript")
+
+    async def _explain(self, request: web.Request) -> web.Response:
+        name = request.query.get("name", "").strip()[:100]
+        is_update = name not in self._watch.state.devices and name.removeprefix("u").isdecimal()
+        try:
+            sentences = (explain_update if is_update else explain_device)(self._watch, name).sentences
+        except UserError as error:
+            sentences = [str(error)]
+        return web.Response(text=" ".join(sentences))
+
+    async def _draw(self) -> str:
+        async with self._drawing:
+            if time.monotonic() > self._drawn_at + FRESH_S:
+                trend = self._watch.trends.nights[self._watch.state.round.number]
+                if not self._dots or time.monotonic() > self._mapped_at + MAP_FRESH_S:
+                    await self._map(trend)
+                view = overview(self._watch)
+                plots = _plots(view, trend) | {"held_out": charts.held_out_plot(self._watch.state)}
+                title = self._watch.title
+                self._panels = render("live.html", title, view=view, trend=trend, plots=plots, dots=self._dots)
+                self._drawn_at = time.monotonic()
+            return self._panels
+
+    async def _map(self, trend: Trend) -> None:
+        still = replace(trend, clusters=dict(trend.clusters), moves=trend.moves[:])
+        self._dots, self._mapped_at = await asyncio.to_thread(charts.fingerprint_map, still), time.monotonic()
+
+
+def _plots(view: Overview, trend: Trend) -> dict[str, charts.Plot]:
+    total, forecast = view.examples_saved + view.examples_left, None
+    if view.ends_in_s and view.examples_per_s:
+        by_then = min(total, trend.merged[-1][1] + view.examples_per_s * view.ends_in_s)
+        forecast = view.elapsed_s + view.ends_in_s, by_then
+    return charts.night_plots(trend, view.elapsed_s, total, forecast=forecast)

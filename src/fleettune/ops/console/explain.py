@@ -1,0 +1,136 @@
+"""What `fleettune status` says: of the round, of one device, or of one update."""
+
+from collections import Counter
+from typing import Any, NamedTuple
+
+import msgspec
+
+from fleettune.errors import UserError
+from fleettune.ledger.answers import ANSWER_ROUNDS
+from fleettune.ledger.state import Leg, SavedLeg
+from fleettune.ops.console.data_health import device_in_words, fleet_in_words
+from fleettune.ops.console.overview import STAGES, overview, stage_of
+from fleettune.ops.console.watch import Watch
+from fleettune.ops.console.words import brief, count, duration, plural
+
+
+class Explanation(NamedTuple):
+    sentences: list[str]
+    facts: dict[str, Any]
+
+
+def explain_round(watch: Watch) -> Explanation:
+    view = overview(watch)
+    sentences = [view.outlook, *view.warnings]
+    if view.waiting_for:
+        sentences += ["It is waiting for:", *(f"  {wait}" for wait in view.waiting_for)]
+    if view.round:
+        sentences.append(f"Examples: {count(view.examples_saved)} saved, {count(view.examples_left)} left.")
+    stages = ", ".join(f"{number:,} {stage}" for stage, number in view.stages.items() if number)
+    sentences.append(f"Devices: {stages or 'none is enrolled'}.")
+    sentences += [fleet_in_words(kind, problem) for kind, problem in view.data_problems.items()]
+    for cluster in view.clusters:
+        loss = f", loss {brief(cluster.loss)}" if cluster.loss is not None else ""
+        title = cluster.name if cluster.title == cluster.name else f"{cluster.title} ({cluster.name})"
+        sentences.append(f"Cluster {title}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}.")
+        if cluster.released:
+            sentences.append(f"  Version {cluster.released} is the released one.")
+        if (review := cluster.review) and review.losses:
+            losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
+            sentences.append(f"  Held-out loss after round {review.round}: {', '.join(losses)}.")
+    if view.refusals:
+        when = " lately" if view.counted_from_s else ""
+        sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")
+    roles = Counter(server.role for server in view.servers)
+    up = Counter(server.role for server in view.servers if server.health == "up")
+    sentences.append(f"Servers up: {', '.join(f'{role} {up[role]} of {roles[role]}' for role in roles)}.")
+    return Explanation(sentences, msgspec.to_builtins(view))
+
+
+def explain_device(watch: Watch, name: str) -> Explanation:
+    state, now = watch.state, watch.now()
+    if (device := state.devices.get(name)) is None:
+        raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
+    stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
+    saved, kind = device.position, watch.kinds.get(name)
+    pending = (
+        each.leg
+        for cluster in state.clusters.values()
+        for each in cluster.pending.values()
+        if isinstance(each, SavedLeg)
+    )
+    unmerged = [each.update_id for each in pending if each.seating.device == name]
+    standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
+        stage, STAGES[stage]
+    )
+    if stage == "refused":
+        standing = "revoked" if device.revoked else f"{standing} ({device.excuse})"
+    elif device.sighting and device.sighting.pause:
+        standing += f" ({device.sighting.pause})"
+    sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
+    if home := device.cluster and state.title(device.cluster):
+        sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")
+    sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {device.unsaved:,} are left.")
+    if device.sighting:
+        sentences += device_in_words(device.sighting.lines)
+    if leg:
+        sentences += _leg_in_words(leg, now)
+    if unmerged:
+        sentences.append(f"Saved and not yet merged: {', '.join(unmerged)}.")
+    if device.strikes:
+        sentences.append(f"Refused in a row: {plural(device.strikes, 'update')}.")
+    facts = {
+        "device": name,
+        "kind": kind,
+        "stage": stage,
+        "reason": "revoked" if device.revoked else device.excuse,
+        "cluster": device.cluster,
+        "highest_version": device.highest_version,
+        "examples_saved": saved,
+        "examples_left": device.unsaved,
+        "lines": device.sighting and msgspec.structs.asdict(device.sighting.lines),
+        "leg": leg and {"leg": leg.number, "server": leg.seating.server, **msgspec.structs.asdict(leg.seating.plan)},
+        "unmerged": unmerged,
+    }
+    return Explanation(sentences, facts)
+
+
+def explain_update(watch: Watch, name: str) -> Explanation:
+    state, digits = watch.state, name.removeprefix("u")
+    if not (digits.isascii() and digits.isdecimal()):
+        raise UserError(f"{name!r} is not an update's id: write it as a device's history does, like u1234.")
+    number = int(digits)
+    name, answer = f"u{number}", state.answers.get(number)
+
+    def fate(outcome: str, *sentences: str, **facts: Any) -> Explanation:
+        return Explanation(list(sentences), {"update": name, "outcome": outcome, **facts})
+
+    if leg := state.legs.get(number):
+        sentence = f"{name} has not been handed in yet by {leg.seating.device}."
+        return fate("not handed in", sentence, *_leg_in_words(leg, watch.now()), device=leg.seating.device)
+    if answer is None:
+        why = f"its leg was lost or never existed, or it is over {ANSWER_ROUNDS} rounds old"
+        return fate("unknown", f"The ledger has no answer for {name}: {why}.")
+    if answer.reason:
+        return fate("refused", f"{name} was refused ({answer.reason}): {answer.why}.", reason=answer.reason)
+    how = "after its round had closed, and carried" if answer.carried else f"in round {answer.round}"
+    for home, cluster in state.clusters.items():
+        if saved := cluster.pending.get(number):
+            waits = f"round {saved.round}" if saved.round > state.round.number else "that cluster's next version"
+            sentence = f"{name} was saved {how}, for cluster {state.title(home)}. It waits for {waits}."
+            return fate("saved", sentence, cluster=home, carried=answer.carried)
+    for merged in watch.fates.values():
+        if name in merged:
+            home, version = merged[name]
+            sentence = f"{name} was saved {how}. It is in version {version} of cluster {state.title(home)}."
+            return fate("merged", sentence, cluster=home, version=version, carried=answer.carried)
+    return fate("merged", f"{name} was saved {how}, and has been merged.", carried=answer.carried)
+
+
+def _leg_in_words(leg: Leg, now: float) -> list[str]:
+    plan = leg.seating.plan
+    ends = f"ends in {duration(leg.ends - now)}" if leg.ends > now else f"was to end {duration(now - leg.ends)} ago"
+    return [
+        f"Leg {leg.number}, from version {leg.version.number} on {leg.seating.server}, {ends}.",
+        f"Its plan is cut {plan.cut}, rank {plan.rank} and batch {plan.batch}: {plan.why}.",
+    ]

@@ -1,0 +1,55 @@
+"""The HTML of the report and the dashboard. A page fetches nothing: its charts are SVG and its style is inline."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import jinja2
+
+from fleettune.ops.console import charts, words
+from fleettune.ops.console.data_health import PROBLEMS
+from fleettune.ops.console.trends import Trend
+
+COLOURS = 10
+
+
+class Flow(NamedTuple):
+    left: str
+    joined: str
+    devices: list[str]
+
+
+def flows(trend: Trend) -> list[Flow]:
+    """Who moved, by the way that they went, the largest first."""
+    movers: dict[tuple[str, str], dict[str, None]] = defaultdict(dict)
+    for move in trend.moves:
+        movers[move.left, move.joined][move.device] = None
+    return sorted((Flow(*way, list(devices)) for way, devices in movers.items()), key=lambda flow: -len(flow.devices))
+
+
+def _colour(cluster: str) -> str:
+    """A CSS class. A cluster keeps its colour from page to page and from night to night."""
+    return f"hue{(int(cluster[1:]) - 1) % COLOURS}" if cluster else "plain"
+
+
+_templates = jinja2.Environment(
+    loader=jinja2.PackageLoader("fleettune.ops.console"),
+    autoescape=True,
+    undefined=jinja2.StrictUndefined,
+    trim_blocks=True,
+    lstrip_blocks=True,
+)
+_templates.globals |= {"frame": charts, "flows": flows, "tally": Counter, "problem_words": PROBLEMS}
+_templates.filters |= {
+    "colour": _colour,
+    "brief": words.brief,
+    "number": words.count,
+    "duration": words.duration,
+    "percent": words.percent,
+    "plural": words.plural,
+}
+
+
+def render(template: str, title: Callable[[str], str] = str, **values: Any) -> str:
+    """`title` gives what to call a cluster."""
+    return _templates.get_template(template).render(values, title_of=title)

@@ -1,0 +1,128 @@
+"""What the ledger's lines add up to over time, for the report's charts and the dashboard's alike."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from statistics import median
+from typing import NamedTuple
+
+from fleettune.ops.transcript import lines
+
+
+class Merge(NamedTuple):
+    at_s: float
+    version: int
+    loss: float
+    """The median over its updates, since each is only a device's word."""
+    dropped: float
+    examples: int
+
+
+class Move(NamedTuple):
+    at_s: float
+    device: str
+    left: str
+    joined: str
+
+
+@dataclass
+class Trend:
+    """One night's. Times are seconds since it opened."""
+
+    opened_at: float = 0.0
+    merges: dict[str, list[Merge]] = field(default_factory=lambda: defaultdict(list))
+    merged: list[tuple[float, float]] = field(default_factory=lambda: [(0.0, 0.0)])
+    """The running total of examples."""
+    moves: list[Move] = field(default_factory=list)
+    refusals: Counter[str] = field(default_factory=Counter)
+    happenings: list[tuple[float, str]] = field(default_factory=list)
+    centres: dict[str, list[bytes]] = field(default_factory=dict)
+    clusters: dict[str, str] = field(default_factory=dict)
+    """Each device's latest."""
+
+
+class Trends:
+    def __init__(self, title: Callable[[str], str] = str) -> None:
+        """`title` gives what to call a cluster."""
+        self._title = title
+        self.nights: dict[int, Trend] = defaultdict(Trend)
+        self._unmerged: dict[str, lines.Update] = {}
+        self._clusters: dict[str, str] = {}
+        self._centres: dict[str, list[bytes]] = {}
+        self._seated_at: dict[str, float] = {}
+        self._effort: dict[str, tuple[float, float]] = {}
+
+    @property
+    def rates(self) -> dict[str, float]:
+        """The examples a second of each device's latest legs, from their seating to their acknowledgement."""
+        return {device: examples / seconds for device, (examples, seconds) in self._effort.items() if examples}
+
+    def hear(self, line: lines.AnyLine) -> None:
+        trend = self.nights[line.night]
+        if isinstance(line, lines.Opened):
+            trend.opened_at = line.t
+        if isinstance(line, lines.Regrouped):
+            self._centres = line.centres
+            for homes in (self._clusters, trend.clusters) if line.heir else ():
+                homes |= {device: line.heir or home for device, home in homes.items() if home in line.ended}
+        at_s, trend.centres = line.t - trend.opened_at, self._centres
+        match line:
+            case lines.Leg(device=device, cluster=cluster):
+                self._seated_at[device] = line.t
+                self._place(trend, at_s, device, cluster)
+            case lines.Update():
+                self._unmerged[line.update] = line
+                self._note_effort(line)
+            case lines.Sighting(device=device, cluster=cluster):
+                self._place(trend, at_s, device, cluster)
+            case lines.Refusal(reason=reason):
+                trend.refusals[reason] += 1
+            case lines.Version(cause="merge"):
+                self._merge(trend, at_s, line)
+            case _ if words := _in_words(line, self._title):
+                trend.happenings.append((at_s, words))
+
+    def _place(self, trend: Trend, at_s: float, device: str, cluster: str | None) -> None:
+        if cluster:
+            if (left := self._clusters.get(device, cluster)) != cluster:
+                trend.moves.append(Move(at_s, device, left, cluster))
+            trend.clusters[device] = self._clusters[device] = cluster
+
+    def _note_effort(self, line: lines.Update) -> None:
+        if (seated_at := self._seated_at.pop(line.device, None)) is not None and not line.carried:
+            examples, seconds = self._effort.get(line.device, (0.0, 0.0))
+            self._effort[line.device] = examples / 2 + line.examples, seconds / 2 + max(line.t - seated_at, 1e-3)
+
+    def _merge(self, trend: Trend, at_s: float, line: lines.Version) -> None:
+        if updates := [self._unmerged.pop(name) for name in line.updates if name in self._unmerged]:
+            loss, examples = median(u.loss or 0.0 for u in updates), sum(u.examples for u in updates)
+            trend.merges[line.cluster].append(Merge(at_s, line.version, loss, line.dropped or 0.0, examples))
+            trend.merged.append((at_s, trend.merged[-1][1] + examples))
+
+
+def _in_words(line: lines.AnyLine, title: Callable[[str], str]) -> str | None:
+    match line:
+        case lines.Regrouped(founded=founded, ended=ended, why=why) if founded or ended:
+            changes = (
+                f"{', '.join(map(title, names))} {how}"
+                for names, how in ((founded, "founded"), (ended, "ended"))
+                if names
+            )
+            return f"{'; '.join(changes)}: {why}"
+        case lines.Takeover(cluster=cluster, aggregator=aggregator, term=term) if term > 1:
+            return f"{aggregator} took over {title(cluster)}"
+        case lines.Version(cause="rollback", cluster=cluster, origin=(_, version)):
+            return f"{title(cluster)} was rolled back to version {version}"
+        case lines.Version(cause="revoke", cluster=cluster, updates=updates, why=why):
+            return f"{title(cluster)}'s legs began again, and {len(updates)} updates were muted, since {why}"
+        case lines.Version(cause="restore", cluster=cluster):
+            return f"{title(cluster)} was restored from a backup"
+        case lines.Version(cause="hold", cluster=cluster, why=why):
+            return f"{title(cluster)}: {why}"
+        case lines.Review(cluster=cluster, version=version, outcome=outcome, why=why):
+            return f"Version {version} of {title(cluster)} is {outcome}: {why}"
+        case lines.Revoked(device=device):
+            return f"{device} was revoked"
+        case lines.Closed(why=why):
+            return f"The round closed: {why}"
+    return None

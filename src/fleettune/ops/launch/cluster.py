@@ -1,0 +1,204 @@
+"""The cluster file: which machines there are, what runs on each, and every setting."""
+
+import ipaddress
+import socket
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any, Self
+
+from pydantic import BaseModel, ConfigDict, Field, PositiveFloat, model_validator
+
+from fleettune.aggregator.settings import Settings as AggregatorSettings
+from fleettune.coordinator.settings import Settings as CoordinatorSettings
+from fleettune.errors import UserError
+from fleettune.model.base import SMALL_MODEL
+from fleettune.model.recipe import Recipe
+from fleettune.model.tokens import DEFAULT_LIMIT
+from fleettune.ops.launch.reading import read_toml, validated
+from fleettune.split.settings import Settings as SplitSettings
+from fleettune.store.layout import REPLICAS
+
+LOOPBACK = "127.0.0.1"
+
+_FIRST_PORT = {"store": 0, "coordinator": 30, "aggregator": 40, "split": 60}
+"""Above a machine's `port`. Each role has its own range, so that adding a server moves no other."""
+_PORTS_EACH = {"store": 3}
+_DOORS_ABOVE, _MONITORS_ABOVE = 160, 200
+"""Above a server's own port."""
+
+SERVER_ROLES = tuple(_FIRST_PORT)
+
+
+@dataclass(frozen=True)
+class Server:
+    role: str
+    name: str
+    host: str
+    port: int
+
+    @property
+    def address(self) -> str:
+        return f"{self.host}:{self.port}"
+
+    @property
+    def door_port(self) -> int:
+        """A coordinator's, for devices that have a token and no certificate yet."""
+        return self.port + _DOORS_ABOVE
+
+    @property
+    def monitor_port(self) -> int:
+        return self.port + _MONITORS_ABOVE
+
+    @property
+    def ports(self) -> int:
+        """How many it takes, from `port` up."""
+        return _PORTS_EACH.get(self.role, 1)
+
+    @property
+    def listen_host(self) -> str:
+        """A server that is reached on loopback is not opened to the network."""
+        try:
+            return self.host if ipaddress.ip_address(self.host).is_loopback else "0.0.0.0"
+        except ValueError:
+            return LOOPBACK if self.host == "localhost" else "0.0.0.0"
+
+
+class _Section(BaseModel):
+    model_config = ConfigDict(extra="forbid", frozen=True, use_attribute_docstrings=True, allow_inf_nan=False)
+
+
+class Machines(_Section):
+    hosts: list[str] = Field(min_length=1)
+    """Machines that run the same servers, by the names or addresses at which devices and servers reach them."""
+    port: int = Field(default=7400, ge=1024, le=65000)
+    """Store nodes listen from here up, coordinators from 30 higher, aggregators from 40 and split servers from 60.
+    Devices join from 190 higher. Each server has its /metrics and /health 200 above its own port."""
+    store: int = Field(default=0, ge=0, le=10)
+    """Store nodes on each machine. Every three in the file form a group, and the first group holds the ledger."""
+    coordinator: int = Field(default=0, ge=0, le=10)
+    aggregator: int = Field(default=0, ge=0, le=20)
+    split: int = Field(default=0, ge=0, le=130)
+    """A split server uses one core."""
+    emulates_devices: bool = False
+    """Whether `fleettune emulate` runs a share of the workload's devices here."""
+
+    def servers(self, role: str) -> list[Server]:
+        """One from each host in turn, so that a store group spans machines wherever it can."""
+        return [
+            Server(
+                role,
+                f"{role}-{index + 1}" if host == LOOPBACK else f"{host}-{role}-{index + 1}",
+                host,
+                self.port + _FIRST_PORT[role] + index * _PORTS_EACH.get(role, 1),
+            )
+            for index in range(getattr(self, role))
+            for host in self.hosts
+        ]
+
+
+class StoreSettings(_Section):
+    max_gb: PositiveFloat = 64.0
+    """The disk that each store node may fill."""
+
+
+class Cluster(_Section):
+    model: Path = SMALL_MODEL
+    """A Hugging Face folder of the Llama family. By default, the small one that ships. Paths are from this file."""
+    token_limit: int = Field(default=DEFAULT_LIMIT, ge=2)
+    """A longer example loses the start of its prompt."""
+    authority: Path = Path("authority")
+    """The certificate authorities' keys, and the operator's own. They stay with the operator."""
+    keys: Path = Path("keys")
+    """A folder for each machine, with its servers' keys. Copy to each machine its own, and no other."""
+    data: Path = Path("servers")
+    """Each server keeps its disk and its log in a folder of its own under this one."""
+    machines: list[Machines]
+    store: StoreSettings = StoreSettings()
+    coordinator: CoordinatorSettings = CoordinatorSettings()
+    aggregator: AggregatorSettings = AggregatorSettings()
+    split: SplitSettings = SplitSettings()
+    recipe: Recipe = Recipe()
+
+    @classmethod
+    def load(cls, path: Path) -> Self:
+        if not path.exists():
+            raise UserError(f"There is no {path}: name the cluster file with --cluster, or run `fleettune init`.")
+        return cls.of(read_toml(path), path.parent, str(path))
+
+    @classmethod
+    def of(cls, settings: dict[str, Any], folder: Path, source: str) -> Self:
+        """`source` names the settings in an error, and their paths are relative to `folder`."""
+        cluster = validated(cls, settings, source)
+        paths = {name: (folder / path.expanduser()).resolve() for name, path in cluster if isinstance(path, Path)}
+        return cluster.model_copy(update=paths)
+
+    @cached_property
+    def servers(self) -> dict[str, Server]:
+        return {each.name: each for role in SERVER_ROLES for group in self.machines for each in group.servers(role)}
+
+    @property
+    def hosts(self) -> list[str]:
+        return [host for group in self.machines for host in group.hosts]
+
+    @property
+    def store_groups(self) -> list[list[Server]]:
+        nodes = self.of_role("store")
+        return [nodes[first : first + REPLICAS] for first in range(0, len(nodes), REPLICAS)]
+
+    @property
+    def store_addresses(self) -> list[list[str]]:
+        return [[node.address for node in group] for group in self.store_groups]
+
+    def of_role(self, role: str) -> list[Server]:
+        return [server for server in self.servers.values() if server.role == role]
+
+    def on(self, host: str) -> list[Server]:
+        return [server for server in self.servers.values() if server.host == host]
+
+    def folder(self, server: Server) -> Path:
+        return self.data / server.name
+
+    def keys_of(self, server: Server) -> Path:
+        return self.keys / server.host / server.name
+
+    @property
+    def operator_keys(self) -> Path:
+        return self.authority / "operator"
+
+    def this_host(self, named: str | None) -> str:
+        """The host that was named; else the only one, or the one with this machine's name."""
+        guesses: Sequence[str] = self.hosts if len(self.hosts) == 1 else (socket.gethostname(), socket.getfqdn())
+        for host in [named] if named else guesses:
+            if host in self.hosts:
+                return host
+        raise UserError(
+            f"The cluster file has no host {named or socket.gethostname()!r}: "
+            f"say which this machine is, as in --machine {self.hosts[0]}."
+        )
+
+    @model_validator(mode="after")
+    def _is_in_range(self) -> Self:
+        """A setting whose default is a positive count or amount must be positive too, unless 0 turns it off."""
+        for section in ("coordinator", "aggregator", "split"):
+            for name, value in vars(settings := getattr(self, section)).items():
+                if name == "held_back":
+                    continue
+                if type(value) in (int, float) and value <= 0 < (getattr(type(settings), name, None) or 0):
+                    raise ValueError(f"{section}.{name} is {value}: make it greater than 0")
+        for name, value in vars(self.recipe).items():
+            if type(value) in (int, float) and value < (least := int(type(value) is int)):
+                raise ValueError(f"recipe.{name} is {value}: make it at least {least}")
+        return self
+
+    @model_validator(mode="after")
+    def _is_whole(self) -> Self:
+        if twice := [host for host in self.hosts if self.hosts.count(host) > 1]:
+            raise ValueError(f"the host {twice[0]!r} is listed twice: give it one [[machines]] table")
+        for role in SERVER_ROLES:
+            if not self.of_role(role):
+                raise ValueError(f"no machine runs the role {role}: set {role} to 1 or more under [[machines]]")
+        if (count := len(self.of_role("store"))) % REPLICAS:
+            raise ValueError(f"there are {count} store nodes: give the machines a multiple of {REPLICAS} in all")
+        return self

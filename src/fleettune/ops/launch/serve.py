@@ -1,0 +1,114 @@
+"""Runs one server of a cluster file: `python -m fleettune.ops.launch.serve CLUSTER_FILE NAME`."""
+
+import asyncio
+import logging
+import os
+import resource
+import signal
+import sys
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from importlib import import_module
+from pathlib import Path
+
+import uvloop
+
+from fleettune.errors import UserError, first_user_error
+from fleettune.model.base import BaseModel
+from fleettune.ops.launch.cluster import Cluster, Server
+from fleettune.ops.launch.logs import log_to_stderr
+from fleettune.ops.launch.monitor import Monitor
+from fleettune.ops.launch.vitals import examine_server, examine_store_node
+from fleettune.store.client import Store
+from fleettune.store.context import Context, Joining
+from fleettune.store.disk_probe import DiskProbe
+from fleettune.store.link import Link
+from fleettune.store.node import StoreNode, run_store_node
+from fleettune.store.tls import tls_context
+from fleettune.wire.identity import Credentials, Signer, load_seal_key
+from fleettune.wire.seal import Seal
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Wiring:
+    """Where a server listens and where it dials the store, for when something stands in between."""
+
+    port: int
+    store: list[list[str]]
+
+
+def serve(cluster_file: Path, name: str, wiring: Wiring | None = None) -> None:
+    """SIGTERM drains the server. A mistake that only the operator can mend ends it with `os.EX_CONFIG`."""
+    log_to_stderr()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    try:
+        cluster = Cluster.load(cluster_file)
+        if (server := cluster.servers.get(name)) is None:
+            raise UserError(f"{cluster_file} has no server {name!r}: choose from {', '.join(cluster.servers)}.")
+        uvloop.run(_run_monitored(cluster, server, wiring or Wiring(server.port, cluster.store_addresses)))
+    except* UserError as errors:
+        log.error("%s", first_user_error(errors))
+        os._exit(os.EX_CONFIG)
+
+
+async def _run_monitored(cluster: Cluster, server: Server, wiring: Wiring) -> None:
+    log.info("starting %s at %s", server.name, server.address)
+    async with (monitor := Monitor(server)).listening():
+        await _run(cluster, server, wiring, monitor)
+
+
+async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monitor) -> None:
+    keys, task, loop = cluster.keys_of(server), asyncio.current_task(), asyncio.get_running_loop()
+    assert task is not None
+    loop.add_signal_handler(signal.SIGTERM, task.cancel)
+    with suppress(asyncio.CancelledError):
+        if server.role == "store":
+            node = store_node_of(cluster, server, wiring)
+            link, disk = Link(node.local_address, tls_context(keys)), DiskProbe(node.folder)
+            monitor.examine = partial(examine_store_node, node, link, disk)
+            try:
+                return await run_store_node(node, disk)
+            finally:
+                await link.close()
+        role = import_module(f"fleettune.{server.role}.server")
+        context = context_of(cluster, server, wiring.port, await Store.connect(wiring.store, keys))
+        monitor.examine = partial(examine_server, context)
+        loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
+        try:
+            await role.run(context, getattr(cluster, server.role))
+        finally:
+            await context.store.close()
+
+
+def context_of(cluster: Cluster, server: Server, port: int, store: Store) -> Context:
+    keys, door = cluster.keys_of(server), f"{server.listen_host}:{server.door_port}"
+    return Context(
+        credentials=Credentials.load(keys),
+        seal=Seal(load_seal_key(keys)),
+        address=server.address,
+        listen=f"{server.listen_host}:{port}",
+        base=BaseModel(cluster.model),
+        store=store,
+        recipe=cluster.recipe,
+        token_limit=cluster.token_limit,
+        stopping=asyncio.Event(),
+        joining=Joining(door, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
+    )
+
+
+def store_node_of(cluster: Cluster, server: Server, wiring: Wiring) -> StoreNode:
+    group, index = divmod(cluster.of_role("store").index(server), len(wiring.store[0]))
+    dialled = list(wiring.store[group])
+    dialled[index] = f"{server.host}:{wiring.port}"
+    addresses, groups = (dialled[0], dialled[1], dialled[2]), len(wiring.store)
+    max_bytes = int(cluster.store.max_gb * 2**30)
+    folder, keys = cluster.folder(server), cluster.keys_of(server)
+    return StoreNode(server.name, folder, keys, group, index, addresses, server.listen_host, max_bytes, groups)
+
+
+if __name__ == "__main__":
+    serve(Path(sys.argv[1]), sys.argv[2])

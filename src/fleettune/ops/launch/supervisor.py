@@ -1,0 +1,106 @@
+"""Keeps one machine's servers running, each in its own folder with its log."""
+
+import asyncio
+import json
+import logging
+import os
+import socket
+import time
+from collections.abc import AsyncIterator, Iterable, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import NoReturn
+
+from fleettune.errors import UserError
+from fleettune.model.heap import HUGE_PAGES, ONE_ARENA
+from fleettune.ops.launch.children import Child
+from fleettune.ops.launch.cluster import Cluster, Server
+from fleettune.ops.launch.logs import LOG_FILE
+
+log = logging.getLogger(__name__)
+
+STOPPING_ORDER = ("split", "coordinator", "aggregator", "store")
+"""A role drains with the help of those after it."""
+_ENVIRONMENTS = {"split": HUGE_PAGES, "aggregator": ONE_ARENA}
+_LONGEST_PAUSE_S = 10.0
+_STEADY_AFTER_S = 30.0
+
+
+class Supervised:
+    """One server, restarted whenever it ends while `wanted` is set."""
+
+    def __init__(self, cluster: Cluster, cluster_file: Path, server: Server) -> None:
+        self.server = server
+        self.folder = cluster.folder(server)
+        self.command: Sequence[object] = ["fleettune.ops.launch.serve", cluster_file, server.name]
+        self.child: Child | None = None
+        self.crashes = 0
+        self.wanted = asyncio.Event()
+        self.wanted.set()
+
+    async def keep_running(self) -> NoReturn:
+        pause_s, environment = 0.1, _ENVIRONMENTS.get(self.server.role, {})
+        while True:
+            await self.wanted.wait()
+            self.folder.mkdir(parents=True, exist_ok=True)
+            with (self.folder / LOG_FILE).open("ab") as output:
+                self.child = child = Child(self.command, environment, stdout=output, stderr=output)
+            started = time.monotonic()
+            code = await child.wait()
+            if self.child is not child:
+                continue
+            if code == os.EX_CONFIG:
+                raise UserError(f"{self.server.name}: {self._last_message()}")
+            if code == os.EX_OK:  # somebody asked it to drain
+                continue
+            self.child, self.crashes = None, self.crashes + 1
+            log.warning("%s ended with code %d and restarts; see %s", self.server.name, code, self.folder / LOG_FILE)
+            pause_s = 0.1 if time.monotonic() - started > _STEADY_AFTER_S else min(2 * pause_s, _LONGEST_PAUSE_S)
+            await asyncio.sleep(pause_s)
+
+    def kill(self) -> None:
+        """It stays down until `wanted` is set again."""
+        if child := self._let_go():
+            child.kill()
+
+    async def stop(self, patience_s: float) -> None:
+        """The same, but it may first drain for that long."""
+        if child := self._let_go():
+            await child.stop(patience_s)
+
+    def _let_go(self) -> Child | None:
+        self.wanted.clear()
+        child, self.child = self.child, None
+        return child
+
+    def _last_message(self) -> str:
+        return json.loads((self.folder / LOG_FILE).read_bytes().splitlines()[-1])["message"]
+
+
+@asynccontextmanager
+async def supervising(servers: Sequence[Supervised], drain_s: float) -> AsyncIterator[None]:
+    """Runs the servers for as long as the block does. If the block fails or is cancelled, they are killed."""
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            keepers = [tasks.create_task(each.keep_running()) for each in servers]
+            yield
+            for role in STOPPING_ORDER:
+                await asyncio.gather(*(each.stop(drain_s) for each in servers if each.server.role == role))
+            for keeper in keepers:
+                keeper.cancel()
+    finally:
+        for each in servers:
+            each.kill()
+
+
+def check_ports(servers: Iterable[Server]) -> None:
+    for server in servers:
+        door = [server.door_port] if server.role == "coordinator" else []
+        for port in (*range(server.port, server.port + server.ports), *door, server.monitor_port):
+            try:
+                socket.create_server((server.listen_host, port)).close()
+            except OSError as error:
+                raise UserError(
+                    f"{server.name} cannot listen on port {port} ({os.strerror(error.errno or 0)}): "
+                    "stop what is using it, or change `port` in the cluster file."
+                ) from None

@@ -1,0 +1,154 @@
+"""What each kind of server shows on its monitor: whether it is well, and its figures."""
+
+import asyncio
+import shutil
+import time
+from collections import Counter
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import asdict
+from prometheus_client.core import CounterMetricFamily
+
+from fleettune.ledger.records import LineCounts
+from fleettune.ledger.state import Device
+from fleettune.ops.launch.monitor import Reading
+from fleettune.store.context import Context
+from fleettune.store.disk_probe import DiskProbe
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.follower import Ledger
+from fleettune.store.link import Link
+from fleettune.store.presence import LOST_AFTER_S, Member
+from fleettune.store.server import StoreNode
+from fleettune.store.stream import Stream
+from fleettune.wire import meters
+from fleettune.wire.refusals import Reason
+
+_PATIENCE_S = 2.0
+_HEARD_WITHIN_NS = 3e9
+_LEVEL_WITHIN_S = 1.0
+_UNWELL_SYNC_S = 0.25
+
+
+async def examine_server(context: Context) -> Reading:
+    reading, vitals = Reading(), context.vitals
+    refusals = CounterMetricFamily("fleettune_refusals", "Calls refused for good.", labels=["reason"])
+    for reason in Reason:
+        refusals.add_metric([reason], meters.refusals[reason])
+    reading.metrics.append(refusals)
+    if vitals.member and vitals.member.role == "split":
+        _seats(reading, vitals.member)
+    if vitals.member and vitals.ledger:
+        await _lag(reading, context, vitals.ledger)
+        if vitals.member.role == "coordinator":
+            reading.gauge("waiting_devices", "Held here until there is a seat.", vitals.member.waiting)
+            _night(reading, vitals.ledger)
+    if context.stopping.is_set():
+        reading.trouble = "it is draining"
+    elif not context.store.is_in_reach:
+        reading.trouble = "it cannot reach two nodes of each store group"
+    elif vitals.member is None:
+        split = context.credentials.role == "split"
+        reading.trouble = "it is waiting to hear a coordinator" if split else "it is reading the ledger"
+    elif time.monotonic() > vitals.beat_at + LOST_AFTER_S:
+        reading.trouble = "its heartbeat has stopped"
+    return reading
+
+
+async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Reading:
+    """It is well if each stream's leader, asked through this node, counts it as up to date, and its disk is quick."""
+    reading, sync_s = Reading(), disk.quickest_s
+    used, quota, current = {}, {}, dict.fromkeys(node.streams, 0.0)
+    try:
+        async with asyncio.timeout(2 * _PATIENCE_S):
+            for name in node.streams:
+                stream, level = await _level_followers(Stream(name, [link], _PATIENCE_S / 2))
+                used[name], quota[name] = stream["state"]["bytes"], stream["config"]["max_bytes"]
+                current[name] = 1 + len(level)
+                if not any(each.endswith(f"-{node.index}") for each in [stream["cluster"]["leader"], *level]):
+                    reading.trouble = "it is catching up with its peers"
+    except (StoreUnavailable, TimeoutError):
+        reading.trouble = "it is waiting for its peers, or for a leader"
+    if sync_s > _UNWELL_SYNC_S:
+        reading.trouble = f"its disk is slow, at {sync_s:.1f} s for a sync"
+    reading.gauge("store_sync_seconds", "The quickest sync on this node's disk in the last few seconds.", sync_s)
+    reading.gauges("store_bytes", "Held in each stream.", "stream", used)
+    reading.gauges("store_quota_bytes", "A stream refuses writes beyond this.", "stream", quota)
+    reading.gauges("store_replicas", "Of three, those that are up to date.", "stream", current)
+    with suppress(OSError):
+        reading.gauge("store_disk_free_bytes", "On this node's disk.", shutil.disk_usage(node.folder).free)
+    return reading
+
+
+async def _level_followers(stream: Stream) -> tuple[dict[str, Any], set[str]]:
+    """With the stream's state. One look is not enough: any write puts a sound follower behind for a moment, and NATS
+    gives a silence of 0 both for a follower that it has never heard and for one that it has only just heard.
+    """
+    level: set[str] = set()
+    give_up_at = time.monotonic() + _LEVEL_WITHIN_S
+    while True:
+        state = await stream.call("INFO", {}, _PATIENCE_S)
+        heard = [each for each in state["cluster"].get("replicas", []) if each["active"] < _HEARD_WITHIN_NS]
+        level |= {each["name"] for each in heard if each["current"] and each["active"]}
+        if level >= {each["name"] for each in heard} or time.monotonic() > give_up_at:
+            return state, level - {state["cluster"]["leader"]}
+        await asyncio.sleep(_LEVEL_WITHIN_S / 20)
+
+
+def _seats(reading: Reading, member: Member) -> None:
+    reading.gauge("seats", "The most legs at once.", member.seats)
+    reading.gauge("seats_taken", "Legs now.", member.seated)
+    reading.gauge("seat_budget_bytes", "For seats, versions and graphs.", member.budget_bytes)
+    reading.gauge("seat_used_bytes", "Of that budget.", member.used_bytes)
+    reading.metrics.append(CounterMetricFamily("fleettune_busy_seconds", "Spent on arithmetic.", member.busy_s))
+
+
+async def _lag(reading: Reading, context: Context, ledger: Ledger) -> None:
+    try:
+        last = await asyncio.wait_for(context.store.log.last_sequence(), _PATIENCE_S)
+        reading.gauge("ledger_lag_records", "Written, and not yet read here.", max(0, last - ledger.state.sequence))
+    except (StoreUnavailable, TimeoutError):
+        reading.trouble = "the ledger takes no writes"
+    reading.gauge("ledger_records", "Read so far.", ledger.state.sequence)
+
+
+def _standing(device: Device) -> str:
+    if device.revoked or not device.sighting:
+        return "revoked" if device.revoked else "unheard"
+    return "unfinished" if not device.done else "unusable" if device.is_blocked_by_data else "done"
+
+
+def _night(reading: Reading, ledger: Ledger) -> None:
+    state, now = ledger.state, ledger.now()
+    clusters = {name: cluster for name, cluster in state.clusters.items() if cluster.pending or not cluster.ended}
+    reading.gauge("round", "The latest round's number.", state.round.number)
+    reading.gauge("round_open", "1 while it is open.", state.round.open)
+    reading.gauge("round_age_seconds", "Since it opened.", now - state.round.opened_at if state.round.number else 0)
+    reading.gauge("legs", "Seated and not yet answered.", len(state.legs))
+    said = [asdict(each.sighting.lines) for each in state.devices.values() if each.sighting]
+    lines = {kind: sum(each[kind] for each in said) for kind in LineCounts.__struct_fields__}
+    reading.gauges("lines", "What devices made of their new lines in the latest round.", "kind", lines)
+    devices = Counter(map(_standing, state.devices.values()))
+    states = ("unheard", "unfinished", "unusable", "done", "revoked")
+    reading.gauges("devices", "By how far they are in the latest round.", "state", {s: devices[s] for s in states})
+    for metric, meaning, value_of in (
+        ("version", "The newest version's number.", lambda cluster: cluster.head.number),
+        ("released_version", "The released version's number.", lambda cluster: cluster.released.number),
+        ("version_held", "1 while the latest night's version is held.", lambda cluster: cluster.is_held),
+        ("version_unreleased", "1 while it is held, or was not measured.", lambda cluster: cluster.is_unreleased),
+        ("examples", "Acknowledged in the latest round.", lambda cluster: cluster.trained),
+        ("pending_updates", "Acknowledged, and in no version yet.", lambda cluster: len(cluster.pending)),
+        (
+            "unmerged_seconds",
+            "How long the oldest update that could be merged has waited.",
+            lambda cluster: (
+                now - min((max(s.saved_at, state.round.opened_at) for s in state.mergeable(cluster)), default=now)
+            ),
+        ),
+    ):
+        reading.gauges(
+            metric, meaning, "cluster", {state.title(name): value_of(cluster) for name, cluster in clusters.items()}
+        )
+    measured = {name: cluster.reviews[-1].losses for name, cluster in clusters.items() if cluster.reviews}
+    losses = {state.title(name): groups["all"].loss for name, groups in measured.items() if groups}
+    reading.gauges("held_out_loss", "Of the latest night's last version.", "cluster", losses)

@@ -1,0 +1,84 @@
+"""The operator's own examples, as a check on each version that the fleet makes."""
+
+import asyncio
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from fleettune.coordinator.clustering import centres_message
+from fleettune.coordinator.judging import is_worse
+from fleettune.device.examples import Examples, encoder
+from fleettune.device.fingerprint import choose
+from fleettune.device.gradient import Sketcher
+from fleettune.device.sources import jsonl_source
+from fleettune.errors import UserError
+from fleettune.ledger.state import State, Version
+from fleettune.model.adapter import Adapter
+from fleettune.model.base import BaseModel
+from fleettune.model.inference import Inference
+from fleettune.model.shapes import SHAPES
+from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.operator import versions
+from fleettune.store.client import Store
+from fleettune.wire.fingerprint import MOST_EXAMPLES
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    file: str
+    cluster: str
+    examples: int
+    base_loss: float
+    losses: dict[int, float]
+    """By version, oldest first: the mean over the examples of each one's loss for a token of its answer."""
+    warning: str | None
+
+
+async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, name: str | None) -> Evaluation:
+    """Without a name, for the cluster that a device with these examples would be put in."""
+    base = versions.base_of(cluster, state)
+    try:
+        examples = Examples.of(jsonl_source(path).read(), encoder(base.folder, cluster.token_limit))
+    except OSError as error:
+        raise UserError(f"Cannot read {path} ({error.strerror}): check the path.") from None
+    if not len(examples):
+        raise UserError(f"{path} has no usable example: give each line {SHAPES}.")
+    if not state.centres:
+        raise UserError("Nothing has been trained yet: run a round first.")
+    if not name and not any(state.centres.values()):
+        raise UserError("The clusters have had no round since the upgrade: name the one to evaluate.")
+    some = [examples[index] for index in range(min(len(examples), MOST_EXAMPLES))]
+    name = versions.resolve(state, name) if name else choose(Sketcher(base), some, centres_message(state))
+    kept = [each.version for each in versions.kept_versions(state, name)]
+    losses = {}
+    for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
+        if version.weights not in losses:
+            adapter = await versions.read(cluster, store, base, version)
+            losses[version.weights] = await asyncio.to_thread(_losses, base, adapter, examples)
+    by_version = {version.number: losses[version.weights] for version in kept}
+    means = {number: float(losses_E.mean()) for number, losses_E in by_version.items()}
+    return Evaluation(
+        str(path),
+        state.title(name),
+        len(examples),
+        float(losses[""].mean()),
+        means,
+        _warn(state.title(name), by_version, losses[""]),
+    )
+
+
+def _warn(name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray) -> str | None:
+    newest, best = max(by_version), min(by_version, key=lambda number: by_version[number].mean())
+    if is_worse(by_version[newest], by_version[best]):
+        return (
+            f"Version {newest} of {name} is worse than version {best}: to go back, `fleettune rollback {name} {best}`."
+        )
+    if is_worse(by_version[newest], base_E):
+        return f"Version {newest} of {name} is worse than the base model: check that the fleet has examples like these."
+    return None
+
+
+def _losses(base: BaseModel, adapter: Adapter, examples: Examples) -> np.ndarray:
+    model = Inference(base, adapter)
+    return np.array([model.loss([examples[index]]) for index in range(len(examples))])

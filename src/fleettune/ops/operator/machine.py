@@ -1,0 +1,212 @@
+"""One machine's servers in the operator's hands: kept up, matched to the cluster file, and restarted in turn."""
+
+import asyncio
+import fcntl
+import logging
+import os
+import signal
+import time
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import NoReturn
+
+import psutil
+
+from fleettune.errors import UserError
+from fleettune.ops.launch.cluster import Cluster, Server
+from fleettune.ops.launch.health import health_of, troubles
+from fleettune.ops.launch.keys import issue_keys, lacking_keys
+from fleettune.ops.launch.logs import LOG_FILE, trim_log
+from fleettune.ops.launch.preflight import check_servers
+from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
+from fleettune.split.server import DRAIN_S
+from fleettune.store.presence import BEAT_S
+from fleettune.wire.identity import Authority
+
+log = logging.getLogger(__name__)
+
+STOPPING_S = DRAIN_S + 10
+STARTING_S = 120
+RETRY_S = 10
+_LOOK_S = 0.25
+
+
+class Machine:
+    def __init__(self, cluster_file: Path, host: str, roles: Collection[str]) -> None:
+        self._cluster_file = cluster_file
+        self._host = host
+        self._roles = roles
+        self._running: dict[Server, tuple[Supervised, asyncio.Task[NoReturn]]] = {}
+        self._is_up = False
+
+    async def run(self) -> None:
+        """SIGHUP reads the cluster file again. SIGTERM or Ctrl-C drains the servers, and a second one kills them."""
+        signals: asyncio.Queue[int] = asyncio.Queue()
+        for number in (signal.SIGHUP, signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, signals.put_nowait, number)
+        with _claimed(cluster := Cluster.load(self._cluster_file), self._host):
+            try:
+                async with asyncio.TaskGroup() as self._tasks:
+                    await self._match(cluster)
+                    chores = [self._tasks.create_task(chore) for chore in (self._announce(), self._trim_logs())]
+                    while await signals.get() == signal.SIGHUP:
+                        await self._reload()
+                    for chore in chores:
+                        chore.cancel()
+                    log.info("Stopping, once the legs under way have ended. Ctrl-C again stops at once.")
+                    endings = [self._tasks.create_task(each) for each in (self._stop(self._running), signals.get())]
+                    await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
+                    for task in (*endings, *(keeper for _, keeper in self._running.values())):
+                        task.cancel()
+            finally:
+                for supervised, _ in self._running.values():
+                    supervised.kill()
+
+    async def _reload(self) -> None:
+        try:
+            await self._match(Cluster.load(self._cluster_file))
+        except UserError as error:
+            log.error("Nothing has changed. %s", error)
+
+    async def _match(self, cluster: Cluster) -> None:
+        wanted = [server for server in cluster.on(self._host) if server.role in self._roles]
+        if not wanted:
+            raise UserError(f"{self._host} has no server to run: give it one under [[machines]].")
+        new = [server for server in wanted if server not in self._running]
+        if self._running and any(server.role == "store" for server in self._running.keys() ^ set(wanted)):
+            raise UserError("Store nodes cannot be added, moved or removed by a reload: see docs/runbook.md.")
+        prepare(cluster, new)
+        for server in new:
+            log.info("Starting %s at %s.", server.name, server.address)
+            supervised = Supervised(cluster, self._cluster_file, server)
+            self._running[server] = supervised, self._tasks.create_task(self._keep(supervised))
+        await self._stop(self._running.keys() - set(wanted))
+
+    async def _keep(self, supervised: Supervised) -> NoReturn:
+        """A mistake at the start ends the command. Later, one server's must not take the others down."""
+        while True:
+            try:
+                await supervised.keep_running()
+            except UserError as error:
+                if not self._is_up:
+                    raise
+                log.error("%s", error)
+                await asyncio.sleep(RETRY_S)
+
+    async def _stop(self, servers: Iterable[Server]) -> None:
+        leaving = list(servers)
+        for role in STOPPING_ORDER:
+            await asyncio.gather(*(self._running[each][0].stop(STOPPING_S) for each in leaving if each.role == role))
+        for server in leaving:
+            self._running.pop(server)[1].cancel()
+
+    async def _announce(self) -> None:
+        complain_at = time.monotonic() + 2 * RETRY_S
+        while unwell := await troubles(self._running, self._host):
+            if time.monotonic() > complain_at:
+                log.info("%s is not ready: %s.", *next(iter(unwell.items())))
+                complain_at += 2 * RETRY_S
+            await asyncio.sleep(_LOOK_S)
+        self._is_up = True
+        log.info("All %d servers on %s are up.", len(self._running), self._host)
+
+    async def _trim_logs(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(60)
+            for supervised, _ in list(self._running.values()):
+                with suppress(OSError):
+                    await asyncio.to_thread(trim_log, supervised.folder / LOG_FILE)
+
+
+def prepare(cluster: Cluster, servers: Sequence[Server]) -> None:
+    """Where the authority is at hand, as when one machine is the whole cluster, new servers get their keys from it."""
+    check_ports(servers)
+    if lacking := lacking_keys(cluster, servers):
+        if not cluster.authority.is_dir():
+            raise UserError(
+                f"{lacking[0].name} has no keys: run `fleettune keys` where you ran `fleettune init`, "
+                f"and copy the folder {lacking[0].host} into {cluster.keys}."
+            )
+        issue_keys(cluster, Authority.load(cluster.authority), lacking)
+
+
+async def reload(cluster: Cluster, host: str) -> None:
+    supervisor = _supervisor(cluster, host)
+    prepare(cluster, [server for server in cluster.on(host) if (await health_of(server, True)).pid is None])
+    supervisor.send_signal(signal.SIGHUP)
+    await wait_until_well(cluster, cluster.on(host), host)
+
+
+async def check_restart(cluster: Cluster, servers: Sequence[Server]) -> None:
+    """Raises `UserError` unless every one of them could start on this cluster file."""
+    for server in servers:
+        processes = _processes_of(_supervisor(cluster, server.host), server)
+        with suppress(psutil.NoSuchProcess):
+            listening = [each for process in processes for each in process.net_connections() if not each.raddr]
+            if listening and server.monitor_port not in {each.laddr.port for each in listening}:
+                check_ports([server])
+    await check_servers(cluster, servers)
+
+
+async def restart(cluster: Cluster, server: Server) -> None:
+    """Drains the server, and returns once its successor is well. A store node goes only while its group is whole."""
+    supervisor = _supervisor(cluster, server.host)
+    group = next((group for group in cluster.store_groups if server in group), [])
+    await wait_until_well(cluster, group, server.host)
+    for process in _processes_of(supervisor, server):
+        with suppress(psutil.NoSuchProcess):
+            process.terminate()
+            with suppress(psutil.TimeoutExpired):
+                await asyncio.to_thread(process.wait, STOPPING_S)
+            process.kill()
+    await wait_until_well(cluster, group or [server], server.host)
+    await asyncio.sleep(BEAT_S)  # until the others have heard it
+
+
+async def wait_until_well(cluster: Cluster, servers: Sequence[Server], host: str) -> None:
+    give_up_at = time.monotonic() + STARTING_S
+    while unwell := await troubles(servers, host):
+        if time.monotonic() > give_up_at:
+            name, trouble = next(iter(unwell.items()))
+            raise UserError(f"{name} is not well ({trouble}): see {cluster.data / name / LOG_FILE} on its machine.")
+        await asyncio.sleep(_LOOK_S)
+
+
+def _processes_of(supervisor: psutil.Process, server: Server) -> list[psutil.Process]:
+    found = []
+    for process in supervisor.children():
+        with suppress(psutil.NoSuchProcess):
+            found += [process] if process.cmdline()[-1:] == [server.name] else []
+    return found
+
+
+def _lock_file(cluster: Cluster, host: str) -> Path:
+    return cluster.data / f"{host}.pid"
+
+
+@contextmanager
+def _claimed(cluster: Cluster, host: str) -> Iterator[None]:
+    try:
+        cluster.data.mkdir(parents=True, exist_ok=True)
+        lock = _lock_file(cluster, host).open("a")
+    except OSError as error:
+        raise UserError(f"Cannot write in {cluster.data} ({error.strerror}): set `data` to another folder.") from None
+    with lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UserError("`fleettune up` already runs here: use `fleettune reload` to apply a change.") from None
+        lock.truncate(0)
+        print(os.getpid(), file=lock, flush=True)
+        yield
+
+
+def _supervisor(cluster: Cluster, host: str) -> psutil.Process:
+    """The number in the file counts only while its lock is held."""
+    with suppress(FileNotFoundError), _lock_file(cluster, host).open() as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return psutil.Process(int(lock.read()))
+    raise UserError(f"`fleettune up` is not running for {host} on this machine: start it.")

@@ -1,0 +1,108 @@
+"""Backups as the ledger sees them: what one holds, what it lacks, and the new epoch that follows a restore."""
+
+import asyncio
+import datetime
+import secrets
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from fleettune.errors import UserError
+from fleettune.ledger import records, rules
+from fleettune.ledger.recovery import lost_updates, needed_blobs
+from fleettune.ledger.state import SavedLeg, State
+from fleettune.ledger.versioning import RULES, version_of
+from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.operator.fleet import ever_revoked
+from fleettune.store import backup, snapshots
+from fleettune.store.client import Store
+from fleettune.store.labels import SNAPSHOT, Label
+from fleettune.store.presence import LOST_AFTER_S, Roster
+from fleettune.wire.files import replace_file
+
+_FIRST_HOUR = datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC)
+
+
+@dataclass(frozen=True)
+class Contents:
+    until: str
+    """Whatever was acknowledged after this time is not in the backup."""
+    round: int
+    devices: int
+    versions: dict[str, int]
+    lost_updates: dict[str, str]
+    """Acknowledged before that time, but unreadable; each with its device."""
+    lost_versions: list[int]
+
+
+async def back_up(store: Store, folder: Path) -> Contents:
+    try:
+        taken = await backup.back_up(store, folder)
+    except OSError as error:
+        raise UserError(f"Cannot write {folder} ({error.strerror}): make room, or name another folder.") from None
+    return _contents(_replay(folder, taken), taken)
+
+
+async def restore(cluster: Cluster, store: Store, folder: Path) -> tuple[Contents, int]:
+    """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
+    rosters = [await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")]
+    await asyncio.sleep(LOST_AFTER_S)
+    if running := [member.name for roster in rosters for member in roster.alive()]:
+        raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
+    state = _replay(folder, backup.verified(folder))
+    taken = await backup.restore(store, folder)
+    for snapshot in _snapshots_in(taken):
+        if snapshot.sequence > taken.last_sequence:
+            await store.blobs.delete(snapshot.key)  # made while the backup ran, of records that it does not have
+    missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(cluster, state)
+    restored = records.Restored(epoch, missing, ever_revoked(cluster))
+    await store.log.append(records.encode(records.Envelope(restored, secrets.randbits(63), None)))
+    return _contents(state, taken), epoch
+
+
+def _next_epoch(cluster: Cluster, state: State) -> int:
+    """Above every epoch that the lost records can have had, which the backup cannot know.
+
+    Each is noted beside the authority before it is used. Should that folder be an old copy too, the hour decides.
+    """
+    path, latest = cluster.authority / "epoch.txt", state.epoch
+    with suppress(FileNotFoundError, ValueError):
+        latest = max(latest, int(path.read_text()))
+    epoch = max(latest + 1, (datetime.datetime.now(datetime.UTC) - _FIRST_HOUR) // datetime.timedelta(hours=1))
+    replace_file(path, b"%d\n" % epoch)
+    return epoch
+
+
+def _snapshots_in(taken: backup.Backup) -> list[snapshots.Snapshot]:
+    return [snapshots.Snapshot.of(key) for key in taken.blobs if Label.of(key).kind == SNAPSHOT]
+
+
+def _replay(folder: Path, taken: backup.Backup) -> State:
+    usable = [each for each in _snapshots_in(taken) if taken.first_sequence - 1 <= each.sequence <= taken.last_sequence]
+    if not usable and taken.first_sequence > 1:
+        raise UserError(f"{folder} has a trimmed log and no snapshot: run `fleettune scrub`, and use another backup.")
+    first = next(backup.entries_in(folder), None)
+    if (made_by := max(usable).rules if usable else version_of(first.data) if first else RULES) != RULES:
+        raise UserError(
+            f"{folder} follows rules version {made_by} and this release {RULES}: "
+            "back up and restore with the ledger's own release, and upgrade afterwards."
+        )
+    state = snapshots.decode(backup.blob_in(folder, max(usable).key)) if usable else State()
+    for entry in backup.entries_in(folder):
+        if entry.sequence > state.sequence:
+            rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
+    return state
+
+
+def _contents(state: State, taken: backup.Backup) -> Contents:
+    missing, clusters = needed_blobs(state) - set(taken.blobs), state.clusters.values()
+    lost = [saved for cluster in clusters for saved in lost_updates(cluster, missing)]
+    versions = [version for cluster in clusters for version in cluster.versions]
+    return Contents(
+        until=datetime.datetime.fromtimestamp(taken.last_time).astimezone().isoformat(" ", "seconds"),
+        round=state.round.number,
+        devices=len(state.devices),
+        versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
+        lost_updates={saved.leg.update_id: saved.leg.seating.device for saved in lost if isinstance(saved, SavedLeg)},
+        lost_versions=sorted({version.number for version in versions if version.weights in missing}),
+    )

@@ -1,0 +1,88 @@
+"""An operator's connection to a running cluster. A server waits for the store for ever; a person should not."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from contextlib import AsyncExitStack, asynccontextmanager
+from pathlib import Path
+from typing import Any, TypeVar
+
+from fleettune.errors import UserError, first_user_error
+from fleettune.ledger.records import AnyRecord
+from fleettune.ledger.rules import Rejected
+from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.health import reported_troubles
+from fleettune.store.client import Store
+from fleettune.store.errors import StoreFull, StoreUnavailable
+from fleettune.store.follower import Ledger
+
+T = TypeVar("T")
+
+PATIENCE_S = 14.0
+"""Longer than the store takes to elect a leader."""
+
+
+@asynccontextmanager
+async def store_of(cluster: Cluster) -> AsyncIterator[Store]:
+    if not cluster.operator_keys.is_dir():
+        raise UserError(f"There is no {cluster.operator_keys}: run this where you ran `fleettune init`.")
+    try:
+        store = await asyncio.wait_for(Store.connect(cluster.store_addresses, cluster.operator_keys), PATIENCE_S)
+    except TimeoutError:
+        raise UserError(await _why_no_store(cluster)) from None
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+async def _why_no_store(cluster: Cluster) -> str:
+    if not (unwell := await reported_troubles(cluster.of_role("store"))):
+        nodes = ", ".join(cluster.store_addresses[0])
+        return f"The store does not answer at {nodes}: run `fleettune up` on its machines."
+    reports = " ".join(f"{name} runs, but {trouble}." for name, trouble in unwell.items())
+    return f"The store does not answer. {reports} See docs/runbook.md."
+
+
+@asynccontextmanager
+async def connected(cluster: Cluster) -> AsyncIterator[tuple[Store, Ledger]]:
+    async with AsyncExitStack() as stack:
+        store = await stack.enter_async_context(store_of(cluster))
+        yield store, await stack.enter_async_context(Ledger.following(store))
+
+
+def run(work: Coroutine[Any, Any, T]) -> T:
+    """Whatever task group a failure comes through, it comes out as one line."""
+    try:
+        return asyncio.run(work)
+    except* UserError as errors:
+        failure = first_user_error(errors)
+    except* StoreFull:
+        failure = UserError("The store is full: run `fleettune trim`, or raise store.max_gb (see docs/runbook.md).")
+    except* StoreUnavailable:
+        failure = UserError("The store did not answer, so this may or may not be done: see `fleettune status`.")
+    raise failure
+
+
+def on_cluster(cluster_file: Path, work: Callable[[Cluster, Store, Ledger], Awaitable[T]]) -> T:
+    async def connect_and_work() -> T:
+        async with connected(cluster) as (store, ledger):
+            return await work(cluster, store, ledger)
+
+    cluster = Cluster.load(cluster_file)
+    return run(connect_and_work())
+
+
+def on_store(cluster_file: Path, work: Callable[[Cluster, Store], Awaitable[T]]) -> T:
+    """Without reading the ledger, which would write to it."""
+
+    async def connect_and_work() -> T:
+        async with store_of(cluster) as store:
+            return await work(cluster, store)
+
+    cluster = Cluster.load(cluster_file)
+    return run(connect_and_work())
+
+
+async def enact(ledger: Ledger, record: AnyRecord, advice: str) -> None:
+    if isinstance(verdict := await ledger.propose(record), Rejected):
+        raise UserError(f"Nothing was done, since {verdict.why}: {advice}.")

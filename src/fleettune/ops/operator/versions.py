@@ -1,0 +1,162 @@
+"""The versions that the ledger keeps: finding one, reading it, and exporting it with its model card."""
+
+import asyncio
+import datetime
+from pathlib import Path
+from typing import NamedTuple
+
+from fleettune.errors import UserError
+from fleettune.ledger.records import Review, Terms
+from fleettune.ledger.state import State, Version
+from fleettune.model.adapter import Adapter
+from fleettune.model.base import BaseModel
+from fleettune.model.export import export_peft
+from fleettune.model.inference import Inference
+from fleettune.model.parts import identity_of
+from fleettune.model.tokens import Encoder
+from fleettune.ops.launch.cluster import Cluster
+from fleettune.store.client import Store
+from fleettune.store.context import check_terms
+from fleettune.store.errors import BlobMissing
+from fleettune.store.versions import read_version
+
+
+class Kept(NamedTuple):
+    cluster: str
+    version: Version
+    round: int | None
+    """The round that it was the last version of; None for a newest version that is only a rollback or a start."""
+    is_newest: bool
+    is_released: bool
+    review: Review | None
+
+
+def resolve(state: State, task: str) -> str:
+    """The cluster that the operator means: by its name, or as c1."""
+    for name, cluster in state.clusters.items():
+        if task in (name, cluster.label or name):
+            return name
+    known = f"choose from {', '.join(map(state.title, state.clusters))}" if state.clusters else "run a round first"
+    raise UserError(f"There is no cluster {task!r}: {known}.")
+
+
+def kept_versions(state: State, task: str) -> list[Kept]:
+    """Oldest first. A version that stood for several rounds is listed under the first."""
+    cluster = state.clusters[name := resolve(state, task)]
+    rounds: dict[Version, int | None] = {version: None for version in cluster.versions if version.number}
+    rounds |= {version: number for number, version in sorted(cluster.kept.items(), reverse=True)}
+    reviews = {review.round: review for review in cluster.reviews}
+    listed = [
+        Kept(name, version, number, version == cluster.head, version == cluster.released, reviews.get(number or 0))
+        for version, number in rounds.items()
+    ]
+    return sorted(listed, key=lambda kept: kept.version.number)
+
+
+def find(state: State, task: str, number: int | None) -> Kept:
+    """Without a number, the released one."""
+    listed = kept_versions(state, task)
+    for kept in listed:
+        if kept.is_released if number is None else kept.version.number == number:
+            return kept
+    numbers = ", ".join(str(kept.version.number) for kept in listed)
+    if number is None:
+        raise UserError(f"No version of {task} has been released: see `fleettune status`, or give --version {numbers}.")
+    raise UserError(f"Version {number} of {task} is not kept: choose from {numbers}.")
+
+
+def in_words(review: Review, task: str) -> str:
+    verdict = {
+        "changed": "released",
+        "unmeasured": "not released",
+        "deserted": "not released",
+        "overruled": "released by the operator",
+        "withdrawn": "withdrawn by a rollback",
+    }.get(review.outcome, review.outcome)
+    advice = f" To use it all the same, `fleettune release {task}`." if review.outcome in ("held", "unmeasured") else ""
+    return f"Version {review.version} of {task} is {verdict}: {review.why}.{advice}"
+
+
+def base_of(cluster: Cluster, state: State) -> BaseModel:
+    """The model in the cluster file, if it is the one that was trained."""
+    base, recipe = BaseModel(cluster.model), cluster.recipe
+    if state.terms:
+        check_terms(Terms(identity_of(base), recipe.version_rank), state.terms)
+    return base
+
+
+async def read(cluster: Cluster, store: Store, base: BaseModel, version: Version) -> Adapter:
+    try:
+        return await read_version(store, base.config, cluster.recipe, version)
+    except BlobMissing:
+        raise UserError(f"Version {version.number} has just been replaced, or is damaged: try again.") from None
+
+
+async def export(cluster: Cluster, store: Store, state: State, kept: Kept, folder: Path, base_name: str | None) -> None:
+    if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
+        raise UserError(f"{folder} is in the way: remove it, or name a new folder.")
+    base = base_of(cluster, state)
+    adapter = await read(cluster, store, base, kept.version)
+    try:
+        export_peft(adapter, base.config, folder, base_name or str(base.folder.resolve()))
+        (folder / "README.md").write_text(_model_card(cluster, state, base, kept))
+    except OSError as error:
+        raise UserError(f"Cannot write {folder} ({error.strerror}): name a folder that you may write to.") from None
+
+
+async def ask(
+    cluster: Cluster, store: Store, state: State, kept: Kept, question: str, most_tokens: int, plain: bool
+) -> str:
+    base = base_of(cluster, state)
+    model, encoder = Inference(base, await read(cluster, store, base, kept.version)), Encoder(base.folder)
+    return encoder.decode(
+        await asyncio.to_thread(model.answer, encoder.prompt(question, plain), most_tokens, encoder.end_ids())
+    )
+
+
+def _model_card(cluster: Cluster, state: State, base: BaseModel, kept: Kept) -> str:
+    config, version, review = base.config, kept.version, kept.review
+    members = sum(device.cluster == kept.cluster and not device.revoked for device in state.devices.values())
+    return f"""\
+---
+library_name: peft
+pipeline_tag: text-generation
+tags: [lora, fleettune]
+---
+
+# Version {version.number} of cluster {state.title(kept.cluster)}
+
+A LoRA adapter that a fleet of devices trained with Fleettune, on examples that stayed on the devices.
+
+| | |
+| --- | --- |
+| Base model | `{base.folder.name}`: {config.layers} layers of width {config.width}, identity `{identity_of(base)}` |
+| Rank | {version.rank or cluster.recipe.version_rank}, on all seven projections |
+| Last trained in round | {kept.round or "none since it was founded or rolled back"} |
+| Check | {f"{review.outcome}: {review.why}" if review else "none"} |
+| Devices in the cluster at export | {members} |
+| Longest example | {cluster.token_limit} tokens |
+| Exported | {datetime.date.today()} |
+
+## Use
+
+Ask in the shape that the devices' examples had. Conversations went through the model's chat template, as below.
+For plain prompts and completions, tokenize the prompt and a new line instead, with `add_special_tokens=False`.
+
+```python
+from peft import AutoPeftModelForCausalLM
+from transformers import AutoTokenizer
+
+model = AutoPeftModelForCausalLM.from_pretrained(adapter_folder)
+tokenizer = AutoTokenizer.from_pretrained(model.name_or_path)
+messages = [{{"role": "user", "content": prompt}}]
+ids = tokenizer.apply_chat_template(messages, add_generation_prompt=True, return_tensors="pt").input_ids
+answer = tokenizer.decode(model.generate(input_ids=ids, max_new_tokens=40)[0, ids.shape[1] :], skip_special_tokens=True)
+```
+
+## Limits
+
+Nobody has read its training examples, and it may repeat them: it has no differential privacy. Share it only with
+those who may see the devices' data. `fleettune evaluate` measures it on examples of your own. The base model's licence
+applies.
+"""

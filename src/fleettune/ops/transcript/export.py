@@ -1,0 +1,208 @@
+"""Reads the whole log back from the store and writes what each record did as `ledger.jsonl`."""
+
+import logging
+import secrets
+from collections.abc import Iterator
+from contextlib import aclosing
+from pathlib import Path
+from typing import TypedDict
+
+import msgspec
+
+from fleettune.ledger import records, rules
+from fleettune.ledger.answers import Answer
+from fleettune.ledger.state import Leg, SavedLeg, State, Version
+from fleettune.ops.transcript import lines
+from fleettune.store.client import Store
+from fleettune.store.snapshots import oldest_first, starting_state
+
+log = logging.getLogger(__name__)
+
+
+class _Place(TypedDict):
+    sequence: int
+    t: float
+    night: int
+
+
+_Origin = tuple[str, int] | None
+
+_CAUSES: dict[type, lines.Cause] = {
+    records.Regroup: "start",
+    records.Publish: "merge",
+    records.Absorption: "union",
+    records.Republish: "republish",
+    records.Rollback: "rollback",
+    records.Revoke: "revoke",
+    records.Restored: "restore",
+    records.OpenRound: "hold",
+    records.Release: "rollback",
+}
+_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.OpenRound | records.Release
+
+
+async def export_ledger(store: Store, path: Path) -> None:
+    """Everything that was written before this call. The file appears whole or not at all."""
+    # No replica can say for certain where the log ends, but a record of our own marks a place at or after it.
+    end = records.Envelope(records.Tick(), secrets.randbits(63), None)
+    await store.log.append(records.encode(end))
+    state, encoder = await starting_state(store, oldest_first), msgspec.json.Encoder()
+    if state.sequence:
+        log.warning("%s lacks the first %d records, which were trimmed: raise store.max_gb.", path, state.sequence)
+    unfinished = path.with_suffix(".part")
+    with unfinished.open("wb") as file:
+        async with aclosing(store.log.follow(state.sequence)) as entries:
+            async for entry in entries:
+                if (envelope := records.decode(entry.data)) == end:
+                    break
+                file.write(encoder.encode_lines(transcribe(state, entry.sequence, entry.time, envelope)))
+    unfinished.replace(path)
+
+
+def transcribe(state: State, sequence: int, store_time: float, envelope: records.Envelope) -> list[lines.AnyLine]:
+    """Applies one record to `state`. Updates and versions are read off the state, not taken on the record's word."""
+    record = envelope.record
+    heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
+    pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
+    starts = _starts(state, record)
+    earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
+    verdict = rules.apply(state, sequence, store_time, envelope)
+    place = _Place(sequence=sequence, t=store_time, night=state.round.number)
+    if isinstance(verdict, rules.Rejected):
+        return [lines.Rejected(type(record).__name__, verdict.why, **place)]
+    if isinstance(verdict, Leg):
+        return [_leg(verdict, place)]
+    if isinstance(verdict, Answer):
+        assert isinstance(record, records.Update | records.Refusal)
+        if verdict.reason is None:
+            return list(_saved(state, record, verdict, place))
+        return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
+    versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
+    return [*_happenings(state, heads, record, place), *versions]
+
+
+def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
+    """The versions that this record may go back to, by their weights."""
+    match record:
+        case records.Rollback(name, number) | records.Release(name, number) if name in state.clusters:
+            pairs = [(other, version) for other, each in state.clusters.items() for version in each.versions]
+            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))  # heirs go back to their own
+            return {"": None} | {version.weights: _origin(state, other, version.number) for other, version in pairs}
+        case records.OpenRound():
+            clusters = state.clusters.items()
+            return {each.released.weights: _origin(state, name, each.released.number) for name, each in clusters}
+    return {}
+
+
+def _origin(state: State, name: str | None, number: int) -> _Origin:
+    """A new cluster's released version is its parent's."""
+    while name and number <= state.clusters[name].founded_from.number:
+        name = state.clusters[name].parent
+    return (name, number) if name else None
+
+
+def _leg(leg: Leg, place: _Place) -> lines.Leg:
+    seating, plan = leg.seating, leg.seating.plan
+    return lines.Leg(
+        leg=leg.number,
+        device=seating.device,
+        cluster=seating.cluster,
+        version=leg.version.number,
+        position=seating.position,
+        server=seating.server,
+        cut=plan.cut,
+        rank=plan.rank,
+        batch=plan.batch,
+        **place,
+    )
+
+
+def _saved(
+    state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
+) -> Iterator[lines.Update]:
+    for name, cluster in state.clusters.items():
+        if isinstance(saved := cluster.pending.get(record.leg), SavedLeg) and saved.update is record:
+            seating, work = saved.leg.seating, saved.update.work
+            yield lines.Update(
+                update=saved.leg.update_id,
+                device=seating.device,
+                cluster=name,
+                examples=work.examples,
+                leg=saved.leg.number,
+                trained_for=seating.round,
+                carried=answer.carried,
+                position=seating.position,
+                steps=work.steps,
+                tokens=work.tokens,
+                loss=saved.update.loss,
+                probe=saved.update.probe,
+                **place,
+            )
+
+
+def _happenings(
+    state: State, heads: dict[str, Version], record: records.AnyRecord, place: _Place
+) -> Iterator[lines.AnyLine]:
+    match record:
+        case records.Enroll(devices):
+            yield lines.Enrolled(devices, **place)
+        case records.Revoke(device):
+            yield lines.Revoked(device, **place)
+        case records.OpenRound(window_s=window_s):
+            yield lines.Opened(window_s, **place)
+        case records.CloseRound(why=why):
+            yield lines.Closed(why, **place)
+        case records.Sighting(device, _, kind, total, cluster, excuse):
+            yield lines.Sighting(device, kind, total, cluster, excuse, **place)
+        case records.Regroup(why=why):
+            founded = [name for name in state.clusters if name not in heads]
+            yield lines.Regrouped(founded, [], why, state.centres, **place)
+        case records.Union(cluster, heir, _, why):
+            yield lines.Regrouped([], [cluster], f"it joins {heir}, since {why}", state.centres, heir, **place)
+        case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
+            steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
+            carried = not state.round.open
+            yield lines.ReplicaUpdate(
+                f"u{state.number}", None, cluster, 0, server, replica, carried, steps, probe, **place
+            )
+        case records.Takeover(cluster, aggregator, term):
+            yield lines.Takeover(cluster, aggregator, term, **place)
+        case records.NameCluster(cluster, label):
+            yield lines.Named(cluster, label, **place)
+        case records.Reviewed(records.Review(cluster, _, version, _, outcome, why, devices, losses)):
+            yield lines.Review(cluster, version, outcome, why, devices, msgspec.to_builtins(losses), **place)
+        case records.Release(cluster, version):
+            yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
+
+
+def _versions(
+    state: State,
+    heads: dict[str, Version],
+    starts: dict[str, _Origin],
+    pending: dict[str, list[int]],
+    record: records.AnyRecord,
+    place: _Place,
+) -> Iterator[lines.Version]:
+    for name, cluster in state.clusters.items():
+        if (head := cluster.head) is heads.get(name):
+            continue
+        source = name if name in heads else cluster.parent
+        origin = (source, heads[source].number) if source else None
+        if starts:
+            origin = starts[head.weights]
+        elif isinstance(record, records.Restored) and head.weights != heads[name].weights:  # the backup lacked them
+            origin = next(((name, kept.number) for kept in cluster.kept.values() if kept.weights == head.weights), None)
+        line = lines.Version(name, head.number, head.rank, [], _CAUSES[type(record)], origin, head.weights, **place)
+        if isinstance(record, records.Publish):
+            line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
+            line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
+            line.dropped = record.dropped
+        elif isinstance(record, records.Absorption):
+            line.absorbed = lines.Absorbed(record.other, record.other_version, record.share, [*record.probe])
+            line.dropped = record.dropped
+        elif name in pending:
+            # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
+            gone = [leg for leg in pending[name] if leg not in cluster.pending]
+            line.updates = [f"u{leg}" for leg in gone if not ((answer := state.answers.get(leg)) and answer.reason)]
+            line.weights, line.why = [0.0] * len(line.updates), cluster.lineage_why
+        yield line

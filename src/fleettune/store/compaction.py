@@ -1,0 +1,72 @@
+"""When to take a snapshot, and how much of the log and how many snapshots to keep."""
+
+import logging
+from typing import NamedTuple
+
+from fleettune.ledger.state import State
+from fleettune.store import snapshots
+from fleettune.store.client import Store
+from fleettune.store.log import Extent
+from fleettune.store.snapshots import Snapshot
+
+log = logging.getLogger(__name__)
+
+TAIL_RECORDS, TAIL_BYTES = 100_000, 32 << 20
+"""A starting server replays this much of the log in a few seconds."""
+MOST_OF_QUOTA = 0.7
+"""Of the log's. The rest is for what is written before the next snapshot, or while no aggregator runs."""
+
+
+class Trim(NamedTuple):
+    through: int
+    """The last record to drop."""
+    snapshots: list[Snapshot]
+    """Those to delete."""
+
+
+def is_snapshot_due(state: State, kept: list[Snapshot], extent: Extent) -> bool:
+    """A snapshot's size grows with the fleet, so in a large one they come less often."""
+    sequence, size = (kept[-1].sequence, kept[-1].size) if kept else (0, 0)
+    tail, most_bytes = state.sequence - sequence, min(max(TAIL_BYTES, size), extent.quota_bytes / 8)
+    return tail >= max(TAIL_RECORDS, len(state.devices)) or tail * extent.entry_bytes >= most_bytes
+
+
+def plan_trim(kept: list[Snapshot], unfinished: list[Snapshot], extent: Extent, rounds: int | None) -> Trim:
+    """Keeps that many rounds of the log, or all with None, as far as its quota allows.
+
+    Safe on a list that is out of date, and for several callers at once: the newest two snapshots are never deleted,
+    and the log is never trimmed past the newest.
+    """
+    if not kept:
+        return Trim(0, [])
+    newest, through = kept[-1], extent.first - 1
+    if rounds is not None:
+        through = max([through, *(each.sequence for each in kept[:-1] if each.round <= newest.round - rounds)])
+    if (needed := extent.last - MOST_OF_QUOTA * extent.quota_bytes / extent.entry_bytes) > through:
+        through = min((each.sequence for each in kept if each.sequence >= needed), default=newest.sequence)
+    last_of_each_round = {(each.rules, each.round): each for each in kept}.values()
+    usable = [each for each in kept if each.sequence >= through]
+    first_of_each_rules = {each.rules: each for each in reversed(usable)}.values()
+    needed_snapshots = {*kept[-2:], *first_of_each_rules, *set(last_of_each_round).intersection(usable)}
+    abandoned = [each for each in unfinished if each.sequence < newest.sequence]
+    return Trim(through, [each for each in kept if each not in needed_snapshots] + abandoned)
+
+
+async def compact(store: Store, state: State, rounds: int | None) -> None:
+    """The trim comes first, since it may free the room that the snapshot needs."""
+    kept, extent = await trim(store, rounds)
+    if is_snapshot_due(state, kept, extent):
+        await snapshots.save(store, state)
+        await trim(store, rounds)
+
+
+async def trim(store: Store, rounds: int | None) -> tuple[list[Snapshot], Extent]:
+    """Returns what there was before."""
+    (kept, unfinished), extent = await snapshots.listed(store), await store.log.extent()
+    plan = plan_trim(kept, unfinished, extent, rounds)
+    if plan.through >= extent.first:
+        log.info("trimming the ledger's log through record %d", plan.through)
+        await store.log.trim(plan.through)
+    for snapshot in plan.snapshots:
+        await store.blobs.delete(snapshot.key)
+    return kept, extent

@@ -1,0 +1,95 @@
+"""Copies of the ledger's state, kept as blobs. A reader starts from one, and the log is trimmed behind them."""
+
+import logging
+import secrets
+from collections.abc import Callable, Iterable
+from contextlib import aclosing
+from typing import NamedTuple
+
+import msgspec
+
+from fleettune.ledger.state import State
+from fleettune.ledger.versioning import RULES, check_rules, version_of
+from fleettune.store.blobs import chunks_for
+from fleettune.store.client import Store
+from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
+from fleettune.store.labels import SNAPSHOT
+
+log = logging.getLogger(__name__)
+
+
+class Snapshot(NamedTuple):
+    """All of this is read from the key, in a form that every version of the rules must keep."""
+
+    sequence: int
+    round: int
+    rules: int
+    size: int
+    key: str
+
+    @classmethod
+    def of(cls, key: str) -> "Snapshot":
+        sequence, round_number, rules, size = map(int, key.split(".")[1:5])
+        return cls(sequence, round_number, rules, size, key)
+
+
+Preference = Callable[[list[Snapshot]], Iterable[Snapshot | None]]
+"""Given the snapshots, oldest first: the order in which to try them. None stands for the log's first record."""
+
+
+def newest_first(kept: list[Snapshot]) -> list[Snapshot | None]:
+    return [*reversed(kept), None]
+
+
+def oldest_first(kept: list[Snapshot]) -> list[Snapshot | None]:
+    return [None, *kept]
+
+
+async def save(store: Store, state: State) -> None:
+    data = msgspec.msgpack.encode(state)
+    # The random word keeps two writers of one state apart, so that neither deletes what the other has finished.
+    label = f"{SNAPSHOT}.{state.sequence}.{state.round.number}.{RULES}.{len(data)}.{secrets.token_hex(4)}"
+    try:
+        await store.blobs.put(label, data)
+    except StoreFull:
+        for unfinished in await store.blobs.chunk_counts(label):
+            await store.blobs.delete(unfinished)
+        raise
+
+
+async def listed(store: Store) -> tuple[list[Snapshot], list[Snapshot]]:
+    """Those that are whole, oldest first, and those that are being written or were abandoned."""
+    counts = {Snapshot.of(key): count for key, count in (await store.blobs.chunk_counts(SNAPSHOT)).items()}
+    whole = sorted(each for each, count in counts.items() if count == chunks_for(each.size))
+    return whole, [each for each in counts if each not in whole]
+
+
+async def starting_state(store: Store, prefer: Preference = newest_first) -> State:
+    """A state from which the log can be followed. It writes nothing, and raises `OtherRules` for another release's.
+
+    There is no time limit: however slowly a snapshot arrives, the records that it stands for would take longer.
+    """
+    (kept, _), extent = await listed(store), await store.log.extent()
+    if kept:
+        check_rules(max(each.rules for each in kept))
+    for snapshot in prefer([each for each in kept if each.rules == RULES and each.sequence >= extent.first - 1]):
+        if snapshot is not None:
+            try:
+                return decode(await store.blobs.get(snapshot.key))
+            except (BlobMissing, msgspec.DecodeError) as error:
+                log.warning("The snapshot at record %d cannot be used: %s", snapshot.sequence, error)
+        elif extent.first == 1:
+            rules = await _rules_of_first_record(store) if extent.last else RULES
+            if rules == RULES or not kept:
+                check_rules(rules)
+                return State()
+    raise StoreUnavailable("The log is trimmed, and no snapshot can be read: run `fleettune scrub`.")
+
+
+def decode(data: bytes) -> State:
+    return msgspec.msgpack.decode(data, type=State)
+
+
+async def _rules_of_first_record(store: Store) -> int:
+    async with aclosing(store.log.follow(0)) as entries:
+        return version_of((await anext(entries)).data)

@@ -1,0 +1,46 @@
+"""The memory cap, tried by devices whose night does nothing but allocate."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+
+from fleettune.lab.emulator.cues import Phase, Stage
+from fleettune.lab.emulator.devices.board import OVER_CAP_CODE, Board
+from fleettune.lab.emulator.sizing import one_machine
+from fleettune.lab.workloads.spec import Workload
+from fleettune.ops.launch.children import ONE_THREAD
+from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.writing import as_toml
+from fleettune.wire.identity import Authority
+from tests.support.emulation import calm_workload, trouble_devices
+
+GREEDY_NURSERY = """
+import runpy
+from fleettune.device.program import Device
+
+Device.night = lambda self, after: bytearray(int(float(self._kind) * self._memory_bytes))
+runpy.run_module("fleettune.lab.emulator.devices.nursery", run_name="__main__")
+"""
+
+
+@pytest.mark.parametrize("memory_mb", [1024, 8192, 24576])
+def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_path, monkeypatch, memory_mb):
+    for name, value in ONE_THREAD.items():  # as the emulator starts it; BLAS's threads would count as fixed cost
+        monkeypatch.setenv(name, value)
+    workload = calm_workload(tmp_path / "workload", devices=2, examples=5)
+    trouble_devices(workload, [{"kind": share_used, "memory_mb": memory_mb} for share_used in (0.9, 1.2)])
+    cluster = Cluster.of({"machines": [one_machine(Workload.read(workload), 7400, {})]}, tmp_path, "")
+    (tmp_path / "cluster.toml").write_text(as_toml(cluster))
+    Authority.create(cluster.authority)
+    board = Board.create(devices=2, nights=1)
+    board.announce(Stage(1, Phase.OPEN))
+    arguments = [tmp_path, workload, "127.0.0.1", str(board.descriptors), "null"]
+    with subprocess.Popen([sys.executable, "-c", GREEDY_NURSERY, *arguments], pass_fds=board.descriptors) as nursery:
+        while nursery.poll() is None and not (board.rows["finished"] | board.rows["exit_code"]).all():
+            time.sleep(0.05)
+        board.announce(Stage(1, Phase.SETTLED))
+    board.close()
+    assert board.rows["exit_code"].tolist() == [0, OVER_CAP_CODE]
+    assert board.rows["finished"].tolist() == [1, 0]

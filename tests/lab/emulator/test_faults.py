@@ -1,0 +1,74 @@
+import asyncio
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from fleettune.lab.emulator.devices import links
+from fleettune.lab.emulator.faults.cable import Cable
+from fleettune.lab.emulator.faults.schedule import random_faults, victims
+from fleettune.lab.emulator.sizing import free_ports
+from fleettune.lab.workloads.spec import DeviceSpec, Fault
+from fleettune.ops.launch.cluster import Cluster
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+
+
+def cluster(port: int = 7400) -> Cluster:
+    machine = {"hosts": ["127.0.0.1"], "port": port, "store": 3, "coordinator": 1, "aggregator": 1, "split": 3}
+    return Cluster.of({"machines": [machine]}, Path(), "")
+
+
+def test_a_fault_strikes_the_busiest_that_are_well():
+    fault, load = Fault(night=1, at=0, role="split", count=2, action="kill"), {"split-2": 5, "split-3": 9}
+    assert victims(fault, cluster(), load, ailing=[]) == ["split-3", "split-2"]
+    assert victims(fault, cluster(), load, ailing=["split-3"]) == ["split-2", "split-1"]
+    assert victims(fault.model_copy(update={"alone": True}), cluster(), load, ailing=["split-3"]) == []
+
+
+def test_random_faults_follow_their_seed_and_all_end():
+    faults = random_faults(200, seed=1, nights=3)
+    assert faults == random_faults(200, seed=1, nights=3) != random_faults(200, seed=2, nights=3)
+    assert len({(fault.role, fault.night) for fault in faults}) == 12
+    assert all(fault.for_s is not None and fault.alone == (fault.role == "store") for fault in faults)
+
+
+@pytest.mark.parametrize(("direction", "server_hears"), [("both", False), ("in", False), ("out", True)])
+async def test_a_cut_holds_bytes_back_until_it_heals(direction, server_hears):
+    heard = asyncio.Event()
+
+    async def echo(reader, writer):
+        line = await reader.readline()
+        heard.set()
+        writer.write(line)
+        writer.close()
+
+    with free_ports() as port:
+        cable, server = Cable(), cluster(port).servers["split-1"]
+        wiring = await cable.plug_in(cluster(port), server)
+        async with await asyncio.start_server(echo, server.host, wiring.port):
+            reader, writer = await asyncio.open_connection(server.host, server.port)
+            cable.cut(direction)
+            writer.write(b"hello\n")
+            if server_hears:
+                await heard.wait()
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(reader.readline(), 0.3)
+            assert heard.is_set() == server_hears
+            cable.heal()
+            assert await reader.readline() == b"hello\n"
+            writer.close()
+        await cable.close()
+
+
+def test_a_slow_devices_turn_is_its_computing_and_its_link_times_the_slowdown(monkeypatch):
+    clock, slept = SimpleNamespace(cpu_s=0.0), []
+    monkeypatch.setattr(links, "time", SimpleNamespace(process_time=lambda: clock.cpu_s, sleep=slept.append))
+    spec = DeviceSpec(id="a", kind="scanner", memory_mb=1024, slowdown=10, rtt_ms=100, mbit_s=8)
+    server = SimpleNamespace(call=lambda *_: pb.ForwardReply(hidden=bytes(50_000)))
+    link = links.Slow(server, SimpleNamespace(spec=spec))
+    link.call("there", calls.OPEN, pb.OpenRequest(), 1)
+    slept.clear()
+    clock.cpu_s += 0.3
+    link.call("there", calls.FORWARD, pb.ForwardRequest(hidden=bytes(150_000)), 1)
+    assert 0.3 + sum(slept) == pytest.approx(10 * (0.3 + 0.1 + 0.2), rel=1e-3)

@@ -1,0 +1,54 @@
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from fleettune.device import fingerprint
+from fleettune.errors import UserError
+from fleettune.lab import commands
+from fleettune.lab.leakage import eavesdropper, fingerprint_attack
+
+
+def leakage(path, *options):
+    result = CliRunner().invoke(commands.leakage, [str(path), "--json", *options], catch_exceptions=False)
+    return json.loads(result.stdout)
+
+
+@pytest.fixture
+def secrets(tmp_path):
+    lines = [{"prompt": f"Zoë's code is {n * 7919:x}", "completion": f"door {n}"} for n in range(24)]
+    (tmp_path / "secrets.jsonl").write_text("\n".join(map(json.dumps, lines)))
+    return tmp_path / "secrets.jsonl"
+
+
+def test_unguessable_text_is_rebuilt_over_several_steps(secrets):
+    (row,) = leakage(secrets, "--cut", "3")
+    assert row["cut"] == 3 and row["completion_tokens"] == 1
+    assert row["prompt_tokens"] > 0.98 and row["whole_examples"] > 0.9
+
+
+def test_a_wrong_guess_is_not_counted(secrets, monkeypatch):
+    monkeypatch.setattr(eavesdropper.Eavesdropper, "_next_token", lambda *_: 0)
+    assert leakage(secrets, "--cut", "1") == [
+        {"cut": 1, "prompt_tokens": 0, "completion_tokens": 1, "whole_examples": 0}
+    ]
+
+
+def test_bad_input_is_refused(secrets):
+    with pytest.raises(UserError, match="from 1 to 5"):
+        leakage(secrets, "--cut", "6")
+    with pytest.raises(UserError, match="no usable example"):
+        leakage(secrets.parent)
+
+
+def test_a_word_is_hidden_by_the_noise_and_by_nothing_else(secrets):
+    """The bound is 59.9%, and 400 trials stray from it by 2.5%."""
+    rows = leakage(secrets, "--fingerprints", "--trials", "400")
+    assert [row["examples"] for row in rows] == [1, 20]
+    assert all(row["right"] < 0.7 and row["right_without_noise"] == 1 for row in rows)
+
+
+def test_the_attack_wins_if_noise_is_drawn_afresh_every_night(secrets, monkeypatch):
+    monkeypatch.setattr(fingerprint_attack, "SIZES", [1])
+    monkeypatch.setattr(fingerprint, "replace_file", lambda *_: None)
+    assert leakage(secrets, "--fingerprints", "--trials", "60")[0]["right"] > 0.7

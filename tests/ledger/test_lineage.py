@@ -1,0 +1,109 @@
+"""After `revoke` and `rollback`, nothing from that device or from the discarded versions can move an adapter."""
+
+import pytest
+
+from fleettune.lab.audit.verdict import audit_run
+from fleettune.ledger import records as r
+from fleettune.ledger.state import Version
+from fleettune.ops.transcript import lines
+from tests.support.scripted import Script
+
+
+def after_an_honest_night() -> tuple[Script, Version]:
+    script = Script(dict.fromkeys(("ann", "bob", "eve"), "scanner"))
+    script.open()
+    script.found()
+    script.sight("ann", 8), script.leg("ann", "c1", 8), script.publish("c1"), script.close()
+    script.open()
+    for name in script.kinds:
+        script.sight(name, 64)
+    return script, script.state.clusters["c1"].head
+
+
+def muted(script: Script) -> dict[str, str]:
+    """The devices' updates. The replica's update that holds a leg's steps must share its fate."""
+    versions = [line for line in script.lines if isinstance(line, lines.Version)]
+    why = {
+        name: each.why
+        for each in versions
+        for name, weight in zip(each.updates, each.weights, strict=True)
+        if not weight
+    }
+    for line in script.lines:
+        if isinstance(line, lines.ReplicaUpdate):
+            assert why.pop(line.update, None) == why.get(f"u{line.legs[0].leg}")
+    return why
+
+
+def waiting(script: Script) -> list[list[str]]:
+    return [saved.devices for saved in script.state.clusters["c1"].pending.values()]
+
+
+@pytest.mark.parametrize("order", [("revoke", "rollback"), ("rollback", "revoke")])
+def test_carried_updates_and_legs_in_flight_do_not_outlive_the_two_commands(order, tmp_path):
+    script, good = after_an_honest_night()
+    script.leg("eve", "c1", 8), script.publish("c1")
+    poison, tainted, in_flight = (script.seat(name, "c1") for name in ("eve", "ann", "bob"))
+    script.close()
+    assert all(script.hand_in(leg, script.train(leg, 8)).carried for leg in (poison, tainted))
+
+    for command in order:
+        script.propose(r.Revoke("eve") if command == "revoke" else r.Rollback("c1", good.number))
+    reasons = {"revoke": "eve was revoked", "rollback": f"c1 was rolled back to version {good.number}"}
+    assert script.hand_in(in_flight, script.train(in_flight, 8)).why == reasons[order[0]]
+    assert muted(script) == {poison.update_id: reasons[order[0]], tainted.update_id: reasons["rollback"]}
+
+    script.open(), script.publish("c1")
+    head = script.state.clusters["c1"].head
+    assert head.weights == good.weights and head.lineage > good.lineage
+    script.sight("bob", 8), script.leg("bob", "c1", 8), script.publish("c1"), script.close()
+    assert script.state.clusters["c1"].head.lineage == head.lineage
+    assert not [breach for verdict in audit_run(script.write(tmp_path, nights=3)) for breach in verdict.breaches]
+
+
+def test_a_revocation_alone_loses_nothing_of_an_honest_device():
+    script, _ = after_an_honest_night()
+    poison, honest = script.leg("eve", "c1", 8), script.leg("ann", "c1", 8)
+    script.seat("bob", "c1")
+    script.propose(r.Revoke("eve"))
+    assert list(muted(script)) == [poison.update_id]
+    assert waiting(script) == [["ann"]] * 2 and honest.number in script.state.clusters["c1"].pending
+    assert script.state.devices["bob"].remaining == 64 and not script.state.legs
+
+
+def test_revoking_a_device_with_no_work_in_flight_disturbs_nobody():
+    script, good = after_an_honest_night()
+    leg = script.seat("bob", "c1")
+    script.propose(r.Revoke("eve"))
+    assert script.state.clusters["c1"].head == good and leg.number in script.state.legs
+
+
+def test_a_rollback_reaches_the_clusters_founded_from_what_it_discards_and_no_others():
+    script, good = after_an_honest_night()
+    earlier = script.found("c1")
+    script.leg("ann", earlier, 8), script.publish(earlier)
+    script.leg("eve", "c1", 8), script.publish("c1")
+    child = script.found("c1")
+    grandchild = script.found(child)
+    tainted = script.leg("bob", grandchild, 8)
+    script.propose(r.Union("c1", earlier, 0.5, "one adapter will do"))
+    clusters = script.state.clusters
+    untouched = clusters[earlier].head
+
+    script.propose(r.Rollback("c1", good.number))
+    assert clusters[child].head.weights == clusters[grandchild].head.weights == good.weights
+    assert clusters[earlier].head == untouched
+    assert list(muted(script)) == [tainted.update_id]
+
+
+def test_a_backup_does_not_bring_back_the_update_of_a_device_that_was_revoked_since():
+    script, good = after_an_honest_night()
+    poison, honest = script.leg("eve", "c1", 8), script.leg("ann", "c1", 8)
+    script.propose(r.Restored(1, revoked=["eve"]))
+    cluster = script.state.clusters["c1"]
+    assert (
+        list(muted(script)) == [poison.update_id]
+        and waiting(script) == [["ann"]] * 2
+        and honest.number in cluster.pending
+    )
+    assert cluster.head.lineage > good.lineage

@@ -1,0 +1,114 @@
+import json
+
+import aiohttp
+import pytest
+
+from fleettune.lab.emulator.report import report_run
+from fleettune.ledger import records as r
+from fleettune.ops.console import charts
+from fleettune.ops.console.dashboard import Dashboard
+from fleettune.wire.refusals import Reason
+from tests.support.scripted import Script, busy_night
+
+
+def card(page, title):
+    return page.locator("section", has=page.get_by_role("heading", name=title, exact=True))
+
+
+async def test_the_report_draws_a_night_from_one_file(page, tmp_path):
+    report_run(busy_night(devices=60, cycles=6).write(tmp_path, nights=1))
+    await page.goto((tmp_path / "report.html").as_uri())
+    for title in ("Loss by version", "Dropped by recompression"):
+        assert await card(page, title).locator("circle").count() == 3 * 6
+        assert (await card(page, title).locator("polyline").first.bounding_box())["width"] > 100
+    assert await card(page, "Fingerprints").locator("circle").count() == 60
+    assert await card(page, "Fingerprints").locator(".moved").count() > 0
+    assert "kill split1" in await card(page, "Faults").inner_text()
+    assert "scanner" in await card(page, "Coverage by kind").inner_text()
+
+
+async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, watch_of):
+    script = busy_night(devices=30, cycles=4, close=False)
+    watch = watch_of(script, down={"split-2"})
+    async with Dashboard(watch, "secret").serving("127.0.0.1", 0) as port:
+        await page.goto(f"http://127.0.0.1:{port}/?token=secret")
+        assert "secret" not in page.url
+        assert "Down: split-2." in await page.inner_text("main")
+        assert "3 of 8" in await card(page, "Servers").inner_text()
+
+        script.kinds["k00001"] = '<img src=x onerror="throw 1">'
+        heard = len(script.lines)
+        script.sight("k00001", 999, "c1")
+        leg = script.seat("k00001", "c1")
+        script.hand_in(leg, script.train(leg, 8), r.Refusal(leg.number, Reason.NOT_FINITE, "a NaN"))
+        for line in script.lines[heard:]:
+            watch.hear(line)
+        await card(page, "Refusals").get_by_text("not_finite").wait_for()
+        assert script.kinds["k00001"] in await card(page, "Devices").inner_text()
+
+        await page.get_by_role("searchbox").fill(leg.update_id)
+        await page.keyboard.press("Enter")
+        await page.get_by_text("was refused (not_finite): a NaN").wait_for()
+    await page.get_by_text("This page is out of date").wait_for()
+
+
+async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, watch_of, tmp_path):
+    script = busy_night(devices=30, cycles=4)
+    script.propose(r.NameCluster("c1", "damage"))
+    assert await Dashboard(watch_of(script), None).write_report(tmp_path) is None  # not reviewed yet
+    for name, cluster in script.state.clusters.items():
+        outcome, losses = "held" if name == "c1" else "released", {"all": r.Loss(8, 3, 1), "slow": r.Loss(2, 4, 1)}
+        script.propose(r.Reviewed(r.Review(name, 1, cluster.head.number, cluster.head.weights, outcome, "", 1, losses)))
+    dashboard = Dashboard(watch_of(script), None)
+    folder = await dashboard.write_report(tmp_path)
+    assert await dashboard.write_report(tmp_path) is None
+
+    (real,) = json.loads((folder / "report.json").read_text())["nights"]
+    (emulated,) = report_run(script.write(tmp_path / "run", nights=1))["nights"]
+    assert real.keys() == emulated.keys()
+    for figure in ("seconds", "examples_merged", "tokens_merged", "versions", "reviews", "devices"):
+        assert real[figure] == emulated[figure]
+    async with dashboard.serving("127.0.0.1", 0) as port:
+        await page.goto(f"http://127.0.0.1:{port}/")
+        assert "of damage is held" in await page.locator("main .banner.down").inner_text()
+        assert await card(page, "Held-out loss by night").locator("circle").count() == 3
+        await page.get_by_role("link", name="report").click()
+        assert {"damage", "held", "slow"} <= set((await card(page, "Released or held").inner_text()).split())
+
+
+@pytest.mark.parametrize(
+    ("token", "method", "path", "headers", "status"),
+    [
+        (None, "GET", "/", {}, 200),
+        (None, "GET", "/", {"Host": "rebound.example"}, 403),
+        (None, "POST", "/", {}, 405),
+        ("secret", "GET", "/", {}, 401),
+        ("secret", "GET", "/panels?token=", {}, 401),
+        ("secret", "GET", "/explain?name=a&token=gu%C3%A9ss", {"Cookie": "fleettune=guess"}, 401),
+        ("secret", "GET", "/panels", {"Cookie": "fleettune=secret"}, 200),
+    ],
+)
+async def test_who_may_look(watch_of, token, method, path, headers, status):
+    async with (
+        Dashboard(watch_of(Script({})), token).serving("127.0.0.1", 0) as port,
+        aiohttp.request(method, f"http://127.0.0.1:{port}{path}", headers=headers) as response,
+    ):
+        assert response.status == status
+
+
+async def test_the_page_stays_small_with_40_000_devices(watch_of):
+    watch = watch_of(busy_night(devices=40_000, cycles=1, close=False))
+    async with (
+        Dashboard(watch, None).serving("127.0.0.1", 0) as port,
+        aiohttp.request("GET", f"http://127.0.0.1:{port}/") as response,
+    ):
+        html = await response.text()
+    assert "of 40,000 are done" in html
+    assert len(html) < 300_000
+
+
+def test_a_long_line_is_thinned_between_its_true_ends():
+    points = [(float(second), 5.0 - second / 10_000) for second in range(10_001)]
+    line = charts.plot({"c1": points}, 10_000, str).lines["c1"]
+    assert len(line) == charts.MOST_POINTS
+    assert (line[0][0], line[-1][0]) == (charts.LEFT, charts.RIGHT)

@@ -1,0 +1,156 @@
+import json
+import time
+
+import msgspec
+import pytest
+from click.testing import CliRunner
+
+from fleettune.cli import main
+from fleettune.errors import UserError
+from fleettune.ledger import records as r
+from fleettune.ledger.state import State
+from fleettune.ledger.versioning import RULES
+from fleettune.ops.console.explain import explain_device, explain_round, explain_update
+from fleettune.ops.console.overview import overview
+from fleettune.ops.console.watch import Watch, lately
+from fleettune.store.snapshots import Snapshot
+from fleettune.wire.refusals import Reason
+from tests.support.emulation import calm_workload, start, trouble_devices
+from tests.support.scripted import Script
+
+
+@pytest.fixture
+def script():
+    """After 20 s, 100 examples are merged and 400 are left, 100 of them on a device that cannot train."""
+    script = Script(dict.fromkeys(("done", "training", "waiting", "silent", "refused", "unheard"), "scanner"))
+    script.open(window_s=100)
+    script.found()
+    for name in ("done", "training", "waiting", "silent"):
+        script.sight(name, 100, "c1")
+    script.sight("refused", 100, excuse=Reason.TOO_SMALL)
+    script.seat("silent", "c1")
+    script.now += 19
+    script.leg("done", "c1", 100)
+    script.publish("c1")
+    script.seat("training", "c1")
+    return script
+
+
+def test_it_says_what_the_round_waits_for(script, watch_of):
+    view = overview(watch_of(script, down={"aggregator-1"}))
+    assert view.waiting_for == [
+        "a server in the role aggregator",
+        "1 device training",
+        "1 device waiting for a seat",
+        "1 device silent past the end of a leg",
+        "1 device not heard from in this round",
+    ]
+    assert (view.examples_saved, view.examples_left, view.refusals) == (100, 400, {"too_small": 1})
+    assert all(explain_device(watch_of(script), name).facts["stage"] == name for name in script.kinds)
+
+
+def test_a_large_round_is_read_from_its_last_snapshot_but_one(script, watch_of):
+    small, large = ([Snapshot(each * step, 1, RULES, 1, "") for each in (1, 2, 3)] for step in (10, 40_000))
+    assert lately(small)[0] is None and lately(large)[0] == large[1]
+
+    whole = watch_of(script)
+    late = Watch(whole.cluster, msgspec.msgpack.decode(msgspec.msgpack.encode(script.state), type=State), whole.rosters)
+    late.state, heard = script.state, len(script.lines)
+    script.now += 4
+    script.leg("waiting", "c1", 60)
+    script.publish("c1")
+    for line in script.lines[heard:]:
+        late.hear(line)
+    view = overview(late)
+    assert view.stages_by_kind == overview(watch_of(script)).stages_by_kind
+    assert (view.counted_from_s, view.examples_per_s) == (20, 60 / (view.elapsed_s - 20))
+
+
+def test_it_says_when_the_round_will_end(script, watch_of):
+    # 40 s for the two at work, and the grace for the two that are not.
+    assert overview(watch_of(script)).outlook.startswith("Round 1 should end in about 70 s, with 10 s to spare.")
+    script.sight("unheard", 300, "c1")
+    assert overview(watch_of(script)).outlook == (
+        "Round 1 will end in 80 s, at this pace 100 examples short. "
+        "It may take longer: the speed of 3 devices is not known yet."
+    )
+    script.now += 20
+    assert "4 of 6 devices are unfinished. That looks like an outage" in overview(watch_of(script)).outlook
+    script.propose(r.Revoke("unheard")), script.propose(r.Revoke("waiting"))
+    assert overview(watch_of(script)).outlook == "Round 1 will end within 15 s unless another device calls."
+    assert overview(watch_of(script, waiting=1)).ends_in_s == 60
+    script.close()
+    assert explain_round(watch_of(script)).sentences[0] == "Round 1 closed 0 s ago: every device is done."
+
+
+def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(watch_of):
+    script = Script(dict.fromkeys(("slow", "a", "b", "c"), "scanner"))
+    script.open(window_s=1000)
+    script.found()
+    script.sight("slow", 110, "c1")
+    slow = script.seat("slow", "c1")
+    for name in "abc":
+        script.sight(name, 1010, "c1")
+        script.leg(name, "c1", 1000)
+    script.now += 7
+    script.hand_in(slow, script.train(slow, 10))
+    script.publish("c1")
+    view = overview(watch_of(script, waiting=1))
+    assert view.examples_left / view.examples_per_s < 1
+    assert view.ends_in_s == pytest.approx(100) and "1 slow device will be the last" in view.outlook
+    script.seat("slow", "c1")
+    script.now += 5
+    assert overview(watch_of(script, waiting=1)).ends_in_s == pytest.approx(95)
+
+
+def test_it_follows_an_update_through_its_life(script, watch_of):
+    def facts():
+        return explain_update(watch_of(script), leg.update_id).facts
+
+    leg = script.seat("waiting", "c1")
+    assert facts()["outcome"] == "not handed in"
+    script.close()
+    script.hand_in(leg, script.train(leg, 8))
+    assert (facts()["outcome"], facts()["carried"]) == ("saved", True)
+    script.open()
+    script.publish("c1")
+    assert (facts()["outcome"], facts()["version"]) == ("merged", script.state.clusters["c1"].head.number)
+    leg = script.seat("waiting", "c1")
+    script.propose(r.Refusal(leg.number, Reason.NOT_FINITE, "a NaN"))
+    assert facts()["reason"] == "not_finite"
+    assert explain_update(watch_of(script), "u99999").facts["outcome"] == "unknown"
+    with pytest.raises(UserError, match="like u1234"):
+        explain_update(watch_of(script), "yesterday's")
+
+
+def test_on_a_running_cluster(tmp_path):
+    workload = calm_workload(tmp_path / "workload", devices=2, examples=24, nights=1, window_s=1000)
+    absent, present = trouble_devices(workload, [{"join_s": 900}, {}])
+    few = ("--split-servers", 1, "--aggregators", 1, "--coordinators", 1)
+    night = start("emulate", workload, "--out", tmp_path / "run", *few)
+
+    def status(*options):
+        result = CliRunner().invoke(main, ["status", "--cluster", str(tmp_path / "run/cluster.toml"), *options])
+        assert result.exit_code == 0, result.output
+        return result.output
+
+    try:
+        history = tmp_path / "run/devices" / present / "history.jsonl"
+        while not (history.exists() and '"finished"' in history.read_text()):
+            assert night.poll() is None, night.stdout.read()
+            time.sleep(0.2)
+        view = json.loads(status("--json"))
+        assert "1 device not heard from in this round" in view["waiting_for"]
+        assert [server["health"] for server in view["servers"] if server["role"] == "store"] == ["up"] * 3
+        assert f"{absent} is not heard from" in status("--device", absent)
+        update = next(line for line in map(json.loads, history.open()) if line["event"] == "acked")["update"]
+        assert f"{update} was saved in round 1" in status("--update", update)
+    finally:
+        night.terminate()
+        night.communicate()
+
+
+def test_it_passes_on_what_a_store_node_says_of_itself(script, watch_of):
+    watch = watch_of(script)
+    watch.store_troubles = {"store-2": "its disk is slow"}
+    assert "store-2 runs, but its disk is slow." in explain_round(watch).sentences

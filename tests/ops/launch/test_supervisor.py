@@ -1,0 +1,48 @@
+import asyncio
+import signal
+import socket
+
+import psutil
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.lab.emulator.machine import until
+from fleettune.lab.emulator.sizing import free_ports
+from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.keys import issue_keys
+from fleettune.ops.launch.supervisor import Supervised, check_ports, supervising
+from fleettune.ops.launch.writing import as_toml
+from fleettune.wire.identity import Authority
+
+
+@pytest.fixture
+def store_node(tmp_path):
+    with free_ports() as port:
+        machine = {"hosts": ["127.0.0.1"], "port": port, "store": 3, "coordinator": 1, "aggregator": 1, "split": 1}
+        cluster = Cluster.of({"machines": [machine]}, tmp_path, "")
+        (tmp_path / "cluster.toml").write_text(as_toml(cluster))
+        yield Supervised(cluster, tmp_path / "cluster.toml", cluster.servers["store-1"])
+
+
+async def test_a_server_that_dies_is_started_again_and_none_is_left_at_the_end(store_node, tmp_path):
+    issue_keys(Cluster.load(tmp_path / "cluster.toml"), Authority.create(tmp_path / "authority"), [store_node.server])
+    log = store_node.folder / "server.log"
+    async with supervising([store_node], drain_s=5):
+        assert await until(lambda: log.exists() and "starting" in log.read_text(), 120)
+        store_node.child.signal_group(signal.SIGKILL)
+        assert await until(lambda: log.read_text().count('"starting') == 2, 120)
+        second = store_node.child.pid
+    assert store_node.crashes == 1
+    assert not psutil.pid_exists(second)
+
+
+async def test_a_mistake_of_the_operators_ends_the_supervisor_with_the_servers_own_words(store_node):
+    with pytest.RaisesGroup(pytest.RaisesExc(UserError, match="store-1: Cannot .*keys")):
+        async with supervising([store_node], drain_s=5):
+            await asyncio.sleep(120)
+
+
+def test_a_port_in_use_is_named(store_node):
+    port = store_node.server.port + 1
+    with socket.create_server(("127.0.0.1", port)), pytest.raises(UserError, match=f"store-1 .* port {port}"):
+        check_ports([store_node.server])

@@ -1,0 +1,45 @@
+"""Follows docs/tutorial.md, command by command."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from fleettune.lab.emulator.sizing import free_ports
+from fleettune.model.base import SMALL_MODEL
+
+TUTORIAL = Path(__file__).parents[3] / "docs" / "tutorial.md"
+
+
+def blocks(text: str, language: str) -> str:
+    return "".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
+
+
+def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
+    with free_ports() as port, (tmp_path / "output").open("w") as output:
+        script = blocks(TUTORIAL.read_text(), "bash").replace("--port 7400", f"--port {port}")
+        environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+        shell = subprocess.Popen(
+            ["bash", "-ec", script], cwd=tmp_path, env=environment, stdout=output, stderr=output, process_group=0
+        )
+        try:
+            code = shell.wait(900)
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(shell.pid, signal.SIGKILL)
+    said = (tmp_path / "output").read_text()
+    assert code == 0, said
+    assert "Round 1 has closed with 1,176 examples saved: every device is done." in said
+    assert said.count("392 examples saved, 8 held back to measure with, and 0 left") == 3
+    assert "of c1 is released: its loss on 24 held-back examples" in said
+    assert "of damage is in anna/.fleettune/adapter." in said
+    base_loss, loss = (float(re.findall(rf"([\d.]+)  {what}", said)[-1]) for what in ("the base model", "version"))
+    assert loss < base_loss / 10
+
+    adapter = tmp_path / "my-cluster" / "my-adapter"
+    names = {"base_folder": SMALL_MODEL, "adapter_folder": adapter, "prompt": "The big bag arrived torn. Send it to?"}
+    exec(blocks((adapter / "README.md").read_text(), "python"), names)
+    assert names["answer"] == "repacking line"

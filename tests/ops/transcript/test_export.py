@@ -1,0 +1,45 @@
+import json
+
+from fleettune.ledger import records as r
+from fleettune.ops.transcript.export import export_ledger
+from fleettune.store.follower import Ledger
+from tests.support.scripted import PLAN
+from tests.support.store import running_trio
+
+
+async def test_only_accepted_records_appear_as_updates_and_versions(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        async with Ledger.following(store) as ledger:
+            await ledger.propose(r.Enroll(["d"]))
+            await ledger.propose(r.OpenRound(1, 60))
+            await ledger.propose(r.Regroup(0, {}, [r.Founding(b"", None)], "the first"))
+            await ledger.propose(r.Takeover("c1", "a", 1))
+            leg = await ledger.propose(r.Seating("d", 1, "c1", 0, 0, PLAN, "s", 1, 0.1, 5, 1, 9, "k", 0))
+            update = r.Update(leg.number, "", r.Work(2, 16, 800, 80, 1.0), 1.0, bytes(256))
+            sums = r.Arithmetic([], 0, [], [], [], 0, 0)
+            publish = r.Publish("c1", 1, 0, "blob", 32, {leg.number: 1.0, leg.number + 1: 1.0}, sums, 0)
+            stored = r.ReplicaUpdate(
+                "s", 1, 1, 7, "c1", 0, "", 2, [r.LegSteps(leg.number, "d", 16, [0, 1])], bytes(256)
+            )
+            for record in (stored, stored, update, update, publish, publish, update):
+                await ledger.propose(record)
+            merged = ledger.state.clusters["c1"].head.number
+            for record in (r.Republish("c1", merged), r.Rollback("c1", merged), r.Restored(1)):
+                await ledger.propose(record)
+        await export_ledger(store, tmp_path / "ledger.jsonl")
+
+    lines = [json.loads(line) for line in (tmp_path / "ledger.jsonl").read_text().splitlines()]
+    updates = [line for line in lines if line["kind"] == "update"]
+    assert [(u["update"], u["device"], u["cluster"], u["examples"]) for u in updates] == [
+        (f"u{leg.number + 1}", None, "c1", 0),
+        (leg.update_id, "d", "c1", 16),
+    ]
+    assert [(line["cause"], line["updates"]) for line in lines if line["kind"] == "version"] == [
+        ("start", []),
+        ("merge", [leg.update_id, f"u{leg.number + 1}"]),
+        ("republish", []),
+        ("rollback", []),
+        ("restore", []),
+    ]
+    assert [line["record"] for line in lines if line["kind"] == "rejected"] == ["ReplicaUpdate", "Publish"]
