@@ -1,6 +1,6 @@
-"""A fleet's first calls of the night, against a cluster that is running on other machines.
+"""A fleet's first calls of the night, against a deployment that is running on other machines.
 
-    python -m benchmarks.callers CLUSTER_FILE --shard 0/16 --at UNIX_TIME
+    python -m benchmarks.callers DEPLOYMENT_FILE --shard 0/16 --at UNIX_TIME
 
 Run each shard on a core of its own: a handshake costs a caller as much as it costs a coordinator. Shard 0 enrols the
 devices and opens a round. Each device dials, says Hello and checks in once, with the devices' own client.
@@ -18,7 +18,7 @@ import click
 from benchmarks.crowd import names
 from fleettune.device.servers import Servers
 from fleettune.ledger import records
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
 from fleettune.wire.identity import Authority
@@ -29,8 +29,8 @@ THREADS = 128
 """In all shards together, more than the coordinators' lobbies hold."""
 
 
-async def open_round(cluster: Cluster, devices: list[str]) -> None:
-    store = await Store.connect(cluster.store_addresses, cluster.operator_keys)
+async def open_round(deployment: Deployment, devices: list[str]) -> None:
+    store = await Store.connect(deployment.store_addresses, deployment.operator_keys)
     async with Ledger.following(store) as ledger:
         await ledger.propose(records.Enroll(devices))
         await ledger.propose(records.OpenRound(1, 3600, 600))
@@ -44,12 +44,15 @@ async def open_round(cluster: Cluster, devices: list[str]) -> None:
 @click.option("--devices", default=40_000)
 @click.option("--within", "within_s", default=40.0, help="The calls begin evenly over this many seconds.")
 def main(file: Path, shard: str, at: float, devices: int, within_s: float) -> None:
-    cluster, (share, shares) = Cluster.load(file), map(int, shard.split("/"))
-    authority, addresses = Authority.load(cluster.authority), [each.address for each in cluster.of_role("coordinator")]
+    deployment, (share, shares) = Deployment.load(file), map(int, shard.split("/"))
+    authority, addresses = (
+        Authority.load(deployment.authority),
+        [each.address for each in deployment.of_role("coordinator")],
+    )
     fleet = [(name, GrpcLink(authority.issue("device", name))) for name in names(devices)[share::shares]]
     requests = [check_in(total=3000) for _ in fleet]
     if not share:
-        asyncio.run(open_round(cluster, names(devices)))
+        asyncio.run(open_round(deployment, names(devices)))
     spare_s, cpu_s = at - time.time(), time.process_time()
 
     def call_once(index: int) -> str:

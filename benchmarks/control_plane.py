@@ -58,7 +58,7 @@ async def check_ins(count: int = 40_000) -> dict:
         return {
             **tally,
             "seconds": round(time.monotonic() - started, 1),
-            "recorded": sum(device.sighting is not None for device in rig.ledger.state.devices.values()),
+            "recorded": sum(device.backlog_report is not None for device in rig.ledger.state.devices.values()),
             "cpu_s": rig.cpu_s_since(before),
             "peak_mb": rig.memory_mb("VmHWM"),
             "cores_at_rest": await cores_over(rig, 10),
@@ -91,7 +91,7 @@ async def servers(count: int = 1000, together: int = 100) -> dict:
             "a_fifth_replaced": await change(range(count, count + count // 5), range(count // 5)),
             "memory_mb": rig.memory_mb(),
         }
-        await rig.found_cluster()
+        await rig.create_deployment()
         legs = await asyncio.gather(*(rig.light(name).get_ticket(check_in(total=10**5)) for name in names(100)))
         assert {leg.ticket.server for leg in legs} <= expected()
         await change(range(0), range(count // 5, count + count // 5))
@@ -102,7 +102,7 @@ async def hand_in_all(rig: Rig, count: int, cycle_s: float) -> dict:
     """Each update has a server half of its own in the store. All go to the owner first, as tickets tell them to."""
     state, seal, half = rig.ledger.state, Seal(rig.authority.seal_key), await rig.store_server_half()
     await rig.until(lambda: state.clusters["c1"].owner)
-    aggregators = sorted(rig.cluster.of_role("aggregator"), key=lambda each: each.name != state.clusters["c1"].owner)
+    aggregators = sorted(rig.deployment.of_role("aggregator"), key=lambda each: each.name != state.clusters["c1"].owner)
     data, devices = await rig.store.blobs.get(half), iter(names(count))
 
     async def hand_in(device: Light) -> None:
@@ -140,7 +140,7 @@ async def hand_in_all(rig: Rig, count: int, cycle_s: float) -> dict:
 async def merging(count: int, cycle_s: float, **counts: int) -> dict:
     async with fresh(**counts) as rig:
         await rig.open_round([*names(count), "absent"])
-        await rig.found_cluster()
+        await rig.create_deployment()
         await rig.trained_leg("absent", "", cycle_s)  # a leg that is awaited, so that no cycle ends early
         result = await hand_in_all(rig, count, cycle_s)
         cluster = rig.ledger.state.clusters["c1"]
@@ -161,7 +161,7 @@ async def nights(count: int = 18, updates: int = 100) -> list[dict]:
     """More nights than versions are kept for."""
     after_each = []
     async with fresh() as rig:
-        await rig.found_cluster()
+        await rig.create_deployment()
         for _ in range(count):
             await rig.open_round(names(updates))
             await hand_in_all(rig, updates, 0.5)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import uvloop
 
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority
@@ -21,7 +21,7 @@ from tests.support.rig import Rig
 
 PROCESSES = 4
 PACE = pb.Pace(flops_per_s=2e10, round_trip_s=0.5, bytes_per_s=1e7)
-"""A light device waits its turn in a busy process, and says so. Otherwise too few would be seated to fill a server."""
+"""A light device waits its turn in a busy process, and says so. Otherwise too few would start to fill a server."""
 
 _dialling = asyncio.Semaphore(32)
 """A handshake costs the client as much as the server. With too many begun, the client would be what is measured."""
@@ -55,7 +55,7 @@ async def crowd(rig: Rig, count: int, deed: str, **how: float) -> AsyncIterator[
                 process.kill()
 
 
-async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: float, night: int = 1) -> None:
+async def call_once(device: Light, deployment: Deployment, tally: Counter, delay_s: float, night: int = 1) -> None:
     await asyncio.sleep(delay_s)
     async with _dialling:
         await device.insist([device.coordinator], calls.HELLO, pb.HelloRequest())
@@ -64,10 +64,10 @@ async def call_once(device: Light, cluster: Cluster, tally: Counter, delay_s: fl
     device.hang_up()
 
 
-async def train(device: Light, cluster: Cluster, tally: Counter, delay_s: float, legs: int, has: int) -> None:
+async def train(device: Light, deployment: Deployment, tally: Counter, delay_s: float, legs: int, has: int) -> None:
     """Trains some of the batches that it has. Each leg is one step, so that all legs are alike."""
     await asyncio.sleep(delay_s)
-    examples = cluster.recipe.batch
+    examples = deployment.recipe.batch
     for done in range(legs):
         leg = await device.get_ticket(check_in(position=done * examples, total=has * examples, pace=PACE))
         await leg.hand_in(leg.update(await leg.train()))
@@ -76,18 +76,18 @@ async def train(device: Light, cluster: Cluster, tally: Counter, delay_s: float,
     device.hang_up()
 
 
-async def barge(device: Light, cluster: Cluster, tally: Counter, delay_s: float) -> None:
+async def barge(device: Light, deployment: Deployment, tally: Counter, delay_s: float) -> None:
     """Goes straight to a split server and an aggregator with a large message, and stays on the line."""
     message = made_up_half(range(3), 32, 2, 0.01)[:150_000]
     await asyncio.sleep(delay_s)
     for server, call in (("split-1", calls.OPEN), ("aggregator-1", calls.HAND_IN)):
-        response = await device.send(cluster.servers[server].address, call, message)
+        response = await device.send(deployment.servers[server].address, call, message)
         tally[f"{call.name} status {response.status}"] += 1
 
 
 async def _share(file: str, share: int, count: int, deed: str, how: dict) -> None:
-    cluster = Cluster.load(Path(file))
-    authority, coordinators = Authority.load(cluster.authority), cluster.of_role("coordinator")
+    deployment = Deployment.load(Path(file))
+    authority, coordinators = Authority.load(deployment.authority), deployment.of_role("coordinator")
     devices = [
         Light(authority.issue("device", name), coordinators[index % len(coordinators)].address)
         for index, name in enumerate(names(count)[share::PROCESSES])
@@ -102,7 +102,7 @@ async def _share(file: str, share: int, count: int, deed: str, how: dict) -> Non
     gap_s = how.pop("within_s") / len(devices)
     with suppress(TimeoutError):
         async with asyncio.timeout(how.pop("limit_s", None)):
-            await asyncio.gather(*(act(each, cluster, tally, at * gap_s, **how) for at, each in enumerate(devices)))
+            await asyncio.gather(*(act(each, deployment, tally, at * gap_s, **how) for at, each in enumerate(devices)))
     print(json.dumps(tally | Counter(clients_cpu_s=round(time.process_time() - started))))
 
 

@@ -90,7 +90,7 @@ def summarise(records: list[Record]) -> None:
     show("on devices", Counter(" ".join(filter(None, (line["what"], line.get("disk")))) for line in injected))
     show("refused", Counter(line["reason"] for record in records for line in record.lines("refusal")))
     show("clusters", Counter(change for line in regroupings for change in ("founded", "ended") for _ in line[change]))
-    show("seats left behind", Counter("freed" if ok else "kept" for r in records for _, ok in liveness.left_seats(r)))
+    show("slots left behind", Counter("freed" if ok else "kept" for r in records for _, ok in liveness.left_slots(r)))
     late = sum(line["late"] for record in records for line in record.events("trained"))
     print(f"{sum(len(record.replica_updates()) for record in records)} updates of replicas; {late} late gradients")
     acknowledged = sum(len({line["update"] for line in record.events("acked")}) for record in records)

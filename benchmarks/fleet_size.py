@@ -31,7 +31,7 @@ WATCHED = 160
 def device_processes(emulator: int) -> list[psutil.Process]:
     """In the order of `devices.csv`, in which their parent forked them."""
     for child in psutil.Process(emulator).children():
-        if any(word.endswith("devices.nursery") for word in child.cmdline()):
+        if any(word.endswith("devices.fork_server") for word in child.cmdline()):
             pids = Path(f"/proc/{child.pid}/task/{child.pid}/children").read_text().split()
             return [psutil.Process(int(pid)) for pid in pids]
     return []

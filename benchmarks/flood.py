@@ -1,4 +1,4 @@
-"""A flood of one cluster's devices in the same second, against a calm fleet at the same seats.
+"""A flood of one cluster's devices in the same second, against a calm fleet at the same slots.
 
 python -m benchmarks.flood [DEVICES] [SECONDS AT MOST]
 
@@ -58,7 +58,7 @@ def memory_ratios(calm: dict, flood: dict) -> dict[str, float]:
 
 async def main(count: int = 12_000, limit_s: int = 3600) -> None:
     barges = await run(CALM, "barge"), await run(count, "barge")
-    calm = await run(CALM, "train", legs=CALM_LEGS, has=count // CALM)  # as much work as the flood, so the same seats
+    calm = await run(CALM, "train", legs=CALM_LEGS, has=count // CALM)  # as much work as the flood, so the same slots
     barged = await run(CALM, "train", bargers=count, legs=CALM_LEGS, has=count // CALM)
     flood = await run(count, "train", legs=1, has=1, limit_s=limit_s)
     per_cpu_s = [night["updates"] / night["cpu_s"]["split-1"] for night in (calm, flood)]

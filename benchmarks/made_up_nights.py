@@ -31,7 +31,7 @@ def device_names(devices: int) -> list[str]:
     return [f"depot-{number:016x}" for number in range(devices)]
 
 
-def enrolment(names: Sequence[str]) -> Batches:
+def enrollment(names: Sequence[str]) -> Batches:
     """A token for each device, which is the costliest way."""
     for first in range(0, len(names), 5000):
         tokens = {name: os.urandom(32).hex() for name in names[first : first + 5000]}
@@ -50,7 +50,7 @@ def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) 
     for wave in waves:
         yield [_report(state, names[index], _cluster_of(index % servers)) for index in wave]
     for wave in waves * LEGS_A_DEVICE:
-        yield [_seating(state, names[index], index % servers) for index in wave]
+        yield [_assignment(state, names[index], index % servers) for index in wave]
         legs = [state.legs[state.devices[names[index]].leg] for index in wave]
         yield from _training(state, legs, cycles_a_leg)
         yield [_update(leg) for leg in legs]
@@ -62,13 +62,13 @@ def _cluster_of(server: int) -> str:
     return CLUSTERS[server % len(CLUSTERS)]
 
 
-def _report(state: State, name: str, cluster: str) -> r.Sighting:
+def _report(state: State, name: str, cluster: str) -> r.BacklogReport:
     total = state.devices[name].position + LEGS_A_DEVICE * EXAMPLES_A_LEG
-    return r.Sighting(device=name, round=state.round.number, kind="scanner", total=total, cluster=cluster)
+    return r.BacklogReport(device=name, round=state.round.number, kind="scanner", total=total, cluster=cluster)
 
 
-def _seating(state: State, name: str, server: int) -> r.Seating:
-    return r.Seating(
+def _assignment(state: State, name: str, server: int) -> r.Assignment:
+    return r.Assignment(
         device=name,
         round=state.round.number,
         cluster=_cluster_of(server),
@@ -89,7 +89,7 @@ def _seating(state: State, name: str, server: int) -> r.Seating:
 def _training(state: State, legs: list[Leg], cycles: int) -> Batches:
     by_server: dict[str, list[Leg]] = {}
     for leg in legs:
-        by_server.setdefault(leg.seating.server, []).append(leg)
+        by_server.setdefault(leg.assignment.server, []).append(leg)
     for cycle in range(cycles):
         steps, examples = (total * (cycle + 1) // cycles - total * cycle // cycles for total in (94, EXAMPLES_A_LEG))
         yield [_replica_update(state, each, tuple(range(1000, 1000 + steps)), examples) for each in by_server.values()]
@@ -97,17 +97,17 @@ def _training(state: State, legs: list[Leg], cycles: int) -> Batches:
 
 
 def _replica_update(state: State, legs: list[Leg], steps: tuple[int, ...], examples: int) -> r.ReplicaUpdate:
-    seating, index = legs[0].seating, next(_indices)
+    assignment, index = legs[0].assignment, next(_indices)
     return r.ReplicaUpdate(
-        server=seating.server,
-        server_boot=seating.server_boot,
+        server=assignment.server,
+        server_boot=assignment.server_boot,
         index=index,
-        replica=seating.server_boot,
-        cluster=seating.cluster,
-        lineage=state.clusters[seating.cluster].head.lineage,
+        replica=assignment.server_boot,
+        cluster=assignment.cluster,
+        lineage=state.clusters[assignment.cluster].head.lineage,
         factors=f"replica.{index}.{_HASH}",
         codec=2,
-        legs=[r.LegSteps(leg.number, leg.seating.device, examples, steps) for leg in legs],
+        legs=[r.LegSteps(leg.number, leg.assignment.device, examples, steps) for leg in legs],
         probe=_PROBE,
     )
 

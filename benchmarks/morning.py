@@ -25,22 +25,22 @@ def forecasts(ledger: lines.Transcript, night: int) -> Iterator[dict[str, float]
     ours = lines.Transcript(line for line in ledger.lines if line.night == night)
     opened_at, ended_at = ours.of(lines.Opened)[0].t, ours.of(lines.Update)[-1].t
     moments = [opened_at + share * (ended_at - opened_at) for share in SHARES]
-    trends, totals, positions, seated_at = Trends(), {}, {}, {}
+    trends, totals, positions, assigned_at = Trends(), {}, {}, {}
     for line in ledger.lines:
         if moments and line.t > moments[0]:
             now = moments.pop(0)
             left = {name: rest for name, total in totals.items() if (rest := total - positions.get(name, 0)) > 0}
             if pace := pace_of(trends.nights[night], now - opened_at):
-                in_leg_s = {name: now - then for name, then in seated_at.items()}
+                in_leg_s = {name: now - then for name, then in assigned_at.items()}
                 said = {"forecast_s": forecast(left, in_leg_s, trends.rates, pace, 1e9).seconds}
                 yield {"left_s": ended_at - now, **said, "by_pace_s": sum(left.values()) / pace}
         trends.hear(line)
-        if isinstance(line, lines.Sighting):
+        if isinstance(line, lines.BacklogReport):
             totals[line.device] = line.total
         elif isinstance(line, lines.Leg):
-            seated_at[line.device] = line.t
+            assigned_at[line.device] = line.t
         elif isinstance(line, lines.Update):
-            seated_at.pop(line.device, None)
+            assigned_at.pop(line.device, None)
             positions[line.device] = line.position + line.examples
 
 

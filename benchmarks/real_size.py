@@ -17,7 +17,7 @@ from pathlib import Path
 import click
 
 from benchmarks.llama_shape import WORDS, write_model
-from fleettune.coordinator.planning import Pace, Planner, Rung
+from fleettune.coordinator.planning import DevicePace, Planner, PlanSize
 from fleettune.device.memory import SHARE
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.sizing import free_ports
@@ -30,7 +30,7 @@ from fleettune.wire import fleet_pb2 as pb
 from tests.support.site import FLEETTUNE, Site, until
 
 EXAMPLES, PROMPT, COMPLETION = 3000, 64, 16
-SLOW_PACE = Pace(flops_per_s=1e9, round_trip_s=0.8, bytes_per_s=62_500)
+SLOW_PACE = DevicePace(flops_per_s=1e9, round_trip_s=0.8, bytes_per_s=62_500)
 """A tenth of a scanner with 10 GFLOP/s and 5 Mbit/s."""
 WINDOW_S, GPU_FLOPS = 4 * 3600, 1e14
 
@@ -81,7 +81,7 @@ def train(site: Site, examples: int, planner: Planner) -> dict[str, dict]:
 
 def measure(site: Site, kind: str, planner: Planner, at_rest: int) -> dict:
     """The planner's estimate is of what training adds to the process as it was when it had just started."""
-    rung = max(Rung(line["cut"], line["rank"], line["batch"]) for line in site.history(kind, "handed"))
+    rung = max(PlanSize(line["cut"], line["rank"], line["batch"]) for line in site.history(kind, "handed"))
     peak, estimate = status_bytes(site.processes[kind].pid, "VmHWM"), planner.bytes_for(rung)
     acknowledged = {line["update"] for line in site.history(kind, "acked")}
     return {
@@ -106,7 +106,7 @@ def main(folder: Path, examples: int) -> None:
     with tempfile.TemporaryDirectory(dir=folder.parent) as scratch, free_ports() as port:
         site = Site(Path(scratch))
         site.run("init", "--port", port, "--model", folder.resolve(), "--set=coordinator.held_back=0")
-        site.edit(f"\nsplit = {site.cluster.machines[0].split}\n", f"\nsplit = {len(MEMORY_MB)}\n")
+        site.edit(f"\nsplit = {site.deployment.machines[0].split}\n", f"\nsplit = {len(MEMORY_MB)}\n")
         try:
             site.up()
             results = train(site, examples, planner := Planner(config, Recipe(), DEFAULT_LIMIT, Codec.INT8))

@@ -65,8 +65,8 @@ class Gauge:
 async def train(rig: Rig, batches: made_up_nights.Batches) -> None:
     """A cycle is the replicas' updates and then the versions."""
     legs = list(rig.ledger.state.legs.values())
-    servers = {(leg.seating.server, leg.seating.server_boot) for leg in legs}
-    members = [Member("split", name, "nowhere:1", boot, seats=64, flops_per_s=3e10) for name, boot in servers]
+    servers = {(leg.assignment.server, leg.assignment.server_boot) for leg in legs}
+    members = [Member("split", name, "nowhere:1", boot, slots=64, flops_per_s=3e10) for name, boot in servers]
     for _ in range(made_up_nights.CYCLES_A_LEG):
         ends_at = time.monotonic() + CYCLE_S
         for member in members:
@@ -81,7 +81,7 @@ async def night(rig: Rig, names: list[str], callers: int) -> None:
     await rig.store.bus.subscribe("members.coordinator", gauge.hear)
     batches = made_up_nights.night(ledger.state, names[callers:])
     async with gauge.phase("start"):
-        while (await health_of(rig.cluster.servers[COORDINATOR], True)).trouble:
+        while (await health_of(rig.deployment.servers[COORDINATOR], True)).trouble:
             await asyncio.sleep(0.2)
     async with crowd.crowd(rig, callers, "call_once", within_s=20, night=ledger.state.round.number + 1) as go:
         async with gauge.phase("every device's report, and the first legs"):
@@ -92,7 +92,7 @@ async def night(rig: Rig, names: list[str], callers: int) -> None:
                 await asyncio.sleep(20)
             async with gauge.phase("training and check-ins") as figures:
                 figures |= await go()
-                figures["recorded"] = sum(bool(ledger.state.devices[name].sighting) for name in names[:callers])
+                figures["recorded"] = sum(bool(ledger.state.devices[name].backlog_report) for name in names[:callers])
     async with gauge.phase("the close, and its snapshot") as figures:
         await ledger.propose(records.CloseRound(ledger.state.round.number, "by hand"))
         started = time.monotonic()
@@ -104,18 +104,18 @@ async def night(rig: Rig, names: list[str], callers: int) -> None:
 
 async def measure(folder: Path, devices: int, callers: int, earlier_nights: int) -> None:
     names, state = crowd.names(devices), State()
-    pass_by(state, made_up_nights.enrolment(names))
+    pass_by(state, made_up_nights.enrollment(names))
     for _ in range(earlier_nights):
         pass_by(state, made_up_nights.night(state, names[callers:], cycles_a_leg=1))
     state.time += DAY_S
-    async with running_store(folder) as (cluster, store):
+    async with running_store(folder) as (deployment, store):
         await snapshots.save(store, state)
         await store.log.trim(state.sequence)
         del state
-        coordinator = Supervised(cluster, folder / FILE, cluster.servers[COORDINATOR])
+        coordinator = Supervised(deployment, folder / FILE, deployment.servers[COORDINATOR])
         async with Ledger.following(store) as ledger, supervising([coordinator], 0):
-            authority = Authority.load(cluster.authority)
-            rig = Rig(folder / FILE, cluster, authority, store, ledger, {COORDINATOR: coordinator})
+            authority = Authority.load(deployment.authority)
+            rig = Rig(folder / FILE, deployment, authority, store, ledger, {COORDINATOR: coordinator})
             await rig.until(lambda: coordinator.child)
             await night(rig, names, callers)
             assert not rig.trouble(), rig.trouble()

@@ -29,7 +29,7 @@ from fleettune.lab.emulator.sizing import free_ports
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.state import State
-from fleettune.ops.launch.cluster import LOOPBACK, Cluster
+from fleettune.ops.launch.deployment import LOOPBACK, Deployment
 from fleettune.ops.launch.health import health_of
 from fleettune.ops.launch.keys import issue_keys
 from fleettune.ops.launch.supervisor import Supervised, supervising
@@ -45,18 +45,20 @@ FILE = "cluster.toml"
 
 
 @asynccontextmanager
-async def running_store(folder: Path) -> AsyncIterator[tuple[Cluster, Store]]:
+async def running_store(folder: Path) -> AsyncIterator[tuple[Deployment, Store]]:
     with free_ports() as port:
         machine = {"hosts": [LOOPBACK], "port": port, "store": 3, "coordinator": 1, "aggregator": 1, "split": 1}
-        cluster = Cluster.of({"machines": [machine], "coordinator": {"grace_s": DAY_S}}, folder, "the benchmark")
-        authority = Authority.create(cluster.authority)
-        authority.issue("operator", "operator").save(cluster.operator_keys)
-        issue_keys(cluster, authority, cluster.servers.values())
-        (folder / FILE).write_text(as_toml(cluster))
-        async with supervising([Supervised(cluster, folder / FILE, node) for node in cluster.of_role("store")], 0):
-            store = await Store.connect(cluster.store_addresses, cluster.operator_keys)
+        deployment = Deployment.of({"machines": [machine], "coordinator": {"grace_s": DAY_S}}, folder, "the benchmark")
+        authority = Authority.create(deployment.authority)
+        authority.issue("operator", "operator").save(deployment.operator_keys)
+        issue_keys(deployment, authority, deployment.servers.values())
+        (folder / FILE).write_text(as_toml(deployment))
+        async with supervising(
+            [Supervised(deployment, folder / FILE, node) for node in deployment.of_role("store")], 0
+        ):
+            store = await Store.connect(deployment.store_addresses, deployment.operator_keys)
             try:
-                yield cluster, store
+                yield deployment, store
             finally:
                 await store.close()
 
@@ -80,10 +82,10 @@ def pass_by(state: State, batches: Batches) -> None:
         check(rules.apply(state, state.sequence + 1, now, records.Envelope(record, 0, at)))
 
 
-async def start_a_coordinator(cluster: Cluster, folder: Path) -> dict[str, float]:
+async def start_a_coordinator(deployment: Deployment, folder: Path) -> dict[str, float]:
     """From the process's start until it says that it is well."""
-    (server,), started = cluster.of_role("coordinator"), time.monotonic()
-    async with supervising([supervised := Supervised(cluster, folder / FILE, server)], 0):
+    (server,), started = deployment.of_role("coordinator"), time.monotonic()
+    async with supervising([supervised := Supervised(deployment, folder / FILE, server)], 0):
         while (await health_of(server, True)).trouble:
             await asyncio.sleep(0.2)
         process = psutil.Process(supervised.child.pid)
@@ -94,8 +96,8 @@ async def start_a_coordinator(cluster: Cluster, folder: Path) -> dict[str, float
         }
 
 
-async def store_night(cluster: Cluster, store: Store, folder: Path, ledger: Ledger, batches: Batches) -> dict:
-    state, rounds, result, looked_at = ledger.state, cluster.aggregator.ledger_rounds, {}, 0
+async def store_night(deployment: Deployment, store: Store, folder: Path, ledger: Ledger, batches: Batches) -> dict:
+    state, rounds, result, looked_at = ledger.state, deployment.aggregator.ledger_rounds, {}, 0
     first, trained = state.sequence, len(state.devices) * made_up_nights.EXAMPLES_A_LEG
     for batch in batches:
         await propose_all(ledger, batch)
@@ -105,17 +107,17 @@ async def store_night(cluster: Cluster, store: Store, folder: Path, ledger: Ledg
         is_late = sum(each.trained for each in state.clusters.values()) > trained
         if is_late and not result and compaction.is_snapshot_due(state, kept, extent):
             tail = state.sequence - (kept[-1].sequence if kept else 0)
-            result["start"] = await start_a_coordinator(cluster, folder) | {"records_replayed": tail}
+            result["start"] = await start_a_coordinator(deployment, folder) | {"records_replayed": tail}
         await compaction.compact(store, state, rounds)
     await ledger.save_snapshot()
     await compaction.compact(store, state, rounds)
-    return result | {"records": state.sequence - first, "disk_mb": disk_mb(cluster)}
+    return result | {"records": state.sequence - first, "disk_mb": disk_mb(deployment)}
 
 
-def disk_mb(cluster: Cluster) -> dict[str, int]:
+def disk_mb(deployment: Deployment) -> dict[str, int]:
     """Of one node."""
     disk: Counter[str] = Counter()
-    for file in cluster.folder(cluster.of_role("store")[0]).rglob("*.*"):
+    for file in deployment.folder(deployment.of_role("store")[0]).rglob("*.*"):
         disk[next((part for part in file.parts if part in ("LOG", "BLOBS")), "other")] += file.stat().st_size
     return {name: size >> 20 for name, size in sorted(disk.items())}
 
@@ -123,9 +125,9 @@ def disk_mb(cluster: Cluster) -> dict[str, int]:
 async def year(folder: Path, devices: int, nights: int, stored: set[int], cycles: int) -> None:
     names, state, is_stored = made_up_nights.device_names(devices), State(), False
     started = time.process_time()
-    pass_by(state, made_up_nights.enrolment(names))
-    print(json.dumps({"devices": devices, "enrolment_cpu_s": round(time.process_time() - started, 1)}), flush=True)
-    async with running_store(folder) as (cluster, store):
+    pass_by(state, made_up_nights.enrollment(names))
+    print(json.dumps({"devices": devices, "enrollment_cpu_s": round(time.process_time() - started, 1)}), flush=True)
+    async with running_store(folder) as (deployment, store):
         for number in range(1, nights + 1):
             result = {}
             if number in stored:
@@ -135,7 +137,7 @@ async def year(folder: Path, devices: int, nights: int, stored: set[int], cycles
                 del state
                 async with Ledger.following(store) as ledger:
                     batches = made_up_nights.night(state := ledger.state, names, cycles)
-                    result = await store_night(cluster, store, folder, ledger, batches)
+                    result = await store_night(deployment, store, folder, ledger, batches)
                 del ledger
             else:
                 pass_by(state, made_up_nights.night(state, names, cycles_a_leg=1))

@@ -20,13 +20,13 @@ groups:
         annotations: { summary: "{{ $labels.instance }} keeps ending.", runbook: a-server-is-down }
 
       - alert: StoreDegraded
-        expr: min(fleettune_store_replicas) == 2
+        expr: min(fleettune_store_copies) == 2
         for: 5m
         labels: { severity: warning }
         annotations: { summary: One more lost store node stops the night., runbook: a-store-node-is-down }
 
       - alert: StoreDown
-        expr: min(fleettune_store_replicas) < 2
+        expr: min(fleettune_store_copies) < 2
         for: 2m
         labels: { severity: critical }
         annotations: { summary: A store node reaches no majority., runbook: a-store-node-is-down }

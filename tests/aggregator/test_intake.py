@@ -9,7 +9,7 @@ import pytest
 from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.ledger.records import Revoke
 from fleettune.wire.calls import HAND_IN
-from fleettune.wire.enrolment import name_in_depot
+from fleettune.wire.enrollment import name_in_depot
 from fleettune.wire.refusals import Crowded, Refused
 from tests.support.states import Script
 

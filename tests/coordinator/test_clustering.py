@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator.clustering import MOST_CENTRES, centres_for, cluster_for, first_centres, regroup
-from fleettune.coordinator.fingerprints import Fingerprints
+from fleettune.coordinator.fingerprints import FingerprintCache
 from fleettune.device.examples import Examples
 from fleettune.device.fingerprint import WINDOW, choose
 from fleettune.device.gradient import Sketcher
@@ -145,8 +145,8 @@ def test_a_cluster_of_an_older_release_keeps_its_devices_and_gets_its_centre_fro
 
 
 def test_only_the_latest_fingerprint_of_an_enrolled_device_is_held_and_no_record_has_room_for_one():
-    script, held = Script("a", "b"), Fingerprints()
+    script, held = Script("a", "b"), FingerprintCache()
     held.note("a", b"old"), held.note("a", b"new"), held.note("b", b"any")
     script.write(records.Revoke("b"))
     assert held.of_enrolled(script.state) == {"a": b"new"}
-    assert "fingerprint" not in records.Sighting.__struct_fields__ + script.state.devices["a"].__struct_fields__
+    assert "fingerprint" not in records.BacklogReport.__struct_fields__ + script.state.devices["a"].__struct_fields__

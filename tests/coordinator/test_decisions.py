@@ -1,4 +1,4 @@
-"""Plans, seats and the round's clock."""
+"""Plans, slots and the round's clock."""
 
 import datetime
 from collections import Counter
@@ -6,20 +6,20 @@ from collections import Counter
 import pytest
 
 from fleettune.coordinator import cycles, pacing, rounds
-from fleettune.coordinator.census import Census
-from fleettune.coordinator.pacing import Candidate, Demand, FleetLoad
+from fleettune.coordinator.census import FleetCensus
+from fleettune.coordinator.pacing import Candidate, ClusterDemand, FleetLoad
 from fleettune.coordinator.planning import (
     LONGEST_STEP_S,
-    Forecast,
-    Pace,
+    DevicePace,
+    LegForecast,
     Planner,
-    Rung,
+    PlanSize,
     smallest_plan_bytes,
     step_bytes,
 )
 from fleettune.coordinator.rate_limiter import RateLimiter
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.slowdowns import Slowdowns
+from fleettune.coordinator.slowdowns import SlowdownEstimator
 from fleettune.ledger.records import CloseRound
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec
@@ -33,11 +33,11 @@ from tests.support.states import PLAN, Script
 
 CONFIG = ModelConfig.load(SMALL_MODEL)
 SCANNER_BYTES = int(1.25 * smallest_plan_bytes(CONFIG, Recipe(), 192))
-CALM, CROWDED = cycles.Traffic(20, 10**6, 10**6, 50), cycles.Traffic(4000, 10**9, 10**9, 50)
-QUICK = Pace(3e10, 0.001, 1e8)
+CALM, CROWDED = cycles.StoreTraffic(20, 10**6, 10**6, 50), cycles.StoreTraffic(4000, 10**9, 10**9, 50)
+QUICK = DevicePace(3e10, 0.001, 1e8)
 
 
-def plan(memory_bytes: float, pace: Pace = QUICK, left_s: float = 3600):
+def plan(memory_bytes: float, pace: DevicePace = QUICK, left_s: float = 3600):
     backlog = pb.Backlog(total=3000, mean_positions=48, mean_answer=8)
     return Planner(CONFIG, Recipe(), 192, Codec.INT8).plan(int(memory_bytes), pace, backlog, left_s, 5e10).plan
 
@@ -54,8 +54,8 @@ def test_less_memory_means_a_smaller_batch_and_then_a_refusal():
 
 
 def test_a_slow_processor_gets_a_shallower_cut_and_then_the_light_plan():
-    assert plan(SCANNER_BYTES * 24, Pace(2e8, 0.001, 1e8)).cut == 2
-    for pace in Pace(3e10, 0.05, 1e4), Pace(1e7, 0.05, 1e7):
+    assert plan(SCANNER_BYTES * 24, DevicePace(2e8, 0.001, 1e8)).cut == 2
+    for pace in DevicePace(3e10, 0.05, 1e4), DevicePace(1e7, 0.05, 1e7):
         assert (plan(SCANNER_BYTES, pace).codec, plan(SCANNER_BYTES, pace).skips) == (Codec.INT4, 7)
     assert (plan(SCANNER_BYTES).codec, plan(SCANNER_BYTES).skips) == (Codec.INT8, 0)
 
@@ -65,10 +65,10 @@ def test_a_device_that_is_slow_beside_its_fleet_makes_fewer_round_trips_in_the_s
         Planner(CONFIG, Recipe(), 192, Codec.INT8),
         pb.Backlog(total=900, mean_positions=30, mean_answer=8),
     )
-    usual = Pace(1e10, 0.08, 6e5)
+    usual = DevicePace(1e10, 0.08, 6e5)
     normal, slow, unhurried = (
         planner.plan(SCANNER_BYTES, pace, backlog, 14_400, 1e11, usual=others)
-        for pace, others in ((usual, usual), (Pace(1e9, 0.8, 6e4), usual), (Pace(1e9, 0.8, 6e4), None))
+        for pace, others in ((usual, usual), (DevicePace(1e9, 0.8, 6e4), usual), (DevicePace(1e9, 0.8, 6e4), None))
     )
     assert (normal.plan.skips, unhurried.plan.skips, slow.plan.max_positions) == (0, 0, normal.plan.max_positions)
     assert slow.steps < normal.steps / 3 and slow.steps * slow.step_s < unhurried.steps * unhurried.step_s / 2
@@ -76,76 +76,80 @@ def test_a_device_that_is_slow_beside_its_fleet_makes_fewer_round_trips_in_the_s
 
 def test_a_scanner_at_1b_moves_under_600_mb_of_tensors():
     backlog = pb.Backlog(total=3000, mean_positions=80, mean_answer=17)
-    light = Planner(LLAMA_1B, Recipe(), 192, Codec.INT8).plan(512 << 20, Pace(1e10, 0.08, 6e5), backlog, 1e5, 4e14).plan
+    light = (
+        Planner(LLAMA_1B, Recipe(), 192, Codec.INT8)
+        .plan(512 << 20, DevicePace(1e10, 0.08, 6e5), backlog, 1e5, 4e14)
+        .plan
+    )
     assert 3000 * step_bytes(LLAMA_1B, Codec(light.codec), 80, 17 / 80, light.skips) < 530e6
 
 
 def queue(cluster: str, duties: list[float], avoid: str = "") -> list[Candidate]:
     return [
-        Candidate(f"{cluster}-{index}", cluster, avoid, 0, lambda duty=duty: Forecast(PLAN, 1.0, duty, 10, 0.0))
+        Candidate(f"{cluster}-{index}", cluster, avoid, 0, lambda duty=duty: LegForecast(PLAN, 1.0, duty, 10, 0.0))
         for index, duty in enumerate(duties)
     ]
 
 
-def seated(script: Script, queues: dict, now: float = 0, servers: int = 4, seats: int = 48, remaining=None):
-    members = [Member("split", f"s{index}", "", 1, seats=seats) for index in range(servers)]
+def assigned(script: Script, queues: dict, now: float = 0, servers: int = 4, slots: int = 48, remaining=None):
+    members = [Member("split", f"s{index}", "", 1, slots=slots) for index in range(servers)]
     fleet = FleetLoad.of(script.state, members, (), now)
-    demands = {name: Demand(queue, 999, 1.0) for name, queue in queues.items()}
+    demands = {name: ClusterDemand(queue, 999, 1.0) for name, queue in queues.items()}
     return list(pacing.choose(fleet, demands, remaining or dict.fromkeys(queues, 1), 1.5))
 
 
-def test_the_fewest_legs_that_keep_each_server_busy_are_seated_in_order():
-    choices = seated(Script(), {"c1": queue("c1", [0.5] * 99)})
+def test_the_fewest_legs_that_keep_each_server_busy_are_started_in_order():
+    choices = assigned(Script(), {"c1": queue("c1", [0.5] * 99)})
     assert [choice.candidate.device for choice in choices] == [f"c1-{index}" for index in range(12)]
     assert set(Counter(choice.server.name for choice in choices).values()) == {3}
-    assert len(seated(Script(), {"c1": queue("c1", [0.125] * 99)})) == 48
+    assert len(assigned(Script(), {"c1": queue("c1", [0.125] * 99)})) == 48
 
 
 def test_a_cluster_has_as_few_replicas_as_can_carry_its_legs():
-    assert len({choice.server.name for choice in seated(Script(), {"c1": queue("c1", [0.125] * 20)})}) == 2
-    choices = seated(Script(), {name: queue(name, [0.125] * 99) for name in ("c1", "c2")}, servers=8)
+    assert len({choice.server.name for choice in assigned(Script(), {"c1": queue("c1", [0.125] * 20)})}) == 2
+    choices = assigned(Script(), {name: queue(name, [0.125] * 99) for name in ("c1", "c2")}, servers=8)
     assert len(choices) == 96 and len({(choice.server.name, choice.candidate.cluster) for choice in choices}) == 8
 
 
 def test_a_server_with_little_of_a_clusters_work_hardly_counts_as_a_replica():
     script = Script("a", "b", "c")
-    script.seat("a"), script.seat("b", server="s1"), script.seat("c", server="s2", duty=0.01)
-    fleet = FleetLoad.of(script.state, [Member("split", f"s{index}", "", 1, seats=48) for index in range(4)], (), 0)
+    script.assign("a"), script.assign("b", server="s1"), script.assign("c", server="s2", duty=0.01)
+    fleet = FleetLoad.of(script.state, [Member("split", f"s{index}", "", 1, slots=48) for index in range(4)], (), 0)
     assert 2 < fleet.concurrency("c1").replicas < 2.1 and fleet.concurrency("c1").legs == 3
     assert fleet.concurrency("c2").replicas == fleet.concurrency("c2").legs == 1
 
 
 def test_a_cluster_borrows_the_servers_that_another_leaves_idle():
-    assert len(seated(Script(), {"c1": queue("c1", [0.5] * 99)}, remaining={"c1": 1, "c2": 3})) == 9
+    assert len(assigned(Script(), {"c1": queue("c1", [0.5] * 99)}, remaining={"c1": 1, "c2": 3})) == 9
 
 
 def test_clusters_share_the_servers_by_their_examples_and_a_rare_one_is_not_starved():
     queues = {name: queue(name, [0.5] * 99) for name in ("c1", "c2")}
     for remaining, expected in ({"c1": 3, "c2": 1}, [9, 3]), ({"c1": 999, "c2": 1}, [11, 1]):
-        counts = Counter(choice.candidate.cluster for choice in seated(Script(), queues, remaining=remaining))
+        counts = Counter(choice.candidate.cluster for choice in assigned(Script(), queues, remaining=remaining))
         assert [counts["c1"], counts["c2"]] == expected
 
 
-def test_slow_devices_cannot_take_every_seat_from_quick_ones():
-    choices = seated(Script(), {"c1": queue("c1", [0.01] * 50 + [0.8] * 5)}, servers=1, seats=8)
+def test_slow_devices_cannot_take_every_slot_from_quick_ones():
+    choices = assigned(Script(), {"c1": queue("c1", [0.01] * 50 + [0.8] * 5)}, servers=1, slots=8)
     assert sum(choice.forecast.server_s == 0.8 for choice in choices) == 2
-    assert len(seated(Script(), {"c1": queue("c1", [0.01] * 50)}, servers=1, seats=8)) == 8
+    assert len(assigned(Script(), {"c1": queue("c1", [0.01] * 50)}, servers=1, slots=8)) == 8
 
 
 def test_a_leg_stops_counting_as_load_when_its_server_says_so_or_long_after_its_end():
     script = Script("silent")
-    leg = script.seat("silent", duty=1.5)
+    leg = script.assign("silent", duty=1.5)
     waiting = {"c1": queue("c1", [0.5])}
-    assert not seated(script, waiting, now=15, servers=1)
-    assert seated(script, waiting, now=41, servers=1)
-    fleet = FleetLoad.of(script.state, [Member("split", "s0", "", 1, seats=48, stopped=[leg.number])], (), 5)
+    assert not assigned(script, waiting, now=15, servers=1)
+    assert assigned(script, waiting, now=41, servers=1)
+    fleet = FleetLoad.of(script.state, [Member("split", "s0", "", 1, slots=48, stopped=[leg.number])], (), 5)
     assert (fleet.legs, fleet.loads["c1"], fleet.peers["c1"]) == (1, 0, 0)
 
 
 def test_a_device_is_kept_from_the_server_that_failed_it():
-    assert {seated(Script(), {"c1": queue("c1", [0.5], avoid="s0")}, servers=2)[0].server.name for _ in range(20)} == {
-        "s1"
-    }
+    assert {
+        assigned(Script(), {"c1": queue("c1", [0.5], avoid="s0")}, servers=2)[0].server.name for _ in range(20)
+    } == {"s1"}
 
 
 def test_cycles_last_a_few_steps_and_lengthen_to_fit_the_store():
@@ -157,8 +161,8 @@ def test_cycles_last_a_few_steps_and_lengthen_to_fit_the_store():
 
 def test_a_small_cluster_gets_few_legs_however_many_servers_are_idle():
     assert cycles.most_legs(500, Recipe()) == 2
-    fleet = FleetLoad.of(Script().state, [Member("split", "s0", "", 1, seats=48)], (), 0)
-    assert len(list(pacing.choose(fleet, {"c1": Demand(queue("c1", [0.1] * 9), 2, 1.0)}, {"c1": 500}, 1.5))) == 2
+    fleet = FleetLoad.of(Script().state, [Member("split", "s0", "", 1, slots=48)], (), 0)
+    assert len(list(pacing.choose(fleet, {"c1": ClusterDemand(queue("c1", [0.1] * 9), 2, 1.0)}, {"c1": 500}, 1.5))) == 2
 
 
 def test_legs_at_once_grow_with_the_root_of_the_examples_unless_the_window_needs_more():
@@ -174,7 +178,7 @@ def test_legs_differ_in_length_and_lengthen_to_fit_the_store_and_leave_no_scraps
 
 
 def test_coordinators_fill_different_vacancies_and_any_of_them_an_idle_server():
-    members = [Member("split", f"s{index}", "", 1, seats=48) for index in range(4)]
+    members = [Member("split", f"s{index}", "", 1, slots=48) for index in range(4)]
 
     def filled(name: str, peers: list[str], load: float) -> set[str]:
         fleet = FleetLoad.of(Script().state, members, (), 0)
@@ -183,7 +187,7 @@ def test_coordinators_fill_different_vacancies_and_any_of_them_an_idle_server():
         fleet.leave_to_peers(name, peers, 1.0)
         return {
             each.server.name
-            for each in pacing.choose(fleet, {"c1": Demand(queue("c1", [0.1] * 99), 99, 1)}, {"c1": 1}, 1.0)
+            for each in pacing.choose(fleet, {"c1": ClusterDemand(queue("c1", [0.1] * 99), 99, 1)}, {"c1": 1}, 1.0)
         }
 
     assert (filled("a", ["a", "b"], 0.9), filled("b", ["a"], 0.9)) == ({"s0", "s2"}, {"s1", "s3"})
@@ -196,7 +200,7 @@ def test_a_device_with_more_examples_is_sent_away_for_less_time_within_a_limit()
 
 
 def test_a_newcomer_is_feared_slow_only_in_a_fleet_that_has_slow_devices():
-    slowdowns = Slowdowns()
+    slowdowns = SlowdownEstimator()
     for index in range(200):
         slowdowns.note(f"d{index}", 1.2)
         slowdowns.note("liar", 1000)
@@ -213,15 +217,15 @@ def test_a_round_closes_when_all_are_done_or_unheard_or_its_window_ends():
     script = Script("a", "b")
 
     def why(now: float, busy_until: float = 0) -> str | None:
-        return rounds.why_close(script.state, Census.of(script.state), now, busy_until, grace_s=30)
+        return rounds.why_close(script.state, FleetCensus.of(script.state), now, busy_until, grace_s=30)
 
-    script.sight("a", 8)
-    script.hand_in(script.seat("a"), at=5)
+    script.report_backlog("a", 8)
+    script.hand_in(script.assign("a"), at=5)
     assert why(34) is None
     assert why(36) == "1 devices have been unheard for 30 s"
     assert why(999, busy_until=999) is None
     assert why(1000, busy_until=999) == "its window has ended"
-    script.sight("b", 0, at=6)
+    script.report_backlog("b", 0, at=6)
     assert why(6) == "every device is done"
 
 
@@ -249,21 +253,21 @@ def test_a_step_of_many_minutes_gets_a_smaller_batch():
         Planner(LLAMA_1B, Recipe(), 192, Codec.INT8),
         pb.Backlog(total=9, mean_positions=80, mean_answer=17),
     )
-    normal, slow = (planner.plan(512 << 20, Pace(1e10 / x, 0.08, 6e5 / x), backlog, 1e5, 4e14) for x in (1, 30))
+    normal, slow = (planner.plan(512 << 20, DevicePace(1e10 / x, 0.08, 6e5 / x), backlog, 1e5, 4e14) for x in (1, 30))
     assert normal.plan.batch == Recipe().batch > slow.plan.batch
     assert LONGEST_STEP_S / 2 < slow.step_s <= LONGEST_STEP_S
 
 
 def test_a_leg_counts_against_its_clusters_cap_unless_its_device_is_slow():
     script = Script("late", "slow")
-    script.seat("late", leg_s=40)
-    script.seat("slow", leg_s=40, is_slow=True)
-    fleet = FleetLoad.of(script.state, [Member("split", "s0", "", 1, seats=48)], (), 0)
+    script.assign("late", leg_s=40)
+    script.assign("slow", leg_s=40, is_slow=True)
+    fleet = FleetLoad.of(script.state, [Member("split", "s0", "", 1, slots=48)], (), 0)
     assert (fleet.legs, fleet.peers["c1"]) == (2, 1)
 
 
 def test_a_high_token_limit_costs_only_devices_with_long_examples_and_is_lowered_to_what_fits():
     usual, high = (Planner(LLAMA_1B, Recipe(), limit, Codec.INT8) for limit in (192, 8192))
     assert high.fitted_to(pb.Backlog(longest=150)) == usual
-    memory = high.fitted_to(pb.Backlog(longest=2000)).bytes_for(Rung(1, 4, 1))
+    memory = high.fitted_to(pb.Backlog(longest=2000)).bytes_for(PlanSize(1, 4, 1))
     assert memory < 800 << 20 and high.limit_within(memory) == 2048 > high.limit_within(memory - 1)

@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from fleettune.coordinator.census import Census
-from fleettune.coordinator.measurements import HIGHEST_LOSS, Measurements
+from fleettune.coordinator.census import FleetCensus
+from fleettune.coordinator.measurements import HIGHEST_LOSS, MeasurementService
 from fleettune.ledger.releases import MEASURERS
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
@@ -14,12 +14,12 @@ from fleettune.wire.seal import Seal
 from tests.coordinator.test_releases import Fleet
 
 
-def service(fleet: Fleet) -> Measurements:
+def service(fleet: Fleet) -> MeasurementService:
     ledger = Mock(state=fleet.state, now=lambda: fleet.now, propose=AsyncMock(side_effect=fleet.propose))
-    view = Mock(ledger=ledger, census=Census.of(fleet.state), servers=[Mock(address="there")])
+    view = Mock(ledger=ledger, census=FleetCensus.of(fleet.state), servers=[Mock(address="there")])
     view.servers[0].name = "split-1"
     context = Mock(seal=Seal(b"key"), recipe=Mock(version_rank=32))
-    return Measurements(context, view, AsyncMock(side_effect=fleet.state.devices.get))
+    return MeasurementService(context, view, AsyncMock(side_effect=fleet.state.devices.get))
 
 
 async def test_a_large_fleet_keeps_only_some_devices_waiting_and_those_include_all_that_are_drawn():

@@ -6,12 +6,12 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fleettune.coordinator import rounds
-from fleettune.coordinator.census import Census
+from fleettune.coordinator.census import FleetCensus
 from fleettune.coordinator.leader import Leader
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
-from fleettune.wire.enrolment import name_in_depot
+from fleettune.wire.enrollment import name_in_depot
 from tests.support.states import Script
 
 FLEET = [name_in_depot(f"depot{number % 10}", f"{number:016x}") for number in range(300)]
@@ -19,15 +19,15 @@ HOUR_S = 3600
 
 
 def why_close(script: Script, now: float) -> str | None:
-    return rounds.why_close(script.state, Census.of(script.state), now, busy_until=0, grace_s=30)
+    return rounds.why_close(script.state, FleetCensus.of(script.state), now, busy_until=0, grace_s=30)
 
 
 def night(fleet: list[str], stop_early: list[str], stop_last: list[str]) -> Script:
     script = Script(*fleet)
     finishing = [name for name in fleet if name not in stop_early + stop_last]
     for name in stop_early + finishing + stop_last:
-        script.sight(name, 8 if name in finishing else 24)
-        script.hand_in(script.seat(name), at=5)
+        script.report_backlog(name, 8 if name in finishing else 24)
+        script.hand_in(script.assign(name), at=5)
     return script
 
 
@@ -58,7 +58,7 @@ def test_scattered_silent_devices_cost_only_the_grace():
 @pytest.mark.parametrize("error_s", [5 * HOUR_S, -5 * HOUR_S])
 def test_the_stores_clock_does_not_move_an_open_rounds(error_s):
     script = Script("a")
-    script.sight("a", 8, at=10)
+    script.report_backlog("a", 8, at=10)
     rules.apply(script.state, script.state.sequence + 1, error_s, r.Envelope(r.Tick(), 0, None))
     assert script.state.time == 10
     assert why_close(script, script.state.time) is None

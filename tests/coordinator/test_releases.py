@@ -35,7 +35,7 @@ class Fleet(Script):
             self.found()
         self.started_from = self.cluster.head.weights
         for name in self.kinds:
-            self.sight(name, 8, self.home, measures=True)
+            self.report_backlog(name, 8, self.home, measures=True)
             self.leg(name, self.home, 8)
         self.publish(self.home), self.close()
         self.knows[self.cluster.head.weights] = labels
@@ -107,7 +107,7 @@ def test_a_cluster_does_not_keep_what_its_devices_taught_it_on_their_way_out():
     fleet.work("wrong")
     child = fleet.found("c1")
     for name in fleet.kinds:
-        fleet.sight(name, 0, child, measures=True)
+        fleet.report_backlog(name, 0, child, measures=True)
     close()
     assert fleet.review().outcome == "deserted" and not fleet.cluster.is_unreleased
     fleet.open()

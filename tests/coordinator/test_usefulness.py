@@ -5,23 +5,23 @@ import pytest
 
 from fleettune.aggregator.absorbing import weighted_mean
 from fleettune.aggregator.lowrank import product
-from fleettune.coordinator.usefulness import Evidence, Finding, Losses, Standing, why_unite
+from fleettune.coordinator.usefulness import ClusterProgress, TrialLosses, TrialResult, TrialResults, why_unite
 from fleettune.model.adapter import Factors
 from tests.support.emulation import calm_workload, start, succeed
 
-SAME, OTHER, TWIN = Finding(0.85, 2, 1, 1.5), Finding(0.3, 9, 0, 1.5), Finding(0.95, 1, -0.8, 1.5)
-UNREAD, TAUGHT_BY_DRIFTERS = Finding(0.95, 1, 0, 0), Finding(0.88, 6, 0, 1.5)
+SAME, OTHER, TWIN = TrialResult(0.85, 2, 1, 1.5), TrialResult(0.3, 9, 0, 1.5), TrialResult(0.95, 1, -0.8, 1.5)
+UNREAD, TAUGHT_BY_DRIFTERS = TrialResult(0.95, 1, 0, 0), TrialResult(0.88, 6, 0, 1.5)
 FLEET = 60_000
 
 
 def test_transfer_is_the_share_of_the_own_adapters_gain_and_none_if_that_has_gained_nothing():
-    assert Finding.of(Losses(30, 30), Losses(12, 14), Losses(21, 21.5)) == (0.5, 8, 0.5, 2)
-    assert Finding.of(Losses(7, 7), Losses(7, 7), Losses(4, 4)).transfer == 0
+    assert TrialResult.of(TrialLosses(30, 30), TrialLosses(12, 14), TrialLosses(21, 21.5)) == (0.5, 8, 0.5, 2)
+    assert TrialResult.of(TrialLosses(7, 7), TrialLosses(7, 7), TrialLosses(4, 4)).transfer == 0
 
 
-def found(learnt: float, *findings: Finding, examples: float = 2000) -> Evidence:
+def found(learnt: float, *findings: TrialResult, examples: float = 2000) -> TrialResults:
     by_device = {f"device {index}": finding for index, finding in enumerate(findings)}
-    return Evidence(Standing(learnt, examples), Standing(learnt, examples), by_device)
+    return TrialResults(ClusterProgress(learnt, examples), ClusterProgress(learnt, examples), by_device)
 
 
 @pytest.mark.parametrize(
@@ -34,12 +34,12 @@ def found(learnt: float, *findings: Finding, examples: float = 2000) -> Evidence
         ([found(2000, SAME, SAME)], False, True),
         ([found(2000, SAME)], False, False),
         ([found(2000, SAME, SAME), found(900, OTHER)], False, False),
-        ([found(300, SAME), found(9000, Finding(1, 0, 9, 0), OTHER, OTHER)], False, False),
+        ([found(300, SAME), found(9000, TrialResult(1, 0, 9, 0), OTHER, OTHER)], False, False),
         ([found(2000, TWIN)] * 2, False, False),
         ([found(2000, SAME)] * 2, True, True),
         ([found(2000, UNREAD)] * 2, True, False),
         ([found(2000, TAUGHT_BY_DRIFTERS)] * 2, False, False),
-        ([found(2000, Finding(0.9, 2, 0.1, 8))] * 2, False, False),
+        ([found(2000, TrialResult(0.9, 2, 0.1, 8))] * 2, False, False),
         ([found(3000, SAME, examples=20_000)] * 2, False, False),
         ([found(3000, UNREAD._replace(excess=0.2), examples=20_000)] * 2, False, True),
         ([found(1000, UNREAD._replace(excess=0.2), examples=20_000)] * 2, False, False),
@@ -51,13 +51,13 @@ def test_clusters_unite_only_on_enough_devices_word_that_one_adapter_will_do(evi
 
 def test_two_large_tasks_stay_apart_although_drifters_have_taught_each_the_others_form():
     def unite(excess: float) -> str | None:
-        return why_unite([found(30_000, *[Finding(0.98, excess, 1, 1.5)] * 7, examples=80_000)] * 2, 280_000, False)
+        return why_unite([found(30_000, *[TrialResult(0.98, excess, 1, 1.5)] * 7, examples=80_000)] * 2, 280_000, False)
 
     assert unite(0.0) and not unite(0.7)
 
 
 def test_a_cluster_with_more_to_lose_needs_more_devices():
-    assert [Standing(learnt, 0).quorum for learnt in (1, 1e3, 1e4, 1e5, 1e9)] == [1, 1, 3, 5, 7]
+    assert [ClusterProgress(learnt, 0).quorum for learnt in (1, 1e3, 1e4, 1e5, 1e9)] == [1, 1, 3, 5, 7]
 
 
 def test_the_mean_of_two_adapters_is_that_of_their_products():

@@ -68,7 +68,7 @@ async def test_not_now_hands_in_what_is_done_and_goes_on_later(tmp_path, monkeyp
         await servers.open_round(["a"])
         device, traffic = limited(servers, "a", 100, count, not_now=lambda: in_use and len(steps) >= 2 and "in use")
         state, training = servers.ledger.state, asyncio.create_task(night(device))
-        await servers.until(lambda: (seen := state.devices["a"].sighting) and seen.pause == "in use")
+        await servers.until(lambda: (seen := state.devices["a"].backlog_report) and seen.pause == "in use")
         assert stage_of(state, state.devices["a"], 0) == "paused"
         assert state.devices["a"].position == 2 * servers.recipe.batch
         await asyncio.sleep(0.5)
@@ -79,7 +79,7 @@ async def test_not_now_hands_in_what_is_done_and_goes_on_later(tmp_path, monkeyp
         in_use = False
         await training
         await servers.until(lambda: state.settled)
-        assert (state.devices["a"].position, state.devices["a"].sighting.pause) == (100, "")
+        assert (state.devices["a"].position, state.devices["a"].backlog_report.pause) == (100, "")
         assert not history(servers, "a", "abandoned", "refused")
 
 

@@ -156,4 +156,4 @@ async def test_clones_that_run_at_once_each_train_their_own_examples_and_say_wha
         await asyncio.gather(*map(night, clones))
         assert [clone.progress for clone in clones] == [{"examples": (80, 80)}] * 2
         device = servers.ledger.state.devices["a"]
-        await servers.until(lambda: device.position == 140 and device.sighting.lines.missing)
+        await servers.until(lambda: device.position == 140 and device.backlog_report.lines.missing)

@@ -95,12 +95,12 @@ class Ledgers(RuleBasedStateMachine):
     def observe_distrust(self, record, before):
         for number, leg in self.legs.items():
             if isinstance(record, r.Revoke):
-                is_distrusted = leg.seating.device == record.device
+                is_distrusted = leg.assignment.device == record.device
             else:
                 is_distrusted = (
-                    self.state.clusters[leg.seating.cluster].head != before.clusters[leg.seating.cluster].head
+                    self.state.clusters[leg.assignment.cluster].head != before.clusters[leg.assignment.cluster].head
                 )
-                assert is_distrusted or leg.seating.cluster != record.cluster
+                assert is_distrusted or leg.assignment.cluster != record.cluster
             if is_distrusted:
                 self.distrusted.add(number)
         for number, update in self.replicas.items():
@@ -120,10 +120,10 @@ class Ledgers(RuleBasedStateMachine):
             self.stored[each.leg] += len(each.steps)
 
     def observe_leg(self, leg):
-        device = leg.seating.device
-        assert self.open and leg.seating.round == self.round
+        device = leg.assignment.device
+        assert self.open and leg.assignment.round == self.round
         assert leg.number > max(self.legs, default=0)
-        assert leg.version.number >= max(self.handed[device], leg.seating.floor)
+        assert leg.version.number >= max(self.handed[device], leg.assignment.floor)
         self.legs[leg.number], self.handed[device] = leg, leg.version.number
 
     def observe_answer(self, record, answer):
@@ -136,11 +136,11 @@ class Ledgers(RuleBasedStateMachine):
             return
         assert isinstance(record, r.Update) and record.leg not in self.distrusted
         assert self.stored[record.leg] == record.work.steps
-        seating = self.legs[record.leg].seating
-        assert answer.carried == (not self.open or seating.round != self.round)
-        examples = set(range(seating.position, seating.position + record.work.examples))
-        assert not examples & self.trained[seating.device]
-        self.trained[seating.device] |= examples
+        assignment = self.legs[record.leg].assignment
+        assert answer.carried == (not self.open or assignment.round != self.round)
+        examples = set(range(assignment.position, assignment.position + record.work.examples))
+        assert not examples & self.trained[assignment.device]
+        self.trained[assignment.device] |= examples
         self.acknowledged[record.leg] = self.round + (not self.open)
 
     def observe_version(self, record, before):
@@ -148,14 +148,14 @@ class Ledgers(RuleBasedStateMachine):
         assert record.weights.rpartition("+")[0] == before.clusters[record.cluster].head.weights
         for leg in record.updates:
             assert leg not in self.merged | self.distrusted and self.acknowledged[leg] <= self.round
-            assert (self.replicas.get(leg) or self.legs[leg].seating).cluster == record.cluster
+            assert (self.replicas.get(leg) or self.legs[leg].assignment).cluster == record.cluster
         self.merged.update(record.updates)
 
     @initialize()
     def start(self):
         self.propose(r.Enroll(list(DEVICES)))
         self.propose(r.OpenRound(1, 100))
-        self.propose(r.Regroup(0, {}, [r.Founding(b"", None)] * 2, ""))
+        self.propose(r.Regroup(0, {}, [r.NewCluster(b"", None)] * 2, ""))
 
     @rule(lag=lags, delayed=rarely, seconds=st.integers(0, 60))
     def open_or_close(self, lag, delayed, seconds):
@@ -164,23 +164,23 @@ class Ledgers(RuleBasedStateMachine):
         self.propose(r.CloseRound(now.number, "") if now.open else r.OpenRound(now.number + 1, 100), delayed)
 
     @rule(lag=lags, delayed=rarely, device=devices, choice=choices, disk=disks)
-    def seat(self, lag, delayed, device, choice, disk):
+    def assign(self, lag, delayed, device, choice, disk):
         view = self.view(lag)
         if cluster := pick(view.centres, choice):
             position = view.devices[device].position
             floor = {"own": self.handed[device], "empty": 0, "ahead of the ledger": self.state.number}[disk]
             where = (device, view.round.number, cluster, position, floor)
-            self.propose(r.Sighting(device, view.round.number, "", 99, cluster))
-            self.propose(r.Seating(*where, PLAN, "s", 1, 0.1, 10, 1, 9, f"k{choice % 2}", view.sequence), delayed)
+            self.propose(r.BacklogReport(device, view.round.number, "", 99, cluster))
+            self.propose(r.Assignment(*where, PLAN, "s", 1, 0.1, 10, 1, 9, f"k{choice % 2}", view.sequence), delayed)
 
     @precondition(lambda self: self.legs)
     @rule(delayed=rarely, choice=st.integers(0, 3), boot=st.integers(1, 2), shared=st.booleans())
     def store_a_step(self, delayed, choice, boot, shared):
         first, index = pick(self.legs.values(), choice), len(self.proposed)
-        where = first.seating.cluster, first.version.lineage
-        group = [leg for leg in self.legs.values() if (leg.seating.cluster, leg.version.lineage) == where]
-        group = [leg for leg in group if leg.seating.round == first.seating.round] if shared else [first]
-        steps = [r.LegSteps(leg.number, leg.seating.device, 2, [index]) for leg in group]
+        where = first.assignment.cluster, first.version.lineage
+        group = [leg for leg in self.legs.values() if (leg.assignment.cluster, leg.version.lineage) == where]
+        group = [leg for leg in group if leg.assignment.round == first.assignment.round] if shared else [first]
+        steps = [r.LegSteps(leg.number, leg.assignment.device, 2, [index]) for leg in group]
         self.propose(r.ReplicaUpdate("s", boot, index, 1, *where, "", 2, steps, b""), delayed)
 
     @precondition(lambda self: self.legs)
@@ -192,8 +192,8 @@ class Ledgers(RuleBasedStateMachine):
 
     @rule(lag=lags, device=devices, choice=choices)
     def train_a_leg(self, lag, device, choice):
-        """Seating and handing in as one move, so that a run of moves gets as far as merges that collide."""
-        self.seat(lag, False, device, choice, "own")
+        """Assignment and handing in as one move, so that a run of moves gets as far as merges that collide."""
+        self.assign(lag, False, device, choice, "own")
         if self.legs:
             self.store_a_step(False, 0, 1, False)
             self.hand_in(False, 0, 1, False)
@@ -236,7 +236,7 @@ class Ledgers(RuleBasedStateMachine):
         view = self.view(lag)
         parent = pick(view.centres, choice)
         kept = {name: [b"moved"] for name in view.centres}
-        self.propose(r.Regroup(view.grouping, kept, [r.Founding(b"", parent)], ""), delayed)
+        self.propose(r.Regroup(view.grouping, kept, [r.NewCluster(b"", parent)], ""), delayed)
         if ends and parent:
             self.propose(r.Union(parent, pick(view.centres, choice + 1), 0.5, ""), delayed)
 

@@ -13,10 +13,10 @@ def after_an_honest_night() -> tuple[Script, Version]:
     script = Script(dict.fromkeys(("ann", "bob", "eve"), "scanner"))
     script.open()
     script.found()
-    script.sight("ann", 8), script.leg("ann", "c1", 8), script.publish("c1"), script.close()
+    script.report_backlog("ann", 8), script.leg("ann", "c1", 8), script.publish("c1"), script.close()
     script.open()
     for name in script.kinds:
-        script.sight(name, 64)
+        script.report_backlog(name, 64)
     return script, script.state.clusters["c1"].head
 
 
@@ -43,7 +43,7 @@ def waiting(script: Script) -> list[list[str]]:
 def test_carried_updates_and_legs_in_flight_do_not_outlive_the_two_commands(order, tmp_path):
     script, good = after_an_honest_night()
     script.leg("eve", "c1", 8), script.publish("c1")
-    poison, tainted, in_flight = (script.seat(name, "c1") for name in ("eve", "ann", "bob"))
+    poison, tainted, in_flight = (script.assign(name, "c1") for name in ("eve", "ann", "bob"))
     script.close()
     assert all(script.hand_in(leg, script.train(leg, 8)).carried for leg in (poison, tainted))
 
@@ -56,7 +56,7 @@ def test_carried_updates_and_legs_in_flight_do_not_outlive_the_two_commands(orde
     script.open(), script.publish("c1")
     head = script.state.clusters["c1"].head
     assert head.weights == good.weights and head.lineage > good.lineage
-    script.sight("bob", 8), script.leg("bob", "c1", 8), script.publish("c1"), script.close()
+    script.report_backlog("bob", 8), script.leg("bob", "c1", 8), script.publish("c1"), script.close()
     assert script.state.clusters["c1"].head.lineage == head.lineage
     assert not [breach for verdict in audit_run(script.write(tmp_path, nights=3)) for breach in verdict.breaches]
 
@@ -64,7 +64,7 @@ def test_carried_updates_and_legs_in_flight_do_not_outlive_the_two_commands(orde
 def test_a_revocation_alone_loses_nothing_of_an_honest_device():
     script, _ = after_an_honest_night()
     poison, honest = script.leg("eve", "c1", 8), script.leg("ann", "c1", 8)
-    script.seat("bob", "c1")
+    script.assign("bob", "c1")
     script.propose(r.Revoke("eve"))
     assert list(muted(script)) == [poison.update_id]
     assert waiting(script) == [["ann"]] * 2 and honest.number in script.state.clusters["c1"].pending
@@ -73,7 +73,7 @@ def test_a_revocation_alone_loses_nothing_of_an_honest_device():
 
 def test_revoking_a_device_with_no_work_in_flight_disturbs_nobody():
     script, good = after_an_honest_night()
-    leg = script.seat("bob", "c1")
+    leg = script.assign("bob", "c1")
     script.propose(r.Revoke("eve"))
     assert script.state.clusters["c1"].head == good and leg.number in script.state.legs
 

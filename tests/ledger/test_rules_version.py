@@ -52,7 +52,7 @@ def test_the_rules_are_those_of_their_version():
 
 def test_a_changed_rule_is_noticed_and_a_changed_comment_is_not():
     found = sources(rules.__name__, {})
-    assert {"records", "state", "enrolment", "refusals"} <= {name.rpartition(".")[2] for name in found}
+    assert {"records", "state", "enrollment", "refusals"} <= {name.rpartition(".")[2] for name in found}
     text = found[rules.__name__]
     assert digest([text.replace("MAX_STRIKES = 3", "MAX_STRIKES = 4")]) != digest([text])
     assert digest([text.replace('"""', '"""Reworded. ', 1) + "# and a comment\n"]) == digest([text])

@@ -14,7 +14,11 @@ def two_trained_clusters() -> Script:
         script.open()
         homes = ("c1", "c2") if night == 2 else (script.found(), script.found())
         for device, cluster in zip(script.kinds, homes, strict=True):
-            script.sight(device, 8 if night == 1 else 64), script.leg(device, cluster, 8), script.publish(cluster)
+            (
+                script.report_backlog(device, 8 if night == 1 else 64),
+                script.leg(device, cluster, 8),
+                script.publish(cluster),
+            )
         if night == 1:
             script.close()
     return script
@@ -33,7 +37,7 @@ def test_the_heir_gets_the_devices_the_centres_the_name_and_then_every_acknowled
     state, (heir, other) = script.state, script.state.clusters.values()
     script.propose(r.NameCluster("c2", "damage"))
     script.leg("bob", "c2", 8)
-    in_flight = script.train(script.seat("bob", "c2"), 8)
+    in_flight = script.train(script.assign("bob", "c2"), 8)
     script.propose(r.Union("c2", "c1", 0.25, "one adapter will do"))
     assert (state.devices["bob"].cluster, len(heir.centres), heir.label) == ("c1", 2, "damage")
 

@@ -23,7 +23,7 @@ CHECKS = (
     liveness.devices_live_on,
     liveness.true_report,
     liveness.rounds_close_on_time,
-    liveness.no_seat_leaks,
+    liveness.no_slot_leaks,
     liveness.short_pauses,
 )
 OF_THE_EMULATOR = (safety.no_raw_text_sent, liveness.true_report)

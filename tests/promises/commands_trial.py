@@ -16,9 +16,9 @@ from pathlib import Path
 
 import psutil
 
-from fleettune.ops.launch.cluster import SERVER_ROLES
+from fleettune.ops.launch.deployment import SERVER_ROLES
 from tests.promises import rotation
-from tests.promises.deployment import HOSTS, Deployment, deployed, send, server_on
+from tests.promises.deployment import HOSTS, RunningDeployment, deployed, send, server_on
 from tests.promises.record import Line
 from tests.promises.trials import fleettune
 
@@ -59,12 +59,12 @@ class CommandsTrial:
             deployment.site.run("open", "--wait")  # merges whatever was carried
             deployment.site.run("archive", "archive")
             ended = [name for name in memory_mb if deployment.site.processes[name].poll() is not None]
-            shutil.copytree(deployment.site.cluster.model, deployment.folder / "base")
+            shutil.copytree(deployment.site.deployment.model, deployment.folder / "base")
         _write_record(deployment.folder, workload, saboteur.faults, ended, self.held_back)
 
 
 class Saboteur:
-    def __init__(self, deployment: Deployment, devices: list[str], dice: random.Random) -> None:
+    def __init__(self, deployment: RunningDeployment, devices: list[str], dice: random.Random) -> None:
         self._deployment, self._site, self._devices, self._dice = deployment, deployment.site, devices, dice
         self.faults: list[list[Line]] = []
 

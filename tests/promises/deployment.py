@@ -24,7 +24,7 @@ _GO_EPOCH = b"\xbe" + (2_682_288_000).to_bytes(4, "little")
 """The x86 instruction in Go's `time.Now` that turns Unix seconds into seconds since 1885."""
 
 
-class Deployment:
+class RunningDeployment:
     def __init__(self, site: Site, memory_mb: dict[str, int]) -> None:
         self.site, self.folder, self._memory_mb = site, site.folder, memory_mb
         self.skews_s = dict.fromkeys(HOSTS, 0)
@@ -61,16 +61,16 @@ class Deployment:
         """The host that leads the log, once every store node has caught up."""
 
         async def ask() -> str:
-            health = StoreHealth(cluster, cluster.operator_keys)
+            health = StoreHealth(deployment, deployment.operator_keys)
             try:
                 async with asyncio.timeout(120):
                     while (answer := await health.ask())[1]:
                         await asyncio.sleep(0.5)
-                return cluster.servers[answer[0].most_common(1)[0][0]].host
+                return deployment.servers[answer[0].most_common(1)[0][0]].host
             finally:
                 await health.close()
 
-        cluster = self.site.cluster
+        deployment = self.site.deployment
         return asyncio.run(ask())
 
     def start_device(self, name: str) -> None:
@@ -131,10 +131,10 @@ def _is_running(process: psutil.Process) -> bool:
 
 
 @contextmanager
-def deployed(folder: Path, memory_mb: dict[str, int], *settings: str) -> Iterator[Deployment]:
+def deployed(folder: Path, memory_mb: dict[str, int], *settings: str) -> Iterator[RunningDeployment]:
     """One server of each role on each machine, and a device for each name in `memory_mb`."""
     folder.mkdir(parents=True)
-    deployment = Deployment(site := Site(folder), memory_mb)
+    deployment = RunningDeployment(site := Site(folder), memory_mb)
     with free_ports() as port:
         site.run("init", "--port", port, *(f"--host={host}" for host in HOSTS), *(f"--set={s}" for s in settings))
         file = folder / "cluster.toml"

@@ -11,7 +11,7 @@ from tests.promises.safety import Breaches
 PAUSE_S = 60.0
 CALM_CLOSE_S = 5.0  # how late a round may close when no fault is near
 ELECTION_S = 15.0  # how long after its end a fault is still near
-SEAT_S = 120.0  # a leg's length and the server's patience, with room to spare
+SLOT_S = 120.0  # a leg's length and the server's patience, with room to spare
 SLOW_IN_PART = 0.95
 
 
@@ -84,10 +84,10 @@ def rounds_close_on_time(record: Record) -> Breaches:
         if (idle_s := closed["t"] - max([opened["t"], *calls])) > record.grace_s + PAUSE_S:
             yield f"round {night} stayed open for {idle_s:.0f} s with nobody at work"
         if any(leg["night"] == night and leg["sequence"] > closed["sequence"] for leg in record.lines("leg")):
-            yield f"a leg was seated after round {night} had closed"
+            yield f"a leg was started after round {night} had closed"
 
 
-def left_seats(record: Record) -> Iterator[tuple[Line, bool]]:
+def left_slots(record: Record) -> Iterator[tuple[Line, bool]]:
     """Each leg that a device began and did not close, whose server ran on for long enough; and whether it was freed."""
     legs = record.by("leg", "leg")
     closed = {line["update"] for line in record.events("sent")}
@@ -97,16 +97,16 @@ def left_seats(record: Record) -> Iterator[tuple[Line, bool]]:
             if line["event"] != "handed" or not stepped or f"u{line['leg']}" in closed or line["leg"] not in legs:
                 continue
             leg = legs[line["leg"]]
-            log, due = record.logs.get(leg["server"], []), after["t"] + SEAT_S
+            log, due = record.logs.get(leg["server"], []), after["t"] + SLOT_S
             if any(entry.get("leg") == leg["leg"] for entry in log):
                 yield leg, True
-            elif log and log[-1]["t"] > due and not _lost_its_seats_or_its_log(record, leg, due):
+            elif log and log[-1]["t"] > due and not _lost_its_slots_or_its_log(record, leg, due):
                 yield leg, False
 
 
-def no_seat_leaks(record: Record) -> Breaches:
+def no_slot_leaks(record: Record) -> Breaches:
     """6d."""
-    yield from (f"{leg['server']} never freed leg {leg['leg']}" for leg, freed in left_seats(record) if not freed)
+    yield from (f"{leg['server']} never freed leg {leg['leg']}" for leg, freed in left_slots(record) if not freed)
 
 
 def waits(record: Record) -> Iterator[Wait]:
@@ -151,7 +151,7 @@ def _end(fault: Line) -> float:
     return fault["t"] + (fault.get("for_s") or 0)
 
 
-def _lost_its_seats_or_its_log(record: Record, leg: Line, until: float) -> bool:
+def _lost_its_slots_or_its_log(record: Record, leg: Line, until: float) -> bool:
     restarts = [entry["t"] for entry in record.logs[leg["server"]] if entry["message"].startswith("starting")]
     struck = [fault for fault in record.faults if leg["server"] in fault["nodes"] and fault["action"] == "full_disk"]
     return any(leg["t"] < t < until for t in restarts) or any(f["t"] < until and leg["t"] < _end(f) for f in struck)

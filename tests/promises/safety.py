@@ -55,9 +55,9 @@ def server_halves_first(record: Record) -> Breaches:
         if (steps, examples) != (line["steps"], line["examples"]) or len(earlier) < len(stored[line["leg"]]):
             yield f"{line['update']} was saved when {steps} of its {line['steps']} steps of the server half were"
     for leg, parts in stored.items():
-        seated = [legs.get(leg, {}).get(field) for field in ("device", "cluster", "server")]
+        assigned = [legs.get(leg, {}).get(field) for field in ("device", "cluster", "server")]
         for update, part in parts:
-            if seated != [part["device"], update["cluster"], update["server"]]:
+            if assigned != [part["device"], update["cluster"], update["server"]]:
                 yield f"{update['update']} names leg {leg}, which is of another device, cluster or server"
     reached: dict[int, int] = {}
     for update in record.replica_updates():

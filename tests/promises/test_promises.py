@@ -216,7 +216,7 @@ def close_late(record):
     record.lines("closed")[0]["t"] = record.lines("opened")[0]["t"] + ROOMY.window_s + 61
 
 
-def keep_a_seat(record):
+def keep_a_slot(record):
     trained = next(line for line in normal(record, record.events("trained")) if line["steps"])
     history = record.histories[trained["device"]]
     record.histories[trained["device"]] = [line for line in history if "update" not in line]
@@ -267,7 +267,7 @@ FALSEHOODS = {
     skip_a_device_with_no_fault: "had no fault",
     flatter_the_report: "is not the ledger's",
     close_late: "after its window",
-    keep_a_seat: "never freed",
+    keep_a_slot: "never freed",
     stall: "waited for its answer",
     leave_a_cluster_without_an_owner: "waited to be merged",
 }

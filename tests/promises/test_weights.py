@@ -18,7 +18,7 @@ UNHURRIED = pb.Pace(flops_per_s=2e10, round_trip_s=1.0, bytes_per_s=1e7)
 async def test_legs_that_ran_at_once_are_averaged_and_not_summed(tmp_path, fault):
     async with running_rig(tmp_path) as rig:
         await rig.open_round(["absent", *NAMES])
-        await rig.found_cluster()
+        await rig.create_deployment()
         legs = [await rig.light(name).get_ticket(check_in(total=10**5, pace=UNHURRIED)) for name in NAMES]
         receipts = await asyncio.gather(*(leg.train() for leg in legs))
         if fault == "the round closes first":

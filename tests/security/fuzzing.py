@@ -23,7 +23,7 @@ from fleettune.model.codec import BadTensor, Codec, decode
 from fleettune.wire import calls, fingerprint
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call
-from fleettune.wire.enrolment import digest
+from fleettune.wire.enrollment import digest
 from fleettune.wire.identity import new_key
 from tests.security.spoiling import spoiled
 from tests.support.light import CONFIG, REFUSED, TOO_LARGE, Leg, Light, check_in
@@ -47,7 +47,7 @@ class Fuzzer:
 
     async def run(self, each: int) -> None:
         """That many messages, a multiple of `FOR_EACH_SLOT`, for each call."""
-        await asyncio.gather(self._coordinator(each), self._door(each), self._split(each), self._aggregator(each))
+        await asyncio.gather(self._coordinator(each), self._enrollment(each), self._split(each), self._aggregator(each))
 
     async def _enrolled(self) -> Light:
         await self._rig.ledger.propose(records.Enroll([name := f"fuzzer-{next(self._numbers)}"]))
@@ -80,15 +80,17 @@ class Fuzzer:
         )
         await asyncio.gather(*[self._send(await self._enrolled(), device.coordinator, *one, each) for one in attacks])
 
-    async def _door(self, each: int) -> None:
-        secret, server = self._dice.randbytes(16), self._rig.cluster.servers["coordinator-1"]
+    async def _enrollment(self, each: int) -> None:
+        secret, server = self._dice.randbytes(16), self._rig.deployment.servers["coordinator-1"]
         await self._rig.ledger.propose(records.Invite(digest(secret), "depot", True, 1, 86_400))
         stranger = Light(replace(self._rig.authority.issue("device", "stranger"), key_pem=b""), server.address)
         key = new_key().public_key()
         der = key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo)
-        door, good = f"{server.host}:{server.door_port}", pb.JoinRequest(secret=secret, public_key=der)
-        await self._send(stranger, door, calls.JOIN, good, lambda r: r.secret == secret and _is_key(r.public_key), each)
-        assert (await stranger.insist([door], calls.JOIN, good)).name.startswith("depot-")
+        join_address, good = f"{server.host}:{server.join_port}", pb.JoinRequest(secret=secret, public_key=der)
+        await self._send(
+            stranger, join_address, calls.JOIN, good, lambda r: r.secret == secret and _is_key(r.public_key), each
+        )
+        assert (await stranger.insist([join_address], calls.JOIN, good)).name.startswith("depot-")
 
     async def _split(self, each: int) -> None:
         for _ in range(each // FOR_EACH_SLOT):
@@ -214,7 +216,7 @@ def _decodes(decoder: Callable, *arguments) -> bool:
 async def fuzz(rig: Rig, each: int, seed: int = 0) -> dict:
     """Memory is read after each tenth of the messages."""
     await rig.open_round(["absent"])
-    await rig.found_cluster()
+    await rig.create_deployment()
     fuzzer, readings = Fuzzer(rig, seed), []
     for _ in range(10):
         await asyncio.gather(*(fuzzer.run(each // 10 // LANES) for _ in range(LANES)))

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator import clustering
-from fleettune.coordinator.census import Census
+from fleettune.coordinator.census import FleetCensus
 from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, unpack
 from fleettune.wire import calls, fingerprint
@@ -106,7 +106,7 @@ async def test_a_malformed_open_leaves_an_unused_ticket_good(rig):
 
 
 @with_rig
-async def test_a_certificate_opens_only_its_own_doors(rig):
+async def test_a_certificate_opens_only_its_own_calls(rig):
     coordinator, eve = rig.address("coordinator-1"), rig.light("eve")
     assert (await eve.send(coordinator, calls.HELLO, b"")).status == OK
     assert (await rig.light("eve", "split").send(coordinator, calls.HELLO, b"")).status == UNAVAILABLE
@@ -114,7 +114,7 @@ async def test_a_certificate_opens_only_its_own_doors(rig):
 
     for role in ("split", "device"):
         rig.authority.issue(role, "eve").save(folder := rig.file.parent / role)
-        assert await store_answers(rig.cluster, folder) == (role == "split")
+        assert await store_answers(rig.deployment, folder) == (role == "split")
 
     rig.authority.issue("device", "coordinator.fleettune").save(folder := rig.file.parent / "impostor")
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
@@ -172,7 +172,7 @@ async def test_absurd_claims_stretch_no_cycle_and_take_no_share(rig):
     assert leg.ticket.patience_s < 60
     await rig.ledger.propose(records.Tick())
     assert state.clusters["c1"].cycle_s < 30
-    assert Census.of(state).examples["c1"] < 50 * 800
+    assert FleetCensus.of(state).examples["c1"] < 50 * 800
 
 
 @with_rig

@@ -50,7 +50,7 @@ async def test_each_version_gives_its_own_losses_and_nothing_else_gets_through(t
 
         opening = {"ticket": ticket(), "version": 7, "examples": 1}
         for device, call, request, reason in [
-            ("a", calls.PREDICT, predict(), Reason.NO_SEAT),
+            ("a", calls.PREDICT, predict(), Reason.NO_SLOT),
             ("b", calls.EVALUATE, pb.EvaluateRequest(**opening), Reason.NOT_YOURS),
             ("a", calls.EVALUATE, pb.EvaluateRequest(**opening | {"ticket": ticket(-60)}), Reason.EXPIRED),
             ("a", calls.EVALUATE, pb.EvaluateRequest(**opening | {"version": 8}), Reason.OVER_TICKET),
@@ -58,6 +58,6 @@ async def test_each_version_gives_its_own_losses_and_nothing_else_gets_through(t
             ("a", calls.PREDICT, predict(version=0), Reason.STALE_STAMP),
             ("a", calls.PREDICT, predict(length=4), Reason.MALFORMED),
             ("a", calls.PREDICT, predict(), None),
-            ("a", calls.PREDICT, predict(), Reason.NO_SEAT),
+            ("a", calls.PREDICT, predict(), Reason.NO_SLOT),
         ]:
             assert await answer(device, call, request) == reason

@@ -231,7 +231,7 @@ async def test_a_gradient_that_no_label_could_give_ends_the_leg(bench: Bench):
     await asyncio.to_thread((leg := bench.leg("j")).open)
     reply = await bench.call("j", calls.FORWARD, forward(leg))
     assert await bench.refusal("j", calls.BACKWARD, backward(reply, 5.0)) == Reason.IMPOSSIBLE_GRADIENT
-    assert await bench.refusal("j", calls.BACKWARD, backward(reply)) == Reason.NO_SEAT
+    assert await bench.refusal("j", calls.BACKWARD, backward(reply)) == Reason.NO_SLOT
 
 
 async def test_a_repeat_gets_the_same_reply_and_anything_else_out_of_turn_is_refused(bench: Bench):
@@ -283,12 +283,12 @@ async def test_a_ticket_serves_one_device_on_one_server_once(bench: Bench):
 
     assert await bench.refusal("thief", calls.OPEN, opening(bench.ticket("d"))) == Reason.NOT_YOURS
     assert await bench.refusal("d", calls.OPEN, opening(bench.ticket("d"), Seal(b"guess"))) == Reason.FORGED
-    assert await bench.refusal("d", calls.OPEN, opening(bench.ticket("d", server_boot=1))) == Reason.NO_SEAT
+    assert await bench.refusal("d", calls.OPEN, opening(bench.ticket("d", server_boot=1))) == Reason.NO_SLOT
     assert await bench.refusal("d", calls.OPEN, opening(bench.ticket("d", expires_at=1))) == Reason.EXPIRED
 
     leg = bench.leg("d")
     await asyncio.to_thread(leg.open)
-    assert await bench.refusal("thief", calls.FORWARD, forward(leg)) == Reason.NO_SEAT
+    assert await bench.refusal("thief", calls.FORWARD, forward(leg)) == Reason.NO_SLOT
     await asyncio.to_thread(bench.leg("d").open)
     assert await bench.refusal("d", calls.OPEN, opening(leg.ticket)) == Reason.EXPIRED
 
@@ -305,14 +305,16 @@ async def test_slots_are_admitted_by_bytes_and_a_silent_device_loses_its_own(ben
     positions, rank = max_positions(recipe.batch, 192), recipe.version_rank
     fixed = graph_bytes(config, 1, positions) + pass_bytes(config, positions) + replica_bytes(config, rank)
     fixed += versions.KEPT * version_bytes(config, rank)
-    ten_seats = 10 * slot_bytes(config, 768, Codec.EXACT)
-    small = await bench.servers.start("split", "small", budget_mb=(fixed + ten_seats) >> 20)
-    seated = []
+    ten_slots = 10 * slot_bytes(config, 768, Codec.EXACT)
+    small = await bench.servers.start("split", "small", budget_mb=(fixed + ten_slots) >> 20)
+    assigned = []
     with pytest.raises(TryAgain, match="every slot is taken"):
         for index in range(40):
-            seated.append(leg := bench.leg(f"f{index}", split=small, cluster="full", max_positions=768, patience_s=20))
+            assigned.append(
+                leg := bench.leg(f"f{index}", split=small, cluster="full", max_positions=768, patience_s=20)
+            )
             await asyncio.to_thread(leg.open)
-    assert 2 <= len(seated) <= 10
+    assert 2 <= len(assigned) <= 10
 
     await asyncio.sleep(21)
     await asyncio.to_thread(bench.leg("g", split=small, cluster="full").open)

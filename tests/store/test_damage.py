@@ -1,4 +1,4 @@
-"""One replica's disk has a flipped bit."""
+"""One node's disk has a flipped bit."""
 
 import asyncio
 import os
@@ -49,7 +49,7 @@ async def test_a_flipped_bit_is_never_read_and_hides_nothing(tmp_path, moment, o
 
         await store.log.append(b"last")
         keys.append(await store.blobs.put("half.2", b"last"))
-        for _ in range(6):  # each client begins at a replica of its own choosing
+        for _ in range(6):  # each client begins at a node of its own choosing
             reader = await trio.connect()
             assert [entry.data for entry in await read_log(reader)] == [*writes, b"last"]
             assert [await reader.blobs.get(key) for key in keys] == [*blobs, b"last"]

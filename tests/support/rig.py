@@ -15,7 +15,7 @@ from fleettune.coordinator.clustering import regroup
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.ledger import records
 from fleettune.model.codec import Codec
-from fleettune.ops.launch.cluster import LOOPBACK, Cluster
+from fleettune.ops.launch.deployment import LOOPBACK, Deployment
 from fleettune.ops.launch.keys import issue_keys
 from fleettune.ops.launch.logs import LOG_FILE
 from fleettune.ops.launch.supervisor import Supervised, supervising
@@ -33,14 +33,14 @@ from tests.support.light import CONFIG, Light, fingerprint_of, made_up_half
 @dataclass
 class Rig:
     file: Path
-    cluster: Cluster
+    deployment: Deployment
     authority: Authority
     store: Store
     ledger: Ledger
     servers: dict[str, Supervised]
 
     def address(self, name: str) -> str:
-        return self.cluster.servers[name].address
+        return self.deployment.servers[name].address
 
     def light(self, name: str, role: str = "device") -> Light:
         return Light(self.authority.issue(role, name), self.address("coordinator-1"))
@@ -50,25 +50,25 @@ class Rig:
         assert await self.ledger.propose(records.OpenRound(self.ledger.state.round.number + 1, window_s)) is None
         return self.ledger.state.round.number
 
-    async def found_cluster(self) -> None:
+    async def create_deployment(self) -> None:
         """Its name is c1."""
         change = regroup([fingerprint_of(seed) for seed in range(64)], {})
         await self.ledger.propose(records.Regroup(0, {}, change.founded[:1], "by hand"))
 
     async def store_server_half(self) -> str:
         """One for any number of legs. It is labelled as a leg to come, so that no sweep takes it."""
-        half = made_up_half(range(1, CONFIG.layers), 2 * self.cluster.recipe.version_rank, Codec.INT8, 0.01)
+        half = made_up_half(range(1, CONFIG.layers), 2 * self.deployment.recipe.version_rank, Codec.INT8, 0.01)
         return await self.store.blobs.put(str(Label(HALF, 10**15)), half)
 
     async def trained_leg(self, device: str, server_half: str, cycle_s: float = 1.0) -> pb.HandInRequest:
         """Stands in for a coordinator and a split server, and so makes updates faster than they can be trained."""
         state, plan = self.ledger.state, records.Plan(1, 4, 8, 768, Codec.INT8.value, "by hand")
         position = state.devices[device].position
-        seating = records.Seating(
+        assignment = records.Assignment(
             device, state.round.number, "c1", position, 0, plan, "nobody", 0, 0.0, cycle_s, cycle_s, 15.0, "rig",
             state.sequence, rate=0.004,
         )  # fmt: skip
-        leg = await self.ledger.propose(seating)
+        leg = await self.ledger.propose(assignment)
         steps, lineage = [records.LegSteps(leg.number, device, 8, [0])], leg.version.lineage
         await self.ledger.propose(
             records.ReplicaUpdate("nobody", leg.number, 1, 1, "c1", lineage, server_half, Codec.INT8.value, steps, b"")
@@ -110,10 +110,10 @@ class Rig:
         return [process, *process.children()] if name.startswith("store") else [process]
 
 
-async def store_answers(cluster: Cluster, keys: Path) -> bool:
+async def store_answers(deployment: Deployment, keys: Path) -> bool:
     tls = ssl.create_default_context(cafile=keys / "servers-ca.pem")
     tls.load_cert_chain(keys / "certificate.pem", keys / "key.pem")
-    reader, writer = await asyncio.open_connection(LOOPBACK, cluster.servers["store-1"].port, ssl=tls)
+    reader, writer = await asyncio.open_connection(LOOPBACK, deployment.servers["store-1"].port, ssl=tls)
     writer.write(b'CONNECT {"verbose":false}\r\nPING\r\n')
     with suppress(OSError, asyncio.IncompleteReadError):
         return bool(await reader.readuntil(b"PONG"))
@@ -131,17 +131,19 @@ async def running_rig(folder: Path, counts: dict[str, int] | None = None, **sett
     counts = {"store": 3, "coordinator": 1, "aggregator": 1, "split": 1} | (counts or {})
     settings["coordinator"] = {"grace_s": 3600, "held_back": 0} | settings.get("coordinator", {})
     with free_ports() as port:
-        cluster = Cluster.of({"machines": [{"hosts": [LOOPBACK], "port": port, **counts}], **settings}, folder, "rig")
-        authority = Authority.create(cluster.authority)
-        authority.issue("operator", "operator").save(cluster.operator_keys)
-        issue_keys(cluster, authority, cluster.servers.values())
-        (file := folder / "cluster.toml").write_text(as_toml(cluster))
-        servers = {name: Supervised(cluster, file, server) for name, server in cluster.servers.items()}
+        deployment = Deployment.of(
+            {"machines": [{"hosts": [LOOPBACK], "port": port, **counts}], **settings}, folder, "rig"
+        )
+        authority = Authority.create(deployment.authority)
+        authority.issue("operator", "operator").save(deployment.operator_keys)
+        issue_keys(deployment, authority, deployment.servers.values())
+        (file := folder / "cluster.toml").write_text(as_toml(deployment))
+        servers = {name: Supervised(deployment, file, server) for name, server in deployment.servers.items()}
         async with supervising(list(servers.values()), drain_s=0):
-            store = await Store.connect(cluster.store_addresses, cluster.operator_keys)
+            store = await Store.connect(deployment.store_addresses, deployment.operator_keys)
             try:
                 async with Ledger.following(store) as ledger:
-                    rig = Rig(file, cluster, authority, store, ledger, servers)
+                    rig = Rig(file, deployment, authority, store, ledger, servers)
                     for role in ("coordinator", "aggregator", "split"):
                         roster = await Roster.of(store, role)
                         await rig.until(lambda roster=roster, role=role: len(roster.alive()) == counts[role])

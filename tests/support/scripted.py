@@ -53,34 +53,34 @@ class Script:
 
     def found(self, parent: str | None = None) -> str:
         centre = fingerprint.encode_centre(self.rng.normal(0, 0.05, fingerprint.WIDTH))
-        self.propose(r.Regroup(self.state.grouping, {}, [r.Founding(centre, parent)], "a new task has appeared"))
+        self.propose(r.Regroup(self.state.grouping, {}, [r.NewCluster(centre, parent)], "a new task has appeared"))
         name = f"c{len(self.state.clusters)}"
         self.propose(r.Takeover(name, "aggregator0", 1))
         return name
 
-    def sight(self, device: str, usable: int, cluster: str | None = None, excuse=None, **more) -> None:
+    def report_backlog(self, device: str, usable: int, cluster: str | None = None, excuse=None, **more) -> None:
         night, position = self.state.round.number, self.state.devices[device].position
         self.note(device, "read", position=position, usable=usable, broken=1, skipped=0, trimmed=0)
-        self.propose(r.Sighting(device, night, self.kinds[device], position + usable, cluster, excuse, **more))
+        self.propose(r.BacklogReport(device, night, self.kinds[device], position + usable, cluster, excuse, **more))
 
-    def seat(self, device: str, cluster: str, server: str = "split0") -> Leg:
+    def assign(self, device: str, cluster: str, server: str = "split0") -> Leg:
         state, night = self.state, self.state.round.number
         position = state.devices[device].position
-        seating = r.Seating(device, night, cluster, position, 0, PLAN, server, 1, 0.1, 5, 5, 9, "k", 1 << 60)
-        if getattr(self.propose(seating)[0], "why", None) == BEHIND.why:
+        assignment = r.Assignment(device, night, cluster, position, 0, PLAN, server, 1, 0.1, 5, 5, 9, "k", 1 << 60)
+        if getattr(self.propose(assignment)[0], "why", None) == BEHIND.why:
             self.propose(r.Republish(cluster, state.clusters[cluster].head.number))
-            self.propose(seating)
+            self.propose(assignment)
         leg = state.legs[state.number]
         self.note(device, "handed", cluster=cluster, version=leg.version.number, leg=leg.number, check_in_ms=7.0)
         return leg
 
     def train(self, leg: Leg, examples: int, loss: float = 1.0, step_ms: float = 20.0) -> r.Update:
-        seating, steps, seconds = leg.seating, -(-examples // PLAN.batch), self.now - leg.seated_at
+        assignment, steps, seconds = leg.assignment, -(-examples // PLAN.batch), self.now - leg.assigned_at
         ended = {"leg": leg.number, "version": leg.version.number, "steps": steps}
         stamps = [[leg.number, step] for step in range(steps)]
         applied = [[leg.number, leg.version.number, 0, steps]]
         self.note(
-            seating.device,
+            assignment.device,
             "trained",
             **ended,
             seconds=seconds,
@@ -88,27 +88,29 @@ class Script:
             replica_steps=stamps,
             step_ms=[step_ms] * steps,
         )
-        self.server_log.append({**ended, "device": seating.device, "outcome": "closed"})
+        self.server_log.append({**ended, "device": assignment.device, "outcome": "closed"})
         work = r.Work(steps, examples, examples * TOKENS_EACH, examples * 5, seconds)
         shared, own = (self.rng.standard_normal(64, np.float32).tobytes() for _ in range(2))
-        stored = [r.LegSteps(leg.number, seating.device, examples, list(range(steps)))]
-        where = seating.server, 1, self.state.sequence, leg.number, seating.cluster, leg.version.lineage
+        stored = [r.LegSteps(leg.number, assignment.device, examples, list(range(steps)))]
+        where = assignment.server, 1, self.state.sequence, leg.number, assignment.cluster, leg.version.lineage
         self.propose(r.ReplicaUpdate(*where, "server-half", 2, stored, shared))
         return r.Update(leg.number, "device-half", work, loss, own)
 
     def hand_in(self, leg: Leg, record: r.Update, refusal: r.Refusal | None = None, ms: float = 12.0) -> Answer:
-        seating, name = leg.seating, leg.update_id
-        sent = {"cluster": seating.cluster, "position": seating.position}
-        self.note(seating.device, "sent", update=name, examples=record.work.examples, steps=record.work.steps, **sent)
+        assignment, name = leg.assignment, leg.update_id
+        sent = {"cluster": assignment.cluster, "position": assignment.position}
+        self.note(
+            assignment.device, "sent", update=name, examples=record.work.examples, steps=record.work.steps, **sent
+        )
         self.propose(refusal or record)
         if (answer := self.state.answers.get(leg.number)).reason:
-            self.note(seating.device, "refused", update=name, reason=answer.reason)
+            self.note(assignment.device, "refused", update=name, reason=answer.reason)
         else:
-            self.note(seating.device, "acked", update=name, carried=answer.carried, ms=ms)
+            self.note(assignment.device, "acked", update=name, carried=answer.carried, ms=ms)
         return answer
 
     def leg(self, device: str, cluster: str, examples: int) -> Leg:
-        leg = self.seat(device, cluster)
+        leg = self.assign(device, cluster)
         self.now += 1
         self.hand_in(leg, self.train(leg, examples))
         return leg
@@ -179,17 +181,17 @@ def busy_night(devices: int, cycles: int, close: bool = True) -> Script:
     clusters = [script.found() for _ in range(3)]
     homes = {name: rng.choices(clusters, [5, 3, 2])[0] for name in script.kinds}
     for name, home in homes.items():
-        script.sight(name, 64 * rng.randint(cycles // 4 + 1, cycles + 2), home)
+        script.report_backlog(name, 64 * rng.randint(cycles // 4 + 1, cycles + 2), home)
     for cycle in range(cycles):
         if cycle == cycles // 3:
             script.fault("split", "kill", "split1")
         if cycle == cycles // 2:
             homes |= dict.fromkeys(rng.sample(sorted(homes), devices // 20), clusters[2])
         waiting = [name for name in homes if script.state.devices[name].remaining]
-        legs = [script.seat(name, homes[name], f"split{row % 4}") for row, name in enumerate(waiting)]
+        legs = [script.assign(name, homes[name], f"split{row % 4}") for row, name in enumerate(waiting)]
         script.now += 5
         for leg in legs:
-            loss = int(leg.seating.cluster[1:]) * 0.3 + 4 / (1 + cycle) + rng.random() / 5
+            loss = int(leg.assignment.cluster[1:]) * 0.3 + 4 / (1 + cycle) + rng.random() / 5
             script.hand_in(leg, script.train(leg, 64, loss, rng.lognormvariate(3, 0.5)))
         for name in clusters:
             script.publish(name, dropped=0.01 + rng.random() / 30)

@@ -1,4 +1,4 @@
-"""A cluster as an operator has it: made by `fleettune init`, run by `fleettune up`, and driven only by commands."""
+"""A deployment as an operator has it: made by `fleettune init`, run by `fleettune up`, and driven only by commands."""
 
 import json
 import os
@@ -13,7 +13,7 @@ from pathlib import Path
 from prometheus_client.parser import text_string_to_metric_families
 
 from fleettune.lab.emulator.sizing import free_ports
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import read_toml
 from fleettune.orphans import die_with
 from tests.support.servers import sums
@@ -35,8 +35,8 @@ class Site:
         self.processes: dict[str, subprocess.Popen] = {} if processes is None else processes
 
     @property
-    def cluster(self) -> Cluster:
-        return Cluster.load(self.folder / "cluster.toml")
+    def deployment(self) -> Deployment:
+        return Deployment.load(self.folder / "cluster.toml")
 
     def run(self, *arguments: object, code: int = 0) -> str:
         command = [*self.command, *map(str, arguments)]
@@ -98,7 +98,7 @@ class Site:
 
     def page(self, server: str, path: str) -> str:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://127.0.0.1:{self.cluster.servers[server].monitor_port}{path}") as reply:
+        with opener.open(f"http://127.0.0.1:{self.deployment.servers[server].monitor_port}{path}") as reply:
             return reply.read().decode()
 
     def metric(self, server: str, name: str, **labels: str) -> float:

@@ -15,22 +15,22 @@ class Script:
         self.state = State()
         self.write(r.Enroll(list(devices)))
         self.write(r.OpenRound(1, 1000))
-        self.write(r.Regroup(0, {}, [r.Founding(b"1", None), r.Founding(b"2", None)], ""))
+        self.write(r.Regroup(0, {}, [r.NewCluster(b"1", None), r.NewCluster(b"2", None)], ""))
 
     def write(self, record: r.AnyRecord, at: float = 0.0) -> rules.Verdict:
         verdict = rules.apply(self.state, self.state.sequence + 1, 0.0, r.Envelope(record, 0, at))
         assert not isinstance(verdict, rules.Rejected), verdict
         return verdict
 
-    def sight(self, device: str, total: int, cluster: str = "c1", at: float = 0.0) -> None:
-        self.write(r.Sighting(device, 1, "scanner", total, cluster), at)
+    def report_backlog(self, device: str, total: int, cluster: str = "c1", at: float = 0.0) -> None:
+        self.write(r.BacklogReport(device, 1, "scanner", total, cluster), at)
 
-    def seat(
+    def assign(
         self, device: str, cluster: str = "c1", at: float = 0.0, leg_s: float = 10.0, duty: float = 0.5, **more
     ) -> Leg:
         """In cycles of 10 s."""
         position = self.state.devices[device].position
-        seating = r.Seating(
+        assignment = r.Assignment(
             device,
             1,
             cluster,
@@ -47,16 +47,16 @@ class Script:
             self.state.sequence,
             **more,
         )
-        leg = self.write(seating, at)
+        leg = self.write(assignment, at)
         assert isinstance(leg, Leg)
         return leg
 
     def replica_update(self, *legs: Leg, examples: int = 8) -> r.ReplicaUpdate:
         """One step of each leg, on the first one's server."""
-        seating, index = legs[0].seating, self.state.sequence
-        steps = [r.LegSteps(leg.number, leg.seating.device, examples, [index]) for leg in legs]
-        key, lineage = f"replica-{seating.round}-1.{index}.x", legs[0].version.lineage
-        return r.ReplicaUpdate(seating.server, 1, index, 7, seating.cluster, lineage, key, 2, steps, b"")
+        assignment, index = legs[0].assignment, self.state.sequence
+        steps = [r.LegSteps(leg.number, leg.assignment.device, examples, [index]) for leg in legs]
+        key, lineage = f"replica-{assignment.round}-1.{index}.x", legs[0].version.lineage
+        return r.ReplicaUpdate(assignment.server, 1, index, 7, assignment.cluster, lineage, key, 2, steps, b"")
 
     def update(self, leg: Leg, examples: int = 8) -> r.Update:
         return r.Update(leg.number, f"half.{leg.number}.x", r.Work(1, examples, 100, 10, 1.0), 1.0, b"")

@@ -68,7 +68,7 @@ class Trio:
         self.slowable = False
 
     async def connect(self, only: int | None = None) -> Store:
-        """A client, which is closed with the trio. With `only`, it reads from that one replica."""
+        """A client, which is closed with the trio. With `only`, it reads from that one node."""
         addresses = self.addresses if only is None else [self.addresses[only]] * 3
         self.stores.append(store := await Store.connect([addresses], self.credentials_folder))
         return store
@@ -218,7 +218,7 @@ def _is_level(info: dict) -> bool:
 
 
 async def _all_serve(stream: Stream) -> bool:
-    """NATS calls a replica current once its Raft log is, even if it has yet to fetch the stream's older messages."""
+    """NATS calls a node current once its Raft log is, even if it has yet to fetch the stream's older messages."""
     last = (await stream.call("INFO", {}))["state"]["last_seq"]
     request = json.dumps({"seq": last, "next_by_subj": ">"} if last else {"seq": 1}).encode()
     try:

@@ -39,7 +39,7 @@ class Traffic:
                 await asyncio.sleep(0.05)
 
     async def check(self, trio: Trio) -> None:
-        """Compare the record with what each replica holds now."""
+        """Compare the record with what each node holds now."""
         await trio.wait_until_level()
         log = await read_log(self.store)
         counts = Counter(entry.data for entry in log)

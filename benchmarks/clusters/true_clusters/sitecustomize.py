@@ -5,11 +5,11 @@ import os
 import numpy as np
 
 from fleettune.coordinator import clustering, trials
-from fleettune.ledger.records import Founding
+from fleettune.ledger.records import NewCluster
 from fleettune.wire.fingerprint import WIDTH, encode_centre
 
-_FIRST = clustering.Regrouping({}, [Founding(encode_centre(np.zeros(WIDTH)), None)] * int(os.environ["TASKS"]))
+_FIRST = clustering.Regrouping({}, [NewCluster(encode_centre(np.zeros(WIDTH)), None)] * int(os.environ["TASKS"]))
 
 clustering.regroup = lambda _, centres: None if centres else _FIRST
 clustering.cluster_for = lambda request, centres, *_: request.kind if centres else None
-trials.Trials.answer = lambda *_: None
+trials.UnionTrials.answer = lambda *_: None

@@ -8,7 +8,7 @@ from fleettune.ledger.state import Saved, SavedReplica, State
 LEAST_GRACE_S = 0.3
 
 
-def heirs(state: State, aggregators: Sequence[str]) -> dict[str, str]:
+def choose_owners(state: State, aggregators: Sequence[str]) -> dict[str, str]:
     """Each cluster's rightful owner: the one that it has while that lives, otherwise the one with the fewest."""
     clusters = {name: cluster for name, cluster in state.clusters.items() if cluster.pending or not cluster.ended}
     owners = {
@@ -27,7 +27,7 @@ def end_of_cycle(state: State, name: str, summed: Collection[Saved], now: float)
         return None
     if not state.round.open:
         return "the round has closed"
-    cluster, legs = state.clusters[name], [leg for leg in state.legs.values() if leg.seating.cluster == name]
+    cluster, legs = state.clusters[name], [leg for leg in state.legs.values() if leg.assignment.cluster == name]
     if not legs:
         return "no leg is running"
     if now < cluster.cycle_ends:
@@ -35,6 +35,6 @@ def end_of_cycle(state: State, name: str, summed: Collection[Saved], now: float)
     if now > cluster.cycle_ends + max(LEAST_GRACE_S, cluster.cycle_s / 4):
         return "the cycle's time is up"
     began = cluster.cycle_ends - cluster.cycle_s / 2
-    busy = {leg.seating.server for leg in legs if leg.seated_at < began < leg.ends and not leg.seating.is_slow}
+    busy = {leg.assignment.server for leg in legs if leg.assigned_at < began < leg.ends and not leg.assignment.is_slow}
     stored = {saved.update.server for saved in summed if isinstance(saved, SavedReplica)}
     return "every replica has stored its update" if stored and busy <= stored else None

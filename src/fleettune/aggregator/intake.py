@@ -21,7 +21,7 @@ from fleettune.store.follower import Ledger
 from fleettune.store.labels import HALF, Label
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call
-from fleettune.wire.enrolment import depot_of
+from fleettune.wire.enrollment import depot_of
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
@@ -116,7 +116,7 @@ class Intake:
 
     def _check(self, leg: Leg, factors: bytes) -> tuple[Adapter, bytes]:
         with refusing_bad_tensors():
-            change = unpack_device_update(self._context.base.config, leg.seating.plan, factors)
+            change = unpack_device_update(self._context.base.config, leg.assignment.plan, factors)
         return change, probe(change).astype("<f4").tobytes()
 
 

@@ -166,9 +166,9 @@ def _weight(saved: Saved, change: Adapter, version: Adapter) -> float:
     """Replicas are averaged, and so are the legs that run at once."""
     if isinstance(saved, SavedReplica):
         return 1 / saved.concurrency.replicas
-    seating = saved.leg.seating
-    own_steps = math.ceil(saved.update.work.steps / (1 + seating.plan.skips))
-    clipped = clipping(change, version, seating.rate, own_steps)
+    assignment = saved.leg.assignment
+    own_steps = math.ceil(saved.update.work.steps / (1 + assignment.plan.skips))
+    clipped = clipping(change, version, assignment.rate, own_steps)
     return leg_weight(saved.concurrency.legs, saved.concurrency.replicas) * clipped
 
 

@@ -5,7 +5,7 @@ import logging
 from contextlib import suppress
 from typing import NoReturn
 
-from fleettune.aggregator.cycle import heirs
+from fleettune.aggregator.cycle import choose_owners
 from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
@@ -64,7 +64,7 @@ async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, cache: 
     async with asyncio.TaskGroup() as tasks:
         while True:
             clusters = ledger.state.clusters
-            for name, heir in heirs(ledger.state, [peer.name for peer in peers.serving()]).items():
+            for name, heir in choose_owners(ledger.state, [peer.name for peer in peers.serving()]).items():
                 if heir == context.name != clusters[name].owner:
                     log.info("taking cluster %s over from %s", name, clusters[name].owner or "nobody")
                     with suppress(StoreUnavailable):

@@ -55,6 +55,6 @@ class UpdateCache:
             return change
         config, packed = self._context.base.config, await self._context.store.blobs.get(saved.update.factors)
         if isinstance(saved, SavedLeg):
-            return await in_turn(unpack_device_update, config, saved.leg.seating.plan, packed)
+            return await in_turn(unpack_device_update, config, saved.leg.assignment.plan, packed)
         rank = 2 * self._context.recipe.version_rank
         return await in_turn(unpack, packed, config, range(1, config.layers), rank, Codec(saved.update.codec))

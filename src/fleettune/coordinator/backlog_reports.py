@@ -1,7 +1,7 @@
 """Records in the ledger what a device says of its examples, when that is news and within the device's rate limit."""
 
 from fleettune.coordinator.rate_limiter import RateLimiter
-from fleettune.ledger.records import LineCounts, Sighting
+from fleettune.ledger.records import BacklogReport, LineCounts
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -27,7 +27,7 @@ class BacklogReporter:
         if not self.may_cause_record(name):
             return False
         lines = _line_counts(self._ledger.state.devices[name], request)
-        sighting = Sighting(
+        backlog_report = BacklogReport(
             name,
             request.round,
             request.kind,
@@ -39,20 +39,20 @@ class BacklogReporter:
             request.measures,
         )
         try:
-            await self._ledger.propose(sighting)
+            await self._ledger.propose(backlog_report)
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
         return True
 
     async def record_stop(self, name: str, request: pb.CheckInRequest) -> None:
         device, excuse = self._ledger.state.devices[name], Reason.BYTE_CAP if request.at_byte_cap else None
-        if seen := device.sighting:
+        if seen := device.backlog_report:
             request.backlog.total, request.lines.unsure = request.backlog.total or seen.total, seen.lines.unsure
         await self.record(name, request, device.cluster, excuse)
 
 
 def is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
-    seen, backlog = device.sighting, request.backlog
+    seen, backlog = device.backlog_report, request.backlog
     return (
         seen is None
         or seen.excuse is not None
@@ -64,11 +64,11 @@ def is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
 
 
 def has_new_counts(device: Device, request: pb.CheckInRequest) -> bool:
-    return device.sighting is None or device.sighting.lines != _line_counts(device, request)
+    return device.backlog_report is None or device.backlog_report.lines != _line_counts(device, request)
 
 
 def _line_counts(device: Device, request: pb.CheckInRequest) -> LineCounts:
     """The most that it has said in this round: after a restart it no longer counts the lines that it has passed."""
-    said = device.sighting.lines if device.sighting else LineCounts()
+    said = device.backlog_report.lines if device.backlog_report else LineCounts()
     most = {name: max(getattr(said, name), getattr(request.lines, name)) for name in LineCounts.__struct_fields__}
     return LineCounts(**most | {"unsure": request.lines.unsure})

@@ -64,7 +64,7 @@ def twins(group: Points) -> list[Points]:
     return list(max(cuts, key=lambda cut: cut.evidence(PAIRING))) if cuts else [group]
 
 
-class _Cut(NamedTuple):
+class _Bisection(NamedTuple):
     one: Points
     other: Points
 
@@ -112,7 +112,7 @@ def _width(part: slice) -> int:
     return part.stop - part.start
 
 
-def _cuts(group: Points, part: slice, fewest: int) -> Iterator[_Cut]:
+def _cuts(group: Points, part: slice, fewest: int) -> Iterator[_Bisection]:
     """Two-means from several starts: across the widest axes for large tasks, and around outliers for rare ones."""
     if len(group) < 2 * fewest:
         return
@@ -130,6 +130,6 @@ def _cuts(group: Points, part: slice, fewest: int) -> Iterator[_Cut]:
             means_2D = sides_2N @ centred_ND / np.maximum(sides_2N.sum(axis=1, keepdims=True), 1e-9)
             cut_N = squared_distances(centred_ND, means_2D).argmin(axis=1) == 0
         if fewest <= cut_N.sum() <= len(group) - fewest:
-            cut = _Cut(group[cut_N], group[~cut_N])
+            cut = _Bisection(group[cut_N], group[~cut_N])
             if cut.is_beyond_luck(part):
                 yield cut

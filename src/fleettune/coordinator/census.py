@@ -13,10 +13,10 @@ FEWEST_USUAL = 100
 
 
 @dataclass(frozen=True)
-class Census:
+class FleetCensus:
     round: int = 0
     enrolled: int = 0
-    sighted: int = 0
+    reported: int = 0
     unfinished: int = 0
     examples: dict[str, float] = field(default_factory=dict)
     """Each cluster's examples in this round, trained or not."""
@@ -26,24 +26,24 @@ class Census:
     """Each cluster's devices that have called in this round."""
 
     @classmethod
-    def of(cls, state: State) -> "Census":
+    def of(cls, state: State) -> "FleetCensus":
         devices = [device for device in state.devices.values() if not device.revoked]
-        sighted = [device for device in devices if device.sighting]
+        reported = [device for device in devices if device.backlog_report]
         remaining: Counter[str | None] = Counter()
-        claims = [(device.cluster, left) for device in sighted if (left := device.remaining)]
-        unfinished = len(devices) - len(sighted) + len(claims)
+        claims = [(device.cluster, left) for device in reported if (left := device.remaining)]
+        unfinished = len(devices) - len(reported) + len(claims)
         if claims:
             trained = sum(cluster.trained for cluster in state.clusters.values())
-            usual = median_low([left for _, left in claims] + [0] * (len(sighted) - len(claims)))
-            most = MOST_OVER_USUAL * max(usual + trained // len(sighted), FEWEST_USUAL)
+            usual = median_low([left for _, left in claims] + [0] * (len(reported) - len(claims)))
+            most = MOST_OVER_USUAL * max(usual + trained // len(reported), FEWEST_USUAL)
             for cluster, left in claims:
                 remaining[cluster] += min(left, most)
         centres = state.centres
         # Devices that are not in a cluster yet are taken to divide as the others do.
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
-        sizes = Counter(device.cluster for device in sighted)
-        return cls(state.round.number, len(devices), len(sighted), unfinished, examples, outage(state), sizes)
+        sizes = Counter(device.cluster for device in reported)
+        return cls(state.round.number, len(devices), len(reported), unfinished, examples, outage(state), sizes)
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)

@@ -12,7 +12,7 @@ from fleettune.coordinator.forecaster import Forecaster
 from fleettune.coordinator.pacing import LONGEST_AWAY_S
 from fleettune.coordinator.planning import Planner
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.trials import Trials
+from fleettune.coordinator.trials import UnionTrials
 from fleettune.coordinator.validation import validate_check_in
 from fleettune.coordinator.wait_queue import WaitingDevice, WaitQueue
 from fleettune.wire import fleet_pb2 as pb
@@ -31,7 +31,7 @@ class CheckInService:
         queue: WaitQueue,
         forecaster: Forecaster,
         catch_up: LedgerCatchUp,
-        trials: Trials,
+        trials: UnionTrials,
     ) -> None:
         self._view = view
         self._ledger = view.ledger

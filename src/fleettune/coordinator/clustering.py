@@ -13,7 +13,7 @@ from itertools import chain, combinations
 import numpy as np
 
 from fleettune.coordinator.bisection import divide, mean_of, twins
-from fleettune.ledger.records import Founding
+from fleettune.ledger.records import NewCluster
 from fleettune.ledger.state import State
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.fingerprint import (
@@ -43,7 +43,7 @@ LOYALTY = 20
 @dataclass(frozen=True)
 class Regrouping:
     kept: dict[str, list[bytes]]
-    founded: list[Founding]
+    founded: list[NewCluster]
 
 
 @dataclass(eq=False)
@@ -105,7 +105,7 @@ def regroup(fingerprints: Sequence[bytes], centres: Centres) -> Regrouping | Non
         found = _without_blends(found, fleet, fewest)[:MOST_CENTRES]
     found += [new for centre, own in _members(found, fleet) for new in _part_twins(centre, own)]
 
-    founded = [Founding(encode_centre(new.mean_D), new.cluster) for new in found[:MOST_CENTRES] if new.is_new]
+    founded = [NewCluster(encode_centre(new.mean_D), new.cluster) for new in found[:MOST_CENTRES] if new.is_new]
     moves = [np.linalg.norm(centre.mean_D - decode_centres([was])[0]) for centre, was in old.items()]
     if not founded and max(moves) < STILL:
         return None

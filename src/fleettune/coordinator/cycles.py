@@ -24,7 +24,7 @@ MOST_LEGS_PER_S = 200
 FINISHING_ROOM = 1.5
 
 
-class Traffic(NamedTuple):
+class StoreTraffic(NamedTuple):
     """In the whole fleet, at this moment."""
 
     legs: int
@@ -48,17 +48,17 @@ def legs_for_window(examples_left: float, step_s: float, elapsed_s: float, windo
     return math.ceil(examples_left / recipe.batch * step_s / max(WINDOW_SHARE * window_s - elapsed_s, window_s / 20))
 
 
-def cycle_s(usual_step_s: float, server_s: float, traffic: Traffic, window_s: float) -> float:
+def cycle_s(usual_step_s: float, server_s: float, traffic: StoreTraffic, window_s: float) -> float:
     for_store_s = traffic.store_s(LANES_STORED * traffic.replica_bytes)
     wanted_s = max(CYCLE_STEPS * usual_step_s, CYCLE_PASSES * server_s, SHORTEST_CYCLE_S, for_store_s)
     return min(wanted_s, window_s / 16)
 
 
-def usual_leg_s(step_s: float, cycle_s: float, recipe: Recipe, traffic: Traffic) -> float:
+def usual_leg_s(step_s: float, cycle_s: float, recipe: Recipe, traffic: StoreTraffic) -> float:
     return max(recipe.leg_steps * step_s, cycle_s, traffic.store_s(traffic.leg_bytes), traffic.legs / MOST_LEGS_PER_S)
 
 
-def leg_s(step_s: float, steps_left: float, cycle_s: float, recipe: Recipe, traffic: Traffic) -> float:
+def leg_s(step_s: float, steps_left: float, cycle_s: float, recipe: Recipe, traffic: StoreTraffic) -> float:
     """Legs differ in length, so that they do not end together. One that can nearly finish its device gets the time."""
     length_s = usual_leg_s(step_s, cycle_s, recipe, traffic) * random.uniform(0.75, 1.25)
     finishing_s = steps_left * step_s

@@ -10,13 +10,13 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
-from fleettune.ledger.enrolment import why_not_join
+from fleettune.ledger.enrollment import why_not_join
 from fleettune.ledger.records import Join
 from fleettune.ledger.rules import Rejected
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrolment import digest, name_in_depot
+from fleettune.wire.enrollment import digest, name_in_depot
 from fleettune.wire.identity import Signer
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 

@@ -17,7 +17,7 @@ SHARE_EVERY_S = 0.05
 _decode = msgspec.msgpack.Decoder(dict[str, bytes]).decode
 
 
-class Fingerprints:
+class FingerprintCache:
     def __init__(self) -> None:
         self.changes = 0
         self._latest: dict[str, bytes] = {}

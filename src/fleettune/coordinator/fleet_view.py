@@ -8,26 +8,26 @@ from dataclasses import dataclass, field
 from statistics import median
 from typing import NoReturn
 
-from fleettune.coordinator.census import Census
-from fleettune.coordinator.fingerprints import Fingerprints
-from fleettune.coordinator.planning import Pace
+from fleettune.coordinator.census import FleetCensus
+from fleettune.coordinator.fingerprints import FingerprintCache
+from fleettune.coordinator.planning import DevicePace
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member, Roster
 from fleettune.wire import fleet_pb2 as pb
 
-FIRST_PACE = Pace(flops_per_s=3e10, round_trip_s=1e-3, bytes_per_s=1e8)
+FIRST_PACE = DevicePace(flops_per_s=3e10, round_trip_s=1e-3, bytes_per_s=1e8)
 ANY_KIND = ""
 FEWEST_VOTES, MOST_VOTES = 3, 512
 
 
-def usual_paces(votes: Iterable[tuple[str, Pace]]) -> dict[str, Pace]:
+def usual_paces(votes: Iterable[tuple[str, DevicePace]]) -> dict[str, DevicePace]:
     """Medians, for each kind that has so many votes that no one device can set them."""
     by_kind = defaultdict(list)
     for kind, pace in votes:
         by_kind[kind].append(pace)
         by_kind[ANY_KIND].append(pace)
     return {
-        kind: Pace(*map(median, zip(*paces, strict=True)))
+        kind: DevicePace(*map(median, zip(*paces, strict=True)))
         for kind, paces in by_kind.items()
         if len(paces) >= FEWEST_VOTES
     }
@@ -39,13 +39,13 @@ class FleetView:
     coordinators: Roster
     split_servers: Roster
     aggregators: Roster
-    census: Census = field(default_factory=Census)
-    fingerprints: Fingerprints = field(default_factory=Fingerprints)
+    census: FleetCensus = field(default_factory=FleetCensus)
+    fingerprints: FingerprintCache = field(default_factory=FingerprintCache)
     servers: list[Member] = field(default_factory=list)
     """The split servers that take new legs."""
     server_flops_per_s: float = FIRST_PACE.flops_per_s
-    _paces: dict[str, tuple[str, Pace]] = field(default_factory=dict)
-    _usual_paces: dict[str, Pace] = field(default_factory=dict)
+    _paces: dict[str, tuple[str, DevicePace]] = field(default_factory=dict)
+    _usual_paces: dict[str, DevicePace] = field(default_factory=dict)
 
     async def refresh(self) -> NoReturn:
         """Spends a twentieth of the time at most, whatever the fleet's size."""
@@ -53,7 +53,7 @@ class FleetView:
         while True:
             started, state = time.perf_counter(), self.ledger.state
             if state.sequence != sequence:
-                self.census, sequence = Census.of(state), state.sequence
+                self.census, sequence = FleetCensus.of(state), state.sequence
             self._usual_paces = usual_paces(self._paces.values())
             self.servers = self.split_servers.serving()
             if speeds := [server.flops_per_s for server in self.servers if server.flops_per_s]:
@@ -68,17 +68,19 @@ class FleetView:
             if len(self._paces) > MOST_VOTES:
                 del self._paces[next(iter(self._paces))]
 
-    def pace_of(self, request: pb.CheckInRequest) -> Pace:
+    def pace_of(self, request: pb.CheckInRequest) -> DevicePace:
         """What the device measured or, before its first leg, what is usual for its kind."""
         if (pace := request.pace).flops_per_s:
-            return Pace(max(pace.flops_per_s, 1e6), min(max(pace.round_trip_s, 1e-5), 60), max(pace.bytes_per_s, 1e3))
+            return DevicePace(
+                max(pace.flops_per_s, 1e6), min(max(pace.round_trip_s, 1e-5), 60), max(pace.bytes_per_s, 1e3)
+            )
         return self.usual_pace(request.kind)
 
     @property
     def knows_paces(self) -> bool:
         return bool(self._usual_paces)
 
-    def usual_pace(self, kind: str) -> Pace:
+    def usual_pace(self, kind: str) -> DevicePace:
         return self._usual_paces.get(kind) or self._usual_paces.get(ANY_KIND, FIRST_PACE)
 
     def aggregator_addresses(self, owner: str | None = None) -> list[str]:

@@ -6,8 +6,8 @@ from functools import partial
 from fleettune.coordinator import clustering, pacing
 from fleettune.coordinator.fleet_view import ANY_KIND, FleetView
 from fleettune.coordinator.pacing import Candidate
-from fleettune.coordinator.planning import Forecast, Pace, Planner
-from fleettune.coordinator.slowdowns import Slowdowns
+from fleettune.coordinator.planning import DevicePace, LegForecast, Planner
+from fleettune.coordinator.slowdowns import SlowdownEstimator
 from fleettune.coordinator.wait_queue import UNCLUSTERED
 from fleettune.wire import fleet_pb2 as pb
 
@@ -17,7 +17,7 @@ class Forecaster:
         self._view = view
         self._ledger = view.ledger
         self._planner = planner
-        self._slowdowns = Slowdowns()
+        self._slowdowns = SlowdownEstimator()
 
     def candidate(self, name: str, request: pb.CheckInRequest) -> Candidate:
         forecast = partial(self._forecast, request, request.layers)
@@ -29,7 +29,7 @@ class Forecaster:
             work_s *= self._slowdowns.worst
         return Candidate(name, self.cluster_of(name, request), request.avoid, work_s, forecast)
 
-    def usual_forecast(self, request: pb.CheckInRequest, kind: str) -> Forecast:
+    def usual_forecast(self, request: pb.CheckInRequest, kind: str) -> LegForecast:
         """For this device, if it had that kind's pace."""
         return self._forecast(request, request.layers, self._view.usual_pace(kind))
 
@@ -55,7 +55,7 @@ class Forecaster:
         size = (backlog.total - backlog.position) / mean if mean else 1.0
         return 1 + random.uniform(0, pacing.longest_away_s(unassigned, legs / leg_s, left_s, size))
 
-    def _forecast(self, request: pb.CheckInRequest, layers: int, pace: Pace | None = None) -> Forecast:
+    def _forecast(self, request: pb.CheckInRequest, layers: int, pace: DevicePace | None = None) -> LegForecast:
         view, left_s = self._view, self._ledger.state.round.last_call - self._ledger.now()
         pace = pace or view.pace_of(request)
         return self._planner.fitted_to(request.backlog).plan(

@@ -82,7 +82,9 @@ def review(state: State, name: str, reports: Sequence[Measurement], settings: Se
     }
     worse = [group for group in ("tonight", "earlier") if is_worse(losses_E[groups[group]], released_E[groups[group]])]
     outcome, why = _decide(cluster, earlier, losses, worse, settings)
-    if outcome == "unmeasured" and not any(each.cluster == name for each in state.devices.values() if each.sighting):
+    if outcome == "unmeasured" and not any(
+        each.cluster == name for each in state.devices.values() if each.backlog_report
+    ):
         outcome, why = "deserted", "its devices have left, and may first have trained it on what made them leave"
     return Review(name, night, cluster.head.number, cluster.head.weights, outcome, why, len(reports), losses)
 

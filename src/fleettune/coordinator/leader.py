@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.coordinator import rounds
-from fleettune.coordinator.census import Census
+from fleettune.coordinator.census import FleetCensus
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import CloseRound, OpenRound, Tick
@@ -64,7 +64,7 @@ class Leader:
         ledger, state = self._ledger, self._ledger.state
         asked_at = ledger.now()
         await ledger.propose(Tick())
-        if why := rounds.why_close(state, Census.of(state), asked_at, busy_until, self._settings.grace_s):
+        if why := rounds.why_close(state, FleetCensus.of(state), asked_at, busy_until, self._settings.grace_s):
             log.info("closing round %d: %s", state.round.number, why)
             await ledger.propose(CloseRound(state.round.number, why))
             await ledger.save_snapshot()

@@ -19,7 +19,7 @@ HIGHEST_LOSS = 30.0
 LONGEST_WAIT_S = 20.0
 
 
-class Measurements:
+class MeasurementService:
     def __init__(self, context: Context, view: FleetView, enrolled: Callable[[str], Awaitable[Device]]) -> None:
         self._context = context
         self._view = view
@@ -53,7 +53,7 @@ class Measurements:
     async def _record(self, name: str, device: Device, request: pb.MeasureRequest, cluster: str, weights: str) -> None:
         if name in self._recording:
             raise TryAgain("this device's measurement is being recorded")
-        kind = device.sighting.kind if device.sighting else ""
+        kind = device.backlog_report.kind if device.backlog_report else ""
         new, released = ([min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request))
         self._recording.add(name)
         try:

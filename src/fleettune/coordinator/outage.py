@@ -6,7 +6,7 @@ Devices fail one by one, and links fail for many at once. So silence means an ou
 from collections import Counter
 
 from fleettune.ledger.state import State
-from fleettune.wire.enrolment import depot_of
+from fleettune.wire.enrollment import depot_of
 
 FEW = 4
 FEW_SHARE = 0.2

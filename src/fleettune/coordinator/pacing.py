@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from itertools import accumulate, cycle
 from typing import NamedTuple
 
-from fleettune.coordinator.planning import SLOW_TIMES, Forecast
+from fleettune.coordinator.planning import SLOW_TIMES, LegForecast
 from fleettune.ledger.records import Concurrency, Plan
 from fleettune.ledger.state import State
 from fleettune.store.presence import Member
@@ -33,12 +33,12 @@ class Candidate(NamedTuple):
     avoid: str
     work_s: float
     """How long it would take to finish alone: the more, the less slack."""
-    forecast: Callable[[], Forecast]
+    forecast: Callable[[], LegForecast]
 
 
-class Choice(NamedTuple):
+class Placement(NamedTuple):
     candidate: Candidate
-    forecast: Forecast
+    forecast: LegForecast
     server: Member
     step_s: float
     """Beside the others on its replica."""
@@ -83,17 +83,21 @@ class FleetLoad:
         fleet = cls({server.name: ServerLoad(server, server.overdue) for server in servers})
         stopped = {leg for server in servers for leg in server.stopped}
         for leg in state.legs.values():
-            seating = leg.seating
-            server = fleet.servers.get(seating.server)
+            assignment = leg.assignment
+            server = fleet.servers.get(assignment.server)
             if (
                 server
-                and now < leg.ends + HAND_IN_CYCLES * seating.cycle_s
-                and server.member.boot == seating.server_boot
-                and seating.device not in waiting
+                and now < leg.ends + HAND_IN_CYCLES * assignment.cycle_s
+                and server.member.boot == assignment.server_boot
+                and assignment.device not in waiting
             ):
                 is_stepping = leg.number not in stopped
                 fleet.add(
-                    server, seating.cluster, seating.plan, seating.duty * is_stepping, is_stepping > seating.is_slow
+                    server,
+                    assignment.cluster,
+                    assignment.plan,
+                    assignment.duty * is_stepping,
+                    is_stepping > assignment.is_slow,
                 )
         return fleet
 
@@ -120,7 +124,7 @@ class FleetLoad:
         return sum(server.taken for server in self.servers.values())
 
 
-class Demand(NamedTuple):
+class ClusterDemand(NamedTuple):
     """What one cluster asks of the servers."""
 
     queue: Sequence[Candidate]
@@ -144,13 +148,13 @@ def homes(servers: Sequence[str], examples: Mapping[str, float]) -> dict[str, se
 
 
 def choose(
-    fleet: FleetLoad, demands: Mapping[str, Demand], examples: Mapping[str, float], load: float
-) -> Iterator[Choice]:
+    fleet: FleetLoad, demands: Mapping[str, ClusterDemand], examples: Mapping[str, float], load: float
+) -> Iterator[Placement]:
     """`examples` has what each cluster has left, whether or not any of its devices is waiting here."""
-    free = [server for server in fleet.servers.values() if server.load < load and server.taken < server.member.seats]
+    free = [server for server in fleet.servers.values() if server.load < load and server.taken < server.member.slots]
     lines = {name: iter(demand.queue) for name, demand in demands.items() if name in examples}
     home = homes(list(fleet.servers), examples) if lines else {}
-    passed_over: list[tuple[Candidate, Forecast]] = []
+    passed_over: list[tuple[Candidate, LegForecast]] = []
 
     def server_for(name: str, avoid: str) -> ServerLoad | None:
         def order(server: ServerLoad) -> tuple[object, ...]:
@@ -161,13 +165,13 @@ def choose(
         allowed = (server for server in free if server.member.name in home[name] or server.load < IDLE_SHARE * load)
         return min(allowed, key=order, default=None)
 
-    def assign(candidate: Candidate, forecast: Forecast, server: ServerLoad) -> Choice:
+    def assign(candidate: Candidate, forecast: LegForecast, server: ServerLoad) -> Placement:
         usual_s = demands[candidate.cluster].usual_step_s
         step_s, is_slow = max(forecast.shared_step_s, usual_s), forecast.shared_step_s > SLOW_TIMES * usual_s
         fleet.add(server, candidate.cluster, forecast.plan, forecast.server_s / step_s, not is_slow)
-        if server.load >= load or server.taken >= server.member.seats:
+        if server.load >= load or server.taken >= server.member.slots:
             free.remove(server)
-        return Choice(candidate, forecast, server.member, step_s, is_slow)
+        return Placement(candidate, forecast, server.member, step_s, is_slow)
 
     quick_ones_wait = False
     while free and lines:
@@ -179,8 +183,8 @@ def choose(
             del lines[name]
             continue
         forecast = candidate.forecast()
-        is_light = forecast.server_s / forecast.shared_step_s < load / server.member.seats / 2
-        if is_light and server.taken >= LIGHT_SLOTS * server.member.seats:
+        is_light = forecast.server_s / forecast.shared_step_s < load / server.member.slots / 2
+        if is_light and server.taken >= LIGHT_SLOTS * server.member.slots:
             passed_over.append((candidate, forecast))
         else:
             yield assign(candidate, forecast, server)

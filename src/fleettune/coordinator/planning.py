@@ -31,19 +31,19 @@ SLOW_BATCHES = 4
 LIGHT_ABOVE_KB = 200.0
 
 
-class Rung(NamedTuple):
+class PlanSize(NamedTuple):
     cut: int
     rank: int
     batch: int
 
 
-class Pace(NamedTuple):
+class DevicePace(NamedTuple):
     flops_per_s: float
     round_trip_s: float
     bytes_per_s: float
 
 
-class Forecast(NamedTuple):
+class LegForecast(NamedTuple):
     plan: Plan
     step_s: float
     """On a server with nothing else to do."""
@@ -71,13 +71,13 @@ class Planner:
     def plan(
         self,
         memory_bytes: int,
-        pace: Pace,
+        pace: DevicePace,
         backlog: pb.Backlog,
         left_s: float,
         server_flops_per_s: float,
         layers: int = 0,
-        usual: Pace | None = None,
-    ) -> Forecast:
+        usual: DevicePace | None = None,
+    ) -> LegForecast:
         """The deepest plan that fits the memory and any limit of `layers`, and ends in time; else the quickest.
 
         A device of one layer that is slow, or would move too many bytes, gets the light plan: four bits, and its own
@@ -121,15 +121,16 @@ class Planner:
         """The token limit, or as much of it as one layer can train in that memory, if that is the default or more."""
         return _limit_within(self, memory_bytes)
 
-    def ladder(self) -> list[Rung]:
+    def ladder(self) -> list[PlanSize]:
         """From half the model at rank 16 down to one layer at rank 4, and then ever smaller batches."""
         layers, batch = self.config.layers, self.recipe.batch
         deeper = [
-            Rung(cut, 8 if cut <= max(2, layers // 3) else MOST_DEVICE_RANK, batch) for cut in range(layers // 2, 1, -1)
+            PlanSize(cut, 8 if cut <= max(2, layers // 3) else MOST_DEVICE_RANK, batch)
+            for cut in range(layers // 2, 1, -1)
         ]
-        return deeper + [Rung(1, 4, batch >> halvings) for halvings in range(batch.bit_length())]
+        return deeper + [PlanSize(1, 4, batch >> halvings) for halvings in range(batch.bit_length())]
 
-    def bytes_for(self, rung: Rung) -> int:
+    def bytes_for(self, rung: PlanSize) -> int:
         positions = max_positions(rung.batch, self.token_limit)
         return device_bytes(self.config, rung.cut, rung.rank, self.recipe.version_rank, positions)
 
@@ -138,14 +139,14 @@ class Planner:
 
     def _forecast(
         self,
-        rung: Rung,
-        pace: Pace,
+        rung: PlanSize,
+        pace: DevicePace,
         why: str,
         backlog: pb.Backlog,
         server_flops_per_s: float,
         is_light: bool = False,
         batches: int = 1,
-    ) -> Forecast:
+    ) -> LegForecast:
         config, most_positions, rank = (
             self.config,
             max_positions(rung.batch, self.token_limit),
@@ -163,7 +164,7 @@ class Planner:
             pace.round_trip_s + (link_bytes - step_bytes(config, codec, positions, 0.0, skips)) / pace.bytes_per_s
         )
         steps = (backlog.total - backlog.position) / examples
-        return Forecast(plan, device_s + link_s + server_s, server_s, steps, turnaround_s)
+        return LegForecast(plan, device_s + link_s + server_s, server_s, steps, turnaround_s)
 
 
 def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share: float, skips: int = 0) -> float:
@@ -177,7 +178,7 @@ def step_bytes(config: ModelConfig, codec: Codec, positions: float, answer_share
 
 def smallest_plan_bytes(config: ModelConfig, recipe: Recipe, token_limit: int) -> int:
     """What one layer needs at the full batch."""
-    return Planner(config, recipe, token_limit, Codec.INT8).bytes_for(Rung(1, 4, recipe.batch))
+    return Planner(config, recipe, token_limit, Codec.INT8).bytes_for(PlanSize(1, 4, recipe.batch))
 
 
 @lru_cache(1024)
@@ -186,13 +187,13 @@ def _limit_within(planner: Planner, memory_bytes: int) -> int:
     fitting = (
         x
         for x in (planner.token_limit, *lower)
-        if replace(planner, token_limit=x).bytes_for(Rung(1, 4, 1)) <= memory_bytes
+        if replace(planner, token_limit=x).bytes_for(PlanSize(1, 4, 1)) <= memory_bytes
     )
     return next(fitting, planner.token_limit)
 
 
 @lru_cache(1024)
-def _rungs_within(planner: Planner, memory_bytes: int) -> list[Rung]:
+def _rungs_within(planner: Planner, memory_bytes: int) -> list[PlanSize]:
     """Ends with one layer at the largest batch that fits: a smaller batch than that is never quicker."""
     fitting = [
         rung

@@ -2,7 +2,7 @@
 
 import datetime
 
-from fleettune.coordinator.census import Census
+from fleettune.coordinator.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.state import State
 
@@ -14,7 +14,7 @@ SPREAD_S = 30.0
 LONGEST_IDLE_S = 3600
 
 
-def why_close(state: State, census: Census, now: float, busy_until: float, grace_s: float) -> str | None:
+def why_close(state: State, census: FleetCensus, now: float, busy_until: float, grace_s: float) -> str | None:
     """`busy_until` is the last time at which a device was waiting or expected, or the servers could not serve it."""
     this = state.round
     if not this.open:
@@ -27,7 +27,7 @@ def why_close(state: State, census: Census, now: float, busy_until: float, grace
         return "every device is done"
     if census.outage:
         return None
-    legs_end = max((leg.ends for leg in state.legs.values() if leg.seating.round == this.number), default=0.0)
+    legs_end = max((leg.ends for leg in state.legs.values() if leg.assignment.round == this.number), default=0.0)
     if now >= max(this.heard_at, this.opened_at + this.at_least_s, legs_end, busy_until) + grace_s:
         return f"{census.unfinished} devices have been unheard for {grace_s:.0f} s"
     return None
@@ -63,9 +63,9 @@ def waking_s(settings: Settings, by_hand: bool) -> float:
     return asleep_s + SPREAD_S
 
 
-def may_regroup(state: State, census: Census, now: float) -> bool:
+def may_regroup(state: State, census: FleetCensus, now: float) -> bool:
     """The first clusters wait until most of the fleet has called, or enough of it, or the calls have paused."""
     if state.centres:
         return True
-    enough = census.sighted >= min(0.9 * census.enrolled, ENOUGH_FINGERPRINTS)
+    enough = census.reported >= min(0.9 * census.enrolled, ENOUGH_FINGERPRINTS)
     return census.round == state.round.number and (enough or now > state.round.heard_at + QUIET_S)

@@ -8,14 +8,14 @@ from itertools import islice
 from typing import NoReturn
 
 from fleettune.coordinator import clustering, cycles, pacing
-from fleettune.coordinator.cycles import Traffic
+from fleettune.coordinator.cycles import StoreTraffic
 from fleettune.coordinator.fleet_view import ANY_KIND, FleetView
 from fleettune.coordinator.forecaster import Forecaster
-from fleettune.coordinator.pacing import Candidate, Choice, Demand, FleetLoad
-from fleettune.coordinator.planning import Forecast
+from fleettune.coordinator.pacing import Candidate, ClusterDemand, FleetLoad, Placement
+from fleettune.coordinator.planning import LegForecast
 from fleettune.coordinator.settings import Settings
 from fleettune.coordinator.wait_queue import UNCLUSTERED, WaitingDevice, WaitQueue
-from fleettune.ledger.records import Republish, Seating
+from fleettune.ledger.records import Assignment, Republish
 from fleettune.ledger.rules import BEHIND, Verdict
 from fleettune.ledger.state import Leg
 from fleettune.model.adapter import packed_size
@@ -85,7 +85,7 @@ class Scheduler:
             for waiting in self._queue.empty():
                 waiting.answer(pb.CheckInReply(finished="the round has closed"))
 
-    def _choose(self) -> list[tuple[WaitingDevice, Choice, Seating, pb.Schedule]]:
+    def _choose(self) -> list[tuple[WaitingDevice, Placement, Assignment, pb.Schedule]]:
         view, state, now = self._view, self._ledger.state, self._ledger.now()
         fleet = FleetLoad.of(state, view.split_servers.serving(), self._queue.devices, now)
         self._queue.note_legs(fleet.legs)
@@ -105,17 +105,17 @@ class Scheduler:
             self._queue.leave(waiting)
             cycle_s = cycles.cycle_s(usual[name].shared_step_s, usual[name].server_s, traffic, state.round.window_s)
             rate = schedules[name].peak_rate * self._recipe.share_of_peak(max(schedules[name].progress, WARM_FROM))
-            seating = self._seating(waiting.request, choice, fleet, traffic, cycle_s, rate)
-            proposals.append((waiting, choice, seating, schedules[name]))
+            assignment = self._assignment(waiting.request, choice, fleet, traffic, cycle_s, rate)
+            proposals.append((waiting, choice, assignment, schedules[name]))
         return proposals
 
-    def _demand(self, name: str, queue: list[Candidate], step_s: float) -> Demand:
+    def _demand(self, name: str, queue: list[Candidate], step_s: float) -> ClusterDemand:
         state, census = self._ledger.state, self._view.census
         clock = self._ledger.now() - state.round.opened_at, state.round.window_s
         in_time = cycles.legs_for_window(census.remaining(state, name), step_s, *clock, self._recipe)
-        return Demand(queue, max(cycles.most_legs(census.examples.get(name, 0), self._recipe), in_time), step_s)
+        return ClusterDemand(queue, max(cycles.most_legs(census.examples.get(name, 0), self._recipe), in_time), step_s)
 
-    def _usual(self, device: str) -> Forecast:
+    def _usual(self, device: str) -> LegForecast:
         """For this device's examples at the fleet's usual pace, so that no one device can stretch a cycle."""
         return self._forecaster.usual_forecast(self._queue.devices[device].request, ANY_KIND)
 
@@ -132,7 +132,7 @@ class Scheduler:
             progress_per_example=servers / (self._examples(name) or math.inf),
         )
 
-    def _traffic(self, fleet: FleetLoad) -> Traffic:
+    def _traffic(self, fleet: FleetLoad) -> StoreTraffic:
         config, rank = self._context.base.config, self._recipe.version_rank
 
         def size(layers: int, rank: int) -> int:
@@ -140,22 +140,22 @@ class Scheduler:
 
         leg_bytes = sum(legs * size(*plan) for plan, legs in fleet.plans.items())
         replicas = sum(len(server.clusters) for server in fleet.servers.values())
-        return Traffic(fleet.legs, leg_bytes, replicas * size(config.layers - 1, rank), self._settings.store_mb_s)
+        return StoreTraffic(fleet.legs, leg_bytes, replicas * size(config.layers - 1, rank), self._settings.store_mb_s)
 
-    def _seating(
+    def _assignment(
         self,
         request: pb.CheckInRequest,
-        choice: Choice,
+        choice: Placement,
         fleet: FleetLoad,
-        traffic: Traffic,
+        traffic: StoreTraffic,
         cycle_s: float,
         rate: float,
-    ) -> Seating:
+    ) -> Assignment:
         state, forecast, name = self._ledger.state, choice.forecast, choice.candidate.cluster
         guessing_s = 0.0 if request.pace.flops_per_s or self._view.knows_paces else FIRST_LEG_S
         last = state.legs.get(state.devices[choice.candidate.device].leg or 0)
-        last_server = fleet.servers.get(last.seating.server) if last else None
-        return Seating(
+        last_server = fleet.servers.get(last.assignment.server) if last else None
+        return Assignment(
             device=choice.candidate.device,
             round=request.round,
             cluster=name,
@@ -173,46 +173,50 @@ class Scheduler:
             examples=self._examples(name),
             rate=rate,
             concurrency=fleet.concurrency(name),
-            gave_up=bool(last and last_server and last_server.member.boot == last.seating.server_boot),
+            gave_up=bool(last and last_server and last_server.member.boot == last.assignment.server_boot),
             is_slow=choice.is_slow,
         )
 
-    async def _assign(self, waiting: WaitingDevice, choice: Choice, seating: Seating, schedule: pb.Schedule) -> None:
+    async def _assign(
+        self, waiting: WaitingDevice, choice: Placement, assignment: Assignment, schedule: pb.Schedule
+    ) -> None:
         verdict: Verdict = None
         with suppress(StoreUnavailable):
-            verdict = await self._ledger.propose(seating)
+            verdict = await self._ledger.propose(assignment)
             if verdict == BEHIND:
-                head = self._ledger.state.clusters[seating.cluster].head
-                await self._ledger.propose(Republish(seating.cluster, head.number))
+                head = self._ledger.state.clusters[assignment.cluster].head
+                await self._ledger.propose(Republish(assignment.cluster, head.number))
         waiting.answer(
             self._ticket(verdict, waiting.request, choice, schedule) if isinstance(verdict, Leg) else ASK_AGAIN
         )
 
-    def _ticket(self, leg: Leg, request: pb.CheckInRequest, choice: Choice, schedule: pb.Schedule) -> pb.CheckInReply:
-        seating, plan, recipe = leg.seating, leg.seating.plan, self._recipe
-        cluster = self._ledger.state.clusters[seating.cluster]
+    def _ticket(
+        self, leg: Leg, request: pb.CheckInRequest, choice: Placement, schedule: pb.Schedule
+    ) -> pb.CheckInReply:
+        assignment, plan, recipe = leg.assignment, leg.assignment.plan, self._recipe
+        cluster = self._ledger.state.clusters[assignment.cluster]
         ticket = pb.Ticket(
             leg=leg.number,
-            device=seating.device,
-            cluster=seating.cluster,
+            device=assignment.device,
+            cluster=assignment.cluster,
             version=leg.version.number,
             weights=leg.version.weights,
             version_rank=leg.version.rank or recipe.version_rank,
-            server=seating.server,
+            server=assignment.server,
             server_address=choice.server.address,
-            server_boot=seating.server_boot,
+            server_boot=assignment.server_boot,
             cut=plan.cut,
             rank=plan.rank,
             batch=plan.batch,
             max_positions=plan.max_positions,
             codec=plan.codec,
             skips=plan.skips,
-            rate=seating.rate,
-            max_examples=request.backlog.total - seating.position,
+            rate=assignment.rate,
+            max_examples=request.backlog.total - assignment.position,
             seconds=max(0.0, leg.ends - self._ledger.now()),
-            patience_s=seating.patience_s,
-            expires_at=leg.ends + seating.patience_s,
-            round=seating.round,
+            patience_s=assignment.patience_s,
+            expires_at=leg.ends + assignment.patience_s,
+            round=assignment.round,
             lineage=leg.version.lineage,
             schedule=schedule,
             cycle_ends=cluster.cycle_ends,

@@ -1,4 +1,4 @@
-"""The coordinator. It keeps nothing of its own that matters, so any replica can answer any device."""
+"""The coordinator. It keeps nothing of its own that matters, so any coordinator can answer any device."""
 
 from contextlib import nullcontext
 
@@ -9,14 +9,14 @@ from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.forecaster import Forecaster
 from fleettune.coordinator.leader import Leader
-from fleettune.coordinator.measurements import Measurements
+from fleettune.coordinator.measurements import MeasurementService
 from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.coordinator.planning import Planner
 from fleettune.coordinator.regrouping import keep_clusters
 from fleettune.coordinator.reviews import review_nights
 from fleettune.coordinator.scheduler import Scheduler
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.trials import Trials
+from fleettune.coordinator.trials import UnionTrials
 from fleettune.coordinator.wait_queue import WaitQueue
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context, running
@@ -42,7 +42,7 @@ async def run(context: Context, settings: Settings) -> None:
             Codec[settings.codec.upper()],
             settings.light_above_kb,
         )
-        trials = Trials(context, view)
+        trials = UnionTrials(context, view)
         forecaster, catch_up = Forecaster(view, planner), LedgerCatchUp(ledger)
         check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up, trials)
         scheduler, leader = Scheduler(context, view, settings, queue, forecaster), Leader(context.name, view, settings)
@@ -61,7 +61,7 @@ async def run(context: Context, settings: Settings) -> None:
             calls.CHECK_IN: check_ins.check_in,
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: downloads.fetch,
-            calls.MEASURE: Measurements(context, view, catch_up.enrolled).measure,
+            calls.MEASURE: MeasurementService(context, view, catch_up.enrolled).measure,
             calls.ADAPTER: AdapterDownloads(store, ledger, catch_up.enrolled).fetch,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}

@@ -14,7 +14,7 @@ class Settings:
     light_above_kb: float = LIGHT_ABOVE_KB
     """A device of one layer whose link would carry more for each example gets the light plan, as slow ones do."""
     load: float = 1.0
-    """Seat legs until together they would ask this share of a server's time. More only lengthens the queue."""
+    """Start legs until together they would ask this share of a server's time. More only lengthens the queue."""
     store_mb_s: float = 40.0
     """What updates may write to the store. Cycles and legs lengthen with the fleet to stay under it."""
     grace_s: float = 30.0

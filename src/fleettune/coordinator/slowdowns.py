@@ -7,7 +7,7 @@ REMEMBERED = 256
 ONE_IN = 50
 
 
-class Slowdowns:
+class SlowdownEstimator:
     def __init__(self) -> None:
         self._latest: dict[str, float] = {}
 

@@ -20,7 +20,7 @@ import numpy as np
 from fleettune.coordinator import usefulness
 from fleettune.coordinator.evaluation import evaluation_ticket
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.usefulness import Evidence, Finding, Losses, Standing
+from fleettune.coordinator.usefulness import ClusterProgress, TrialLosses, TrialResult, TrialResults
 from fleettune.ledger.records import Union
 from fleettune.ledger.state import State, Version
 from fleettune.store.context import Context
@@ -41,29 +41,29 @@ GROWTH = 1.5
 JUDGE_EVERY_S = 0.2
 
 
-class _Asked(NamedTuple):
+class _TrialRequest(NamedTuple):
     cluster: str
     rivals: list[str]
-    standings: dict[str, Standing]
+    standings: dict[str, ClusterProgress]
     at: float
 
 
-class _Report(NamedTuple):
+class _TrialReport(NamedTuple):
     device: str
     cluster: str
-    standings: dict[str, Standing]
-    findings: dict[str, Finding]
+    standings: dict[str, ClusterProgress]
+    findings: dict[str, TrialResult]
 
 
-class Trials:
+class UnionTrials:
     def __init__(self, context: Context, view: FleetView) -> None:
         self._context, self._view, self._ledger = context, view, view.ledger
-        self._standings: dict[str, Standing] = {}
+        self._standings: dict[str, ClusterProgress] = {}
         """Of the clusters that are ready to be tried."""
         self._distances: dict[tuple[str, str], float] = {}
-        self._evidence: dict[tuple[str, str], Evidence] = {}
-        self._asked: dict[str, _Asked] = {}
-        self._unshared: list[_Report] = []
+        self._evidence: dict[tuple[str, str], TrialResults] = {}
+        self._asked: dict[str, _TrialRequest] = {}
+        self._unshared: list[_TrialReport] = []
         self._tried_at: dict[str, int] = {}
         """Each device's position at its last trial. It has one a leg at most, so that none is kept from training."""
 
@@ -71,7 +71,7 @@ class Trials:
         """Takes the losses that a check-in brings, and may ask the device for a trial before it goes on."""
         if asked := self._asked.pop(device, None):
             findings = _findings(asked.rivals, request.trial_losses)
-            self._unshared.append(_Report(device, asked.cluster, asked.standings, findings))
+            self._unshared.append(_TrialReport(device, asked.cluster, asked.standings, findings))
         own, position = request.cluster, request.backlog.position
         is_current = request.grouping == self._ledger.state.grouping
         if not is_current or own not in self._standings or self._tried_at.get(device) == position:
@@ -83,13 +83,16 @@ class Trials:
         versions = [Version(0, 0), *(self._ledger.state.clusters[name].head for name in (own, *rivals))]
         if not rivals or not (ticket := evaluation_ticket(self._context, self._view, device, versions)):
             return None
-        self._asked[device], self._tried_at[device] = _Asked(own, rivals, self._standings, self._ledger.now()), position
+        self._asked[device], self._tried_at[device] = (
+            _TrialRequest(own, rivals, self._standings, self._ledger.now()),
+            position,
+        )
         return pb.CheckInReply(trial=ticket)
 
     async def run(self, leads: Callable[[], bool]) -> NoReturn:
         state, bus, night, grouping = self._ledger.state, self._context.store.bus, 0, 0
         pause_s = JUDGE_EVERY_S
-        await bus.subscribe(SUBJECT, lambda data: self._hear(msgspec.msgpack.decode(data, type=_Report)))
+        await bus.subscribe(SUBJECT, lambda data: self._hear(msgspec.msgpack.decode(data, type=_TrialReport)))
         while True:
             while self._unshared:
                 await bus.publish(SUBJECT, msgspec.msgpack.encode(self._unshared.pop()))
@@ -108,10 +111,10 @@ class Trials:
                 with suppress(StoreUnavailable):
                     await self._ledger.propose(union)
 
-    def _hear(self, report: _Report) -> None:
+    def _hear(self, report: _TrialReport) -> None:
         for name, finding in report.findings.items():
             if {report.cluster, name} <= self._standings.keys():
-                fresh = Evidence(report.standings[report.cluster], report.standings[name], {})
+                fresh = TrialResults(report.standings[report.cluster], report.standings[name], {})
                 log.debug("%s of %s tried %s: %s", report.device, report.cluster, name, finding)
                 self._evidence.setdefault((report.cluster, name), fresh).findings[report.device] = finding
 
@@ -125,7 +128,7 @@ class Trials:
         coming = sum(each.cluster == own and other in each.rivals and each.at > since for each in self._asked.values())
         return device not in findings and len(findings) + coming < wanted
 
-    def _holds(self, pair: tuple[str, str], evidence: Evidence) -> bool:
+    def _holds(self, pair: tuple[str, str], evidence: TrialResults) -> bool:
         if not set(pair) <= self._standings.keys():
             return False
         growth = min(self._standings[name].age for name in pair) / min(evidence.own.age, evidence.other.age)
@@ -139,7 +142,7 @@ class Trials:
         if not (why := usefulness.why_unite(evidence, self._fleet_examples, self._distances[pair] < SAME_FORM)):
             return None
         one, other = self._standings[smaller], self._standings[larger]
-        united = Standing(one.learnt + other.learnt, one.examples + other.examples)
+        united = ClusterProgress(one.learnt + other.learnt, one.examples + other.examples)
         self._standings = self._standings | {larger: united}
         return Union(smaller, larger, one.learnt / united.learnt, why)
 
@@ -154,23 +157,23 @@ class Trials:
         return sum(self._view.census.examples.values())
 
 
-def _findings(rivals: list[str], losses: Sequence[float]) -> dict[str, Finding]:
+def _findings(rivals: list[str], losses: Sequence[float]) -> dict[str, TrialResult]:
     if len(losses) != 2 * (2 + len(rivals)) or not all(map(math.isfinite, losses)):
         return {}
-    base, own, *others = map(Losses, losses[::2], losses[1::2])
-    return {name: Finding.of(base, own, other) for name, other in zip(rivals, others, strict=True)}
+    base, own, *others = map(TrialLosses, losses[::2], losses[1::2])
+    return {name: TrialResult.of(base, own, other) for name, other in zip(rivals, others, strict=True)}
 
 
-def _standings(state: State) -> dict[str, Standing]:
+def _standings(state: State) -> dict[str, ClusterProgress]:
     """Of the clusters that are ready to be tried. An earlier night counts as much as tonight."""
     in_flight: Counter[str] = Counter()
     for leg in state.legs.values():
-        in_flight[leg.seating.cluster] += leg.stored_examples
+        in_flight[leg.assignment.cluster] += leg.stored_examples
     ready = {}
     for name, centres in state.centres.items():
         cluster = state.clusters[name]
         learnt = cluster.trained + in_flight[name] + cluster.earlier_nights * max(cluster.examples, usefulness.READY)
-        standing = Standing(learnt, cluster.examples)
+        standing = ClusterProgress(learnt, cluster.examples)
         if (
             centres
             and cluster.head.generation

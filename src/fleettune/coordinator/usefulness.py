@@ -21,7 +21,7 @@ READY, GROWN, MATURE = 250, 500, 1000
 """The ages at which a cluster is tried (unless it has few examples), is no longer young, and is believed alone."""
 
 
-class Losses(NamedTuple):
+class TrialLosses(NamedTuple):
     """A device's mean loss under one adapter: on its examples, and with each prompt given another's answer."""
 
     plain: float
@@ -33,7 +33,7 @@ class Losses(NamedTuple):
         return self.mismatched - self.plain
 
 
-class Finding(NamedTuple):
+class TrialResult(NamedTuple):
     transfer: float
     excess: float
     """Beyond the share that `EXCESS` allows."""
@@ -41,13 +41,13 @@ class Finding(NamedTuple):
     own_reading: float
 
     @classmethod
-    def of(cls, base: Losses, own: Losses, other: Losses) -> "Finding":
+    def of(cls, base: TrialLosses, own: TrialLosses, other: TrialLosses) -> "TrialResult":
         gain = base.plain - own.plain
         transfer = min(max((base.plain - other.plain) / gain, 0.0), 1.0) if gain > LEAST_GAIN else 0.0
         return cls(transfer, max(other.plain - own.plain * (1 + EXCESS), 0.0), other.reading, own.reading)
 
 
-class Standing(NamedTuple):
+class ClusterProgress(NamedTuple):
     """How far a cluster has got."""
 
     learnt: float
@@ -66,24 +66,24 @@ class Standing(NamedTuple):
         return min(1 + 2 * int(math.log10(max(self.learnt / 1000, 1)) + 0.5), 7)
 
 
-class Evidence(NamedTuple):
+class TrialResults(NamedTuple):
     """What one cluster's devices have found of another's adapter, and where the two stood then."""
 
-    own: Standing
-    other: Standing
-    findings: dict[str, Finding]
+    own: ClusterProgress
+    other: ClusterProgress
+    findings: dict[str, TrialResult]
 
     def is_promising(self, fleet_examples: float) -> bool:
         most = allowance(self.own, self.other, fleet_examples)
         return any(each.transfer >= PROMISING and each.excess <= 2 * most for each in self.findings.values())
 
     @property
-    def typical(self) -> Finding:
+    def typical(self) -> TrialResult:
         """The median over devices, so that no one of them decides."""
-        return Finding(*map(median_low, zip(*self.findings.values(), strict=True)))
+        return TrialResult(*map(median_low, zip(*self.findings.values(), strict=True)))
 
 
-def allowance(one: Standing, other: Standing, fleet_examples: float) -> float:
+def allowance(one: ClusterProgress, other: ClusterProgress, fleet_examples: float) -> float:
     """The excess to put up with. The smaller a cluster's share of the fleet, the more it stands to gain by a union.
 
     One with plenty of examples of its own stands only to lose room in the adapter.
@@ -92,7 +92,7 @@ def allowance(one: Standing, other: Standing, fleet_examples: float) -> float:
     return math.log(max(fleet_examples / smaller, 1)) * min(1.0, PLENTY / smaller)
 
 
-def why_unite(evidence: Sequence[Evidence], fleet_examples: float, are_twins: bool) -> str | None:
+def why_unite(evidence: Sequence[TrialResults], fleet_examples: float, are_twins: bool) -> str | None:
     """From one or both directions. A union cannot be undone, so doubt keeps clusters apart."""
     if not (heard := [each for each in evidence if len(each.findings) >= each.own.quorum]):
         return None
@@ -114,7 +114,7 @@ def why_unite(evidence: Sequence[Evidence], fleet_examples: float, are_twins: bo
     )
 
 
-def _reads_alike(finding: Finding, are_twins: bool) -> bool:
+def _reads_alike(finding: TrialResult, are_twins: bool) -> bool:
     """An adapter may know a task's answers, from its twin or from drifters, but not which prompt gets which.
 
     So the prompt must help it about half as much as it helps the device's own. Known twins must show that it does.

@@ -32,7 +32,7 @@ class Notes:
 
 
 @dataclass(frozen=True)
-class Parcel:
+class PendingUpdate:
     """An update that has not been answered yet."""
 
     night: int
@@ -84,18 +84,18 @@ class Disk:
     def save_notes(self) -> None:
         replace_file(self._notes, json.dumps(asdict(self.notes)).encode())
 
-    def put_parcel(self, parcel: Parcel) -> None:
-        heading = {name: value for name, value in vars(parcel).items() if name != "request"}
-        replace_file(self._outbox, json.dumps(heading).encode() + b"\n" + parcel.request.SerializeToString())
+    def put_pending(self, pending: PendingUpdate) -> None:
+        heading = {name: value for name, value in vars(pending).items() if name != "request"}
+        replace_file(self._outbox, json.dumps(heading).encode() + b"\n" + pending.request.SerializeToString())
 
-    def parcel(self) -> Parcel | None:
+    def pending(self) -> PendingUpdate | None:
         try:
             heading, _, request = self._outbox.read_bytes().partition(b"\n")
-            return Parcel(**json.loads(heading), request=pb.HandInRequest.FromString(request))
+            return PendingUpdate(**json.loads(heading), request=pb.HandInRequest.FromString(request))
         except (FileNotFoundError, ValueError, TypeError, DecodeError):
             return None
 
-    def clear_parcel(self) -> None:
+    def clear_pending(self) -> None:
         self._outbox.unlink(missing_ok=True)
 
     def trim_history(self) -> None:

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from fleettune.errors import UserError
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrolment import servers_ca_pem
+from fleettune.wire.enrollment import servers_ca_pem
 from fleettune.wire.identity import Credentials, key_pem, own_key
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Refused, TryAgain, WrongClock
@@ -24,7 +24,7 @@ def join(token: pb.Token, folder: Path) -> Credentials:
     public_key = key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
     link = GrpcLink(Credentials("", "device", b"", b"", servers_ca, b""))
     try:
-        reply = _knock(link, list(token.doors), pb.JoinRequest(secret=token.secret, public_key=public_key))
+        reply = _call_join(link, list(token.join_addresses), pb.JoinRequest(secret=token.secret, public_key=public_key))
     finally:
         link.hang_up()
     credentials = Credentials(
@@ -34,14 +34,14 @@ def join(token: pb.Token, folder: Path) -> Credentials:
     return credentials
 
 
-def _knock(link: GrpcLink, doors: list[str], request: pb.JoinRequest) -> pb.JoinReply:
+def _call_join(link: GrpcLink, join_addresses: list[str], request: pb.JoinRequest) -> pb.JoinReply:
     """Asks every coordinator before it believes a refusal, since one may not have read of the token yet."""
     give_up_at = time.monotonic() + PATIENCE_S
     while time.monotonic() < give_up_at:
         refusal = None
-        for door in random.sample(doors, len(doors)):
+        for join_address in random.sample(join_addresses, len(join_addresses)):
             try:
-                return link.call(door, calls.JOIN, request, TIMEOUT_S)
+                return link.call(join_address, calls.JOIN, request, TIMEOUT_S)
             except WrongClock as error:
                 raise UserError(str(error)) from None
             except TryAgain:
@@ -51,4 +51,6 @@ def _knock(link: GrpcLink, doors: list[str], request: pb.JoinRequest) -> pb.Join
         if refusal:
             raise UserError(f"This device cannot join, since {refusal.why}: ask the operator for a new token.")
         time.sleep(random.uniform(0.5, 2))
-    raise UserError(f"No coordinator answers at {', '.join(doors)}: check that they are up, and open to this device.")
+    raise UserError(
+        f"No coordinator answers at {', '.join(join_addresses)}: check that they are up, and open to this device."
+    )

@@ -118,7 +118,7 @@ class Leg:
         """The fields of a `Pace`, as this leg measured them.
 
         The link's time is the lower quartile. A mean would count a crowded server's delays as a slow link, which would
-        make the coordinator seat still more legs there.
+        make the coordinator start still more legs there.
         """
         link_s = max(sorted(self._waiting_s)[len(self._waiting_s) // 4], 1e-4)
         round_trip_s = min(max(self._round_trip_s, 0.0), 0.49 * link_s)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fleettune.device.backlog import Backlog, Progress
 from fleettune.device.bookmark import Bookmark
-from fleettune.device.disk import Disk, Parcel
+from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.download import Download
 from fleettune.device.examples import encoder
 from fleettune.device.fingerprint import Fingerprints, upcoming
@@ -263,9 +263,9 @@ class Device:
             return
         self._record_steps(leg)
         self._failed_legs, self._failed_server, self._notes.pace = 0, "", leg.pace()
-        parcel = Parcel(self._night, ticket.cluster, position, list(reply.aggregators), request)
-        request.bookmark = self._inventory.bookmark(position + parcel.receipt.examples).encrypt(self._bookmark_key)
-        self._disk.put_parcel(parcel)
+        pending = PendingUpdate(self._night, ticket.cluster, position, list(reply.aggregators), request)
+        request.bookmark = self._inventory.bookmark(position + pending.receipt.examples).encrypt(self._bookmark_key)
+        self._disk.put_pending(pending)
         self._deliver()
         if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step
             self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
@@ -315,22 +315,24 @@ class Device:
 
     def _deliver(self) -> None:
         """Sends the outbox until it is answered. Only an acknowledgement moves the device past those examples."""
-        if (parcel := self._disk.parcel()) is None:
+        if (pending := self._disk.pending()) is None:
             return
-        request, receipt, started = parcel.request, parcel.receipt, time.monotonic()
+        request, receipt, started = pending.request, pending.receipt, time.monotonic()
         update = f"u{receipt.leg}"
         work = {"examples": receipt.examples, "tokens": receipt.tokens, "steps": receipt.steps, "loss": request.loss}
-        self._disk.record(parcel.night, "sent", update=update, cluster=parcel.cluster, position=parcel.position, **work)
+        self._disk.record(
+            pending.night, "sent", update=update, cluster=pending.cluster, position=pending.position, **work
+        )
         sending_s = len(request.factors) / self._notes.pace.get("bytes_per_s", 1e5)
         try:
-            reply = self._servers.hand_in(request, parcel.aggregators, sending_s)
+            reply = self._servers.hand_in(request, pending.aggregators, sending_s)
         except Refused as refusal:
-            self._disk.record(parcel.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
+            self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
             self._void_updates += refusal.reason == Reason.LEG_VOID
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
-            self._disk.record(parcel.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
-            if self._inventory.is_next(parcel.position, receipt.examples):
-                self._disk.advance(parcel.position + receipt.examples)
+            self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
+            if self._inventory.is_next(pending.position, receipt.examples):
+                self._disk.advance(pending.position + receipt.examples)
             self._saved, self._void_updates = self._saved + receipt.examples, 0
-        self._disk.clear_parcel()
+        self._disk.clear_pending()

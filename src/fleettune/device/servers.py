@@ -1,4 +1,4 @@
-"""A device's calls to the servers that any replica can answer. They go on, from one to the next, until one does."""
+"""A device's calls to coordinators and aggregators. Any one can answer, so each call tries them in turn."""
 
 import logging
 import random

@@ -20,7 +20,7 @@ from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
 from fleettune.device.sources import Source, folder_sources
 from fleettune.errors import UserError
-from fleettune.wire.enrolment import read_token, servers_ca_pem
+from fleettune.wire.enrollment import read_token, servers_ca_pem
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, Credentials
 from fleettune.wire.link import GrpcLink
@@ -131,7 +131,7 @@ class Trainer:
         except Refused as refusal:
             if refusal.reason != Reason.NOT_ENROLLED or self._token is None:
                 raise UserError(f"The cluster refused {self.name}: {refusal.why}.") from None
-        # A restored backup may be older than this device's enrolment.
+        # A restored backup may be older than this device's enrollment.
         token, self._token = self._token, None
         self._credentials = join(token, self._folder / "keys")
         return self._take_part(sources, after, measures)
@@ -146,7 +146,7 @@ class Trainer:
             return known
         if known and known.servers_ca_pem != servers_ca_pem(token):
             raise UserError(
-                f"{self._folder} belongs to another cluster: choose another folder, "
+                f"{self._folder} belongs to another deployment: choose another folder, "
                 f"or remove {keys / CERTIFICATE_FILE} if this one has been given new keys."
             )
         addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"

@@ -50,7 +50,7 @@ def shut_out(state: State, device: str) -> None:
 
     leg = state.legs.get(state.devices[device].leg or 0)
     for name, cluster in state.clusters.items():
-        if (leg and leg.seating.cluster == name) or any(map(is_its, cluster.pending.values())):
+        if (leg and leg.assignment.cluster == name) or any(map(is_its, cluster.pending.values())):
             begin(state, name, cluster.head, f"{device} was revoked", is_its)
 
 
@@ -88,8 +88,8 @@ def begin(
     state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool] = lambda _: True
 ) -> None:
     cluster = state.clusters[name]
-    for leg in [leg for leg in state.legs.values() if leg.seating.cluster == name]:
-        state.void_leg(state.devices[leg.seating.device])
+    for leg in [leg for leg in state.legs.values() if leg.assignment.cluster == name]:
+        state.void_leg(state.devices[leg.assignment.device])
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
     cluster.pending = {leg: saved for leg, saved in cluster.pending.items() if not is_muted(saved)}
     # A new generation, even with the same weights, makes the owner throw away the sums that it has begun.

@@ -80,7 +80,7 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     held_back: int = 0
 
 
-class Sighting(Record, frozen=True):
+class BacklogReport(Record, frozen=True):
     """What a device has to train: written at its first check-in of a round, and when that changes."""
 
     device: str
@@ -97,7 +97,7 @@ class Sighting(Record, frozen=True):
     """It holds examples back, and will stay to measure the night's last version."""
 
 
-class Founding(msgspec.Struct, frozen=True, array_like=True):
+class NewCluster(msgspec.Struct, frozen=True, array_like=True):
     centre: bytes
     parent: str | None
 
@@ -107,7 +107,7 @@ class Regroup(Record, frozen=True):
     """The grouping that this one replaces."""
     kept: dict[str, list[bytes]]
     """The centres of the clusters that go on."""
-    founded: list[Founding]
+    founded: list[NewCluster]
     why: str
 
 
@@ -161,7 +161,7 @@ class Concurrency(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return Concurrency(max(1.0, kept * self.replicas), max(1.0, kept * self.legs))
 
 
-class Seating(Record, frozen=True):
+class Assignment(Record, frozen=True):
     """Starts a leg. The rules, not the proposer, say which version it gets."""
 
     device: str
@@ -356,7 +356,7 @@ class Restored(Record, frozen=True):
 
 
 AnyRecord = (
-    Tick | Enroll | Revoke | OpenRound | CloseRound | Sighting | Regroup | Union | Absorption | Seating
+    Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Union | Absorption | Assignment
     | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip

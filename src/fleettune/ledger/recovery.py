@@ -41,9 +41,9 @@ def do_without(state: State, missing: set[str]) -> None:
 
 def _give_up(state: State, cluster: Cluster, saved: SavedLeg) -> None:
     """Its examples are trained again, unless later ones stand: none may be counted twice."""
-    seating, examples = saved.leg.seating, saved.update.work.examples
-    device = state.devices[seating.device]
-    if device.position == seating.position + examples:
-        device.position = seating.position
+    assignment, examples = saved.leg.assignment, saved.update.work.examples
+    device = state.devices[assignment.device]
+    if device.position == assignment.position + examples:
+        device.position = assignment.position
     cluster.trained = max(0, cluster.trained - examples)
     state.answers[saved.leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=_LOST)

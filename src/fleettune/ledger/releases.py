@@ -26,10 +26,10 @@ def is_drawn(night: int, device: str, cluster_size: float) -> bool:
 def begin_measuring(state: State) -> None:
     """As a round closes. A device that went silent in it is not waited for."""
     night, ran_out = state.round.number, state.time >= state.round.last_call
-    sizes = Counter(device.cluster for device in state.devices.values() if device.sighting)
+    sizes = Counter(device.cluster for device in state.devices.values() if device.backlog_report)
     drawn = defaultdict(list)
     for name, device in state.devices.items():
-        is_willing = device.sighting and device.sighting.measures and not (device.revoked or device.excuse)
+        is_willing = device.backlog_report and device.backlog_report.measures and not (device.revoked or device.excuse)
         if is_willing and (device.done or ran_out) and is_drawn(night, name, sizes[device.cluster]):
             drawn[device.cluster].append(name)
     for name, cluster in state.clusters.items():

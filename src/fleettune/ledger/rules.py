@@ -9,7 +9,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import enrolment, lineage, recovery, releases, unions
+from fleettune.ledger import enrollment, lineage, recovery, releases, unions
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.state import Cluster, Device, Leg, Round, SavedLeg, SavedReplica, State, Version
@@ -30,7 +30,7 @@ class Rejected(Struct, frozen=True):
 BEHIND = Rejected("the cluster's head is older than a version that the device has trained on")
 
 Verdict = Rejected | Leg | Answer | None
-"""A seating yields its leg, an update or a refusal the update's one answer, and any other accepted record None."""
+"""An assignment yields its leg, an update or a refusal the update's one answer, and any other accepted record None."""
 
 
 def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) -> Verdict:
@@ -46,27 +46,27 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             state.terms = state.terms or record
             return _rejected_if(None if state.terms == record else "the cluster has other terms")
         case r.Invite():
-            return _rejected_if(enrolment.invite(state, record))
+            return _rejected_if(enrollment.invite(state, record))
         case r.Withdraw():
-            return _rejected_if(enrolment.withdraw(state, record))
+            return _rejected_if(enrollment.withdraw(state, record))
         case r.Join():
-            return _rejected_if(enrolment.join(state, record))
+            return _rejected_if(enrollment.join(state, record))
         case r.Revoke():
             return _revoke(state, record)
         case r.OpenRound():
             return _open_round(state, record)
         case r.CloseRound():
             return _close_round(state, record)
-        case r.Sighting():
-            return _sight(state, record)
+        case r.BacklogReport():
+            return _report_backlog(state, record)
         case r.Regroup():
             return _regroup(state, record)
         case r.Union():
             return _rejected_if(unions.unite(state, record))
         case r.Absorption():
             return _rejected_if(unions.absorb(state, record))
-        case r.Seating():
-            return _seat(state, record)
+        case r.Assignment():
+            return _assign(state, record)
         case r.Update() | r.Refusal():
             return _answer(state, record)
         case r.ReplicaUpdate():
@@ -111,7 +111,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
     if (device := state.devices.get(record.device)) is None:
         return Rejected("no such device")
     device.revoked = True
-    enrolment.withdraw_known_to(state, record.device)
+    enrollment.withdraw_known_to(state, record.device)
     lineage.shut_out(state, record.device)
     return None
 
@@ -121,7 +121,7 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
     state.round = Round(record.number, True, state.time, record.window_s, record.at_least_s, heard_at=state.time)
     for device in state.devices.values():
-        device.sighting, device.excuse, device.strikes, device.abandoned = None, None, 0, 0
+        device.backlog_report, device.excuse, device.strikes, device.abandoned = None, None, 0, 0
     for cluster in state.clusters.values():
         cluster.earlier_nights += cluster.trained > 0
         cluster.trained, cluster.examples, cluster.cycle_ends = 0, 0.0, 0.0
@@ -135,9 +135,9 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
     if not now.open or record.number != now.number:
         return Rejected(f"round {record.number} is not open")
     now.open, now.closed_at, now.why_closed = False, state.time, record.why
-    for leg in [leg for leg in state.legs.values() if leg.seating.round < now.number]:
-        state.void_leg(state.devices[leg.seating.device])
-    enrolment.drop_expired(state)
+    for leg in [leg for leg in state.legs.values() if leg.assignment.round < now.number]:
+        state.void_leg(state.devices[leg.assignment.device])
+    enrollment.drop_expired(state)
     state.answers.close_round(now.number)
     state.last_stored = {boot: last for boot, last in state.last_stored.items() if last[0] == now.number}
     for cluster in state.clusters.values():
@@ -148,12 +148,12 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
     return None
 
 
-def _sight(state: State, record: r.Sighting) -> Verdict:
+def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     if not state.round.open or record.round != state.round.number:
         return Rejected(f"round {record.round} is not open")
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
-    device.sighting = record
+    device.backlog_report = record
     if device.excuse in (None, *OWN_LIMITS):
         device.excuse = record.excuse
     if record.cluster in state.clusters:
@@ -178,7 +178,7 @@ def _regroup(state: State, record: r.Regroup) -> Verdict:
     return None
 
 
-def _seat(state: State, record: r.Seating) -> Verdict:
+def _assign(state: State, record: r.Assignment) -> Verdict:
     device, cluster = state.devices.get(record.device), state.clusters.get(record.cluster)
     if not state.round.open or record.round != state.round.number:
         return Rejected(f"round {record.round} is not open")
@@ -188,10 +188,10 @@ def _seat(state: State, record: r.Seating) -> Verdict:
         return Rejected("the cluster has ended")
     if record.position != device.position:
         return Rejected("those examples are already acknowledged")
-    if device.leg is not None and state.legs[device.leg].seating.seen > record.seen:
-        return Rejected("the device has been seated since")
-    seated_at, by = state.last_seating.get(record.server, (0, record.coordinator))
-    if seated_at > record.seen and by != record.coordinator:
+    if device.leg is not None and state.legs[device.leg].assignment.seen > record.seen:
+        return Rejected("the device has been given another slot since")
+    assigned_at, by = state.last_assignment.get(record.server, (0, record.coordinator))
+    if assigned_at > record.seen and by != record.coordinator:
         return Rejected("another coordinator has filled that server since")
     if cluster.head.number < max(device.highest_version, record.floor):
         return BEHIND
@@ -209,7 +209,7 @@ def _seat(state: State, record: r.Seating) -> Verdict:
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
     device.is_slow = record.is_slow
-    state.last_seating[record.server] = state.sequence, record.coordinator
+    state.last_assignment[record.server] = state.sequence, record.coordinator
     state.round.hear(record.device, state.time)
     return leg
 
@@ -225,27 +225,27 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     now = state.round
     if (leg := state.legs.get(record.leg)) is None:
         return Answer(now.number, reason=Reason.LEG_VOID, why="the leg has expired, or a later one has replaced it")
-    device, cluster = state.devices[leg.seating.device], state.clusters[leg.seating.cluster]
+    device, cluster = state.devices[leg.assignment.device], state.clusters[leg.assignment.cluster]
     state.void_leg(device)
-    now.hear(leg.seating.device, state.time)
+    now.hear(leg.assignment.device, state.time)
     if isinstance(record, r.Refusal):
         device.strikes += 1
         if device.strikes >= MAX_STRIKES:
             device.excuse = record.reason
         return Answer(now.number, reason=record.reason, why=record.why)
     if cluster.ended:
-        return Answer(now.number, reason=Reason.CLUSTER_ENDED, why=f"cluster {leg.seating.cluster} has ended")
+        return Answer(now.number, reason=Reason.CLUSTER_ENDED, why=f"cluster {leg.assignment.cluster} has ended")
     if (leg.stored_steps, leg.stored_examples) != (record.work.steps, record.work.examples):
         why = f"{leg.stored_steps} of its {record.work.steps} steps are in updates of the server half"
         return Answer(now.number, reason=Reason.LEG_VOID, why=why)
 
-    concurrency = cluster.concurrency.at_least(leg.seating.concurrency)
+    concurrency = cluster.concurrency.at_least(leg.assignment.concurrency)
     cluster.pending[leg.number] = SavedLeg(leg, record, now.merging_in, state.time, concurrency)
     cluster.concurrency = cluster.concurrency.faded(1 - record.work.examples / (FADES_IN * cluster.examples + 1))
     cluster.trained += record.work.examples
-    device.position, device.bookmark = leg.seating.position + record.work.examples, record.bookmark
+    device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes = device.abandoned = 0
-    return Answer(now.number, carried=now.merging_in != leg.seating.round)
+    return Answer(now.number, carried=now.merging_in != leg.assignment.round)
 
 
 def _save_replica(state: State, record: r.ReplicaUpdate) -> Verdict:
@@ -262,7 +262,7 @@ def _save_replica(state: State, record: r.ReplicaUpdate) -> Verdict:
     for leg, each in live:
         leg.stored_steps += len(each.steps)
         leg.stored_examples += each.examples
-    concurrency = cluster.concurrency.at_least(live[0][0].seating.concurrency)
+    concurrency = cluster.concurrency.at_least(live[0][0].assignment.concurrency)
     cluster.pending[state.number] = SavedReplica(state.number, record, state.round.merging_in, state.time, concurrency)
     state.last_stored[record.server_boot] = state.round.number, record.index
     return None

@@ -8,13 +8,13 @@ from msgspec import Struct, field
 
 from fleettune.ledger.answers import Answers
 from fleettune.ledger.records import (
+    Assignment,
+    BacklogReport,
     Concurrency,
     LineCounts,
     Measurement,
     ReplicaUpdate,
     Review,
-    Seating,
-    Sighting,
     Terms,
     Update,
 )
@@ -70,9 +70,9 @@ class Version(Struct, frozen=True, gc=False):
 
 class Leg(Struct, gc=False):
     number: int
-    seating: Seating
+    assignment: Assignment
     version: Version
-    seated_at: float
+    assigned_at: float
     ends: float
     stored_steps: int = 0
     """Those that are in replicas' updates."""
@@ -96,7 +96,7 @@ class SavedLeg(Struct, frozen=True, tag=True, gc=False):
 
     @property
     def devices(self) -> list[str]:
-        return [self.leg.seating.device]
+        return [self.leg.assignment.device]
 
 
 class SavedReplica(Struct, frozen=True, tag=True, gc=False):
@@ -185,7 +185,7 @@ class Device(Struct, gc=False):
     """Which those are, in a form that only the device can read."""
     highest_version: int = 0
     cluster: str | None = None
-    sighting: Sighting | None = None
+    backlog_report: BacklogReport | None = None
     """From this round."""
     leg: int | None = None
     strikes: int = 0
@@ -199,23 +199,25 @@ class Device(Struct, gc=False):
 
     @property
     def remaining(self) -> int:
-        if (seen := self.sighting) is None or self.excuse or self.revoked:
+        if (seen := self.backlog_report) is None or self.excuse or self.revoked:
             return 0
         return max(0, seen.total - self.position)
 
     @property
     def unsaved(self) -> int:
         """Unlike `remaining`, this has the examples that it will not train in this round."""
-        return max(0, seen.total - self.position) + seen.lines.unsure if (seen := self.sighting) else 0
+        return max(0, seen.total - self.position) + seen.lines.unsure if (seen := self.backlog_report) else 0
 
     @property
     def done(self) -> bool:
-        return self.revoked or (self.sighting is not None and self.remaining == 0 and not self.sighting.pause)
+        return self.revoked or (
+            self.backlog_report is not None and self.remaining == 0 and not self.backlog_report.pause
+        )
 
     @property
     def is_blocked_by_data(self) -> bool:
         """It has examples that are not saved and that it will not train, or new lines of which it could use none."""
-        lines = self.sighting.lines if self.sighting else LineCounts()
+        lines = self.backlog_report.lines if self.backlog_report else LineCounts()
         return bool(lines.unsure or (not lines.usable and lines.broken + lines.skipped))
 
 
@@ -240,10 +242,10 @@ class State(Struct):
     clusters: dict[str, Cluster] = {}
     grouping: int = 0
     legs: dict[int, Leg] = {}
-    """Seated and not yet answered: at most one for each device."""
+    """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)
-    last_seating: dict[str, tuple[int, str]] = {}
-    """For each split server: the sequence of its latest seating, and the coordinator that made it."""
+    last_assignment: dict[str, tuple[int, str]] = {}
+    """For each split server: the sequence of its latest assignment, and the coordinator that made it."""
     last_stored: dict[int, tuple[int, int]] = {}
     """For each boot of a split server: the round and the index of its latest update."""
 
@@ -271,7 +273,7 @@ class State(Struct):
     def progress(self, name: str, now: float) -> float:
         """How far a cluster is through its examples, or through the window if that will run out first."""
         cluster = self.clusters[name]
-        in_flight = sum(leg.stored_examples for leg in self.legs.values() if leg.seating.cluster == name)
+        in_flight = sum(leg.stored_examples for leg in self.legs.values() if leg.assignment.cluster == name)
         by_examples = (cluster.trained + in_flight) / cluster.examples if cluster.examples else 0.0
         return min(1.0, max(by_examples, (now - self.round.opened_at) / max(self.round.window_s, 1e-9)))
 

@@ -15,7 +15,7 @@ SETTLED_AFTER_NIGHTS = 9
 SMALL_NIGHT, MOST_HASTE = 64_000, 2.5
 """On its first night, a cluster with fewer examples has few steps to learn in, and takes longer ones."""
 MOST_DEVICE_RANK = 16
-DEVICE_STRIDE = 1.5
+DEVICE_OUTER_RATE = 1.5
 """While its legs each hand in once, a cluster's device layers move by this many times their mean change."""
 
 
@@ -65,4 +65,4 @@ def outer_momentum(replicas: float) -> float:
 
 def leg_weight(peers: float, replicas: float) -> float:
     """Of one device's update, among this many legs at once. Momentum will carry it the rest of the way."""
-    return DEVICE_STRIDE / (peers + DEVICE_STRIDE - 1) * (1 - outer_momentum(replicas))
+    return DEVICE_OUTER_RATE / (peers + DEVICE_OUTER_RATE - 1) * (1 - outer_momentum(replicas))

@@ -11,10 +11,10 @@ from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode
 from fleettune.model.prediction import encode_prediction
 from fleettune.model.server_half import ServerHalf
+from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.hardware import NewHalf
 from fleettune.split.pool import SlotPool
 from fleettune.split.versions import VersionCache
-from fleettune.split.worker import Worker
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import Roster
@@ -28,13 +28,13 @@ PATIENCE_S = 60.0
 KEEP_VERSION_S = 5.0
 
 
-class Loaded(NamedTuple):
+class LoadedVersion(NamedTuple):
     first_layer: bytes
     half: ServerHalf
 
 
 @dataclass
-class Session:
+class EvaluationSession:
     version: pb.FixedVersion
     codec: Codec
     examples_left: int
@@ -45,7 +45,7 @@ class Evaluator:
     def __init__(
         self,
         context: Context,
-        worker: Worker,
+        worker: ComputeThread,
         versions: VersionCache,
         pool: SlotPool,
         coordinators: Roster,
@@ -58,13 +58,13 @@ class Evaluator:
         self._pool = pool
         self._coordinators = coordinators
         self._new_half = new_half
-        self._sessions: dict[str, Session] = {}
-        self._loading: dict[str, asyncio.Task[Loaded]] = {}
+        self._sessions: dict[str, EvaluationSession] = {}
+        self._loading: dict[str, asyncio.Task[LoadedVersion]] = {}
         self._used_at: dict[str, float] = {}
 
-    def session_of(self, device: str) -> Session:
+    def session_of(self, device: str) -> EvaluationSession:
         if (session := self._sessions.get(device)) is None:
-            raise Refused(Reason.NO_SEAT, "this device is evaluating no version here")
+            raise Refused(Reason.NO_SLOT, "this device is evaluating no version here")
         return session
 
     async def evaluate(self, device: str, request: pb.EvaluateRequest) -> pb.EvaluateReply:
@@ -79,7 +79,7 @@ class Evaluator:
         self._sessions.pop(device, None)
         if len(self._sessions) >= MOST_SESSIONS or not self._has_room_for(version):
             raise Crowded("too many devices are evaluating")
-        self._sessions[device] = Session(version, Codec(ticket.codec), request.examples, time.monotonic())
+        self._sessions[device] = EvaluationSession(version, Codec(ticket.codec), request.examples, time.monotonic())
         return pb.EvaluateReply(adapter=(await self._loaded(version)).first_layer)
 
     async def predict(self, device: str, request: pb.PredictRequest) -> pb.PredictReply:
@@ -120,7 +120,7 @@ class Evaluator:
             self._loading = {weights: task for weights, task in self._loading.items() if weights in in_use}
         return True
 
-    async def _loaded(self, version: pb.FixedVersion) -> Loaded:
+    async def _loaded(self, version: pb.FixedVersion) -> LoadedVersion:
         self._used_at[version.weights] = time.monotonic()
         if version.weights not in self._loading:
             self._loading[version.weights] = asyncio.create_task(self._load(version))
@@ -130,10 +130,10 @@ class Evaluator:
             self._loading.pop(version.weights, None)
             raise TryAgain(f"the version cannot be read: {error}") from None
 
-    async def _load(self, version: pb.FixedVersion) -> Loaded:
+    async def _load(self, version: pb.FixedVersion) -> LoadedVersion:
         return await self._worker.compute(self._prepare, await self._versions.get(version.weights), version.rank)
 
-    def _prepare(self, packed: bytes, rank: int) -> Loaded:
+    def _prepare(self, packed: bytes, rank: int) -> LoadedVersion:
         config = self._config
         half = self._new_half(unpack(packed, config, range(config.layers), rank, VERSION_CODEC), False)
-        return Loaded(packed[: packed_size(config, range(1), rank, VERSION_CODEC)], half)
+        return LoadedVersion(packed[: packed_size(config, range(1), rank, VERSION_CODEC)], half)

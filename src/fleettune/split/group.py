@@ -11,6 +11,7 @@ from typing import NoReturn
 from fleettune.model.adapter import VERSION_CODEC, Adapter, unpack
 from fleettune.model.codec import Codec
 from fleettune.model.server_half import ServerHalf
+from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.hardware import NewHalf
 from fleettune.split.lanes import choose_lane, lanes_to_store, shortest_step_s
 from fleettune.split.pool import SlotPool, group_of
@@ -18,7 +19,6 @@ from fleettune.split.replica import Replica
 from fleettune.split.slot import Slot
 from fleettune.split.updates import UpdateWriter
 from fleettune.split.versions import VersionCache
-from fleettune.split.worker import Worker
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.heads import Head
@@ -33,7 +33,7 @@ class ReplicaGroup:
     def __init__(
         self,
         context: Context,
-        worker: Worker,
+        worker: ComputeThread,
         pool: SlotPool,
         versions: VersionCache,
         writer: UpdateWriter,

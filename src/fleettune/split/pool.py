@@ -28,7 +28,7 @@ def group_of(ticket: pb.Ticket) -> GroupKey:
     return ticket.cluster, ticket.lineage, ticket.round
 
 
-class Ended(NamedTuple):
+class EndedLeg(NamedTuple):
     leg: int
     forget_at: float
     receipt: pb.Sealed | None
@@ -47,7 +47,7 @@ class SlotPool:
     ) -> None:
         self._config, self._on_release = config, on_release
         self.slots: dict[str, Slot] = {}
-        self.ended: dict[str, Ended] = {}
+        self.ended: dict[str, EndedLeg] = {}
         self.replicas: dict[GroupKey, int] = {}
         self._replica_bytes = footprint.replica_bytes(config, recipe.version_rank)
         self._pass_bytes = footprint.pass_bytes(config, max_positions)
@@ -108,7 +108,7 @@ class SlotPool:
         ticket = slot.ticket
         if self.slots.get(ticket.device) is slot:
             del self.slots[ticket.device]
-            self.ended[ticket.device] = Ended(ticket.leg, ticket.expires_at + REMEMBER_S, receipt)
+            self.ended[ticket.device] = EndedLeg(ticket.leg, ticket.expires_at + REMEMBER_S, receipt)
             self._on_release(slot)
             facts = {"leg": ticket.leg, "device": ticket.device, "version": ticket.version, "steps": slot.receipt.steps}
             log.info("a leg ended", extra=facts | {"outcome": outcome})

@@ -20,9 +20,9 @@ from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, Codec, decode, encode
 from fleettune.model.prediction import EncodedPrediction, encode_prediction
 from fleettune.model.server_half import Activations, ServerHalf
+from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.pool import SlotPool
 from fleettune.split.slot import Slot
-from fleettune.split.worker import Worker
 from fleettune.wire.refusals import Reason, Refused
 
 
@@ -39,7 +39,7 @@ class Pass:
 
 
 @dataclass
-class Change:
+class ReplicaChange:
     """What a replica has learnt since it last gave up a change, and from whom."""
 
     factors: Adapter
@@ -48,7 +48,7 @@ class Change:
 
 class Replica:
     def __init__(
-        self, half: ServerHalf, worker: Worker, pool: SlotPool, rate: Callable[[], float], shortest_step_s: float
+        self, half: ServerHalf, worker: ComputeThread, pool: SlotPool, rate: Callable[[], float], shortest_step_s: float
     ) -> None:
         self.id = secrets.randbits(63) + 1
         self.step = 0
@@ -90,10 +90,10 @@ class Replica:
         self._next_version = version
         self._stirred.set()
 
-    async def take_change(self) -> Change:
+    async def take_change(self) -> ReplicaChange:
         async with self._weights:
             legs, self.unstored, self._next_version = self.unstored, {}, None
-            return Change(await self._worker.compute(self._half.take_change), legs)
+            return ReplicaChange(await self._worker.compute(self._half.take_change), legs)
 
     @property
     def unstored_examples(self) -> int:

@@ -17,6 +17,7 @@ from fleettune.model.codec import Codec, decode, encoded_size
 from fleettune.model.footprint import server_flops
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.server_half import is_possible_gradient
+from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
 from fleettune.split.evaluation import Evaluator
 from fleettune.split.group import ReplicaGroup
@@ -27,7 +28,6 @@ from fleettune.split.settings import Settings
 from fleettune.split.slot import Slot
 from fleettune.split.updates import UpdateWriter
 from fleettune.split.versions import VersionCache
-from fleettune.split.worker import Worker
 from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.heads import Head, follow_heads
@@ -93,7 +93,7 @@ class SplitServer:
         self._hardware = hardware
         self.max_positions = max_positions(context.recipe.batch, context.token_limit)
         self.pool = pool_for(context, settings, self._forget)
-        self._worker = Worker(lambda: len(self.pool.slots))
+        self._worker = ComputeThread(lambda: len(self.pool.slots))
         self._versions = VersionCache(context)
         self._writer = UpdateWriter(context, self._worker, coordinators)
         self._groups: dict[GroupKey, ReplicaGroup] = {}
@@ -117,7 +117,7 @@ class SplitServer:
     async def open(self, device: str, request: pb.OpenRequest) -> pb.OpenReply:
         ticket = self._context.seal.verify(request.ticket, pb.Ticket, device)
         if (ticket.server, ticket.server_boot) != (self._context.name, self._context.boot):
-            raise Refused(Reason.NO_SEAT, "this ticket is for another server, or from before this one restarted")
+            raise Refused(Reason.NO_SLOT, "this ticket is for another server, or from before this one restarted")
         if (now := self._coordinators.ledger_time()) is None:
             raise TryAgain("no coordinator has been heard yet")
         if now > ticket.expires_at:
@@ -171,8 +171,8 @@ class SplitServer:
     def describe(self) -> Member:
         now, pool, busy_s = time.monotonic(), self.pool, self._worker.busy_s
         return self._context.member(
-            seats=pool.capacity,
-            seated=len(pool.slots),
+            slots=pool.capacity,
+            slots_taken=len(pool.slots),
             overdue=sum(slot.is_overdue(now) for slot in pool.slots.values()),
             stopped=list(self._stopped_at),
             budget_bytes=pool.budget_bytes,
@@ -240,7 +240,7 @@ class SplitServer:
         if not is_possible_gradient(gradient_AD, self._hardware.longest_head_row):
             raise Refused(Reason.IMPOSSIBLE_GRADIENT, "no label gives a gradient so large")
         if (replica := self._replicas.get(slot)) is None:
-            raise Refused(Reason.NO_SEAT, "this leg has ended")
+            raise Refused(Reason.NO_SLOT, "this leg has ended")
         group = self._groups[group_of(ticket)]
         gradient = await replica.backward(slot, request.stamp.replica_step, gradient_AD)
         slot.count_step(layout)
@@ -279,7 +279,7 @@ class SplitServer:
 
     def _slot_of(self, device: str) -> Slot:
         if (slot := self.pool.slots.get(device)) is None:
-            raise Refused(Reason.NO_SEAT, "this device has no slot here: its leg has ended, or never began")
+            raise Refused(Reason.NO_SLOT, "this device has no slot here: its leg has ended, or never began")
         return slot
 
     def _begun_slot_of(self, device: str) -> Slot:

@@ -17,7 +17,7 @@ from fleettune.wire.tensors import check_stamp, trains_own_layers
 T = TypeVar("T")
 
 
-class InFlight(NamedTuple):
+class BatchInFlight(NamedTuple):
     """A batch that has gone forward and awaits its gradient."""
 
     stamp: pb.Stamp
@@ -34,7 +34,7 @@ class Slot:
         self.turnarounds_s: deque[float] = deque([ticket.turnaround_s] * 2 if ticket.turnaround_s else (), maxlen=8)
         """From a prediction to its gradient, lately."""
         self.opened_at = self._heard_at = self._stepping_since = time.monotonic()
-        self._in_flight: InFlight | None = None
+        self._in_flight: BatchInFlight | None = None
         self._was_late = False
         self._stored_steps, self._stored = 0, asyncio.Event()
         self._request: Message | None = None
@@ -116,7 +116,7 @@ class Slot:
     def await_gradient(self, layout: Layout, replica: int, replica_step: int) -> pb.Stamp:
         stamp = self.stamp
         stamp.replica, stamp.replica_step = replica, replica_step
-        self._in_flight, self._was_late = InFlight(stamp, layout, time.monotonic()), False
+        self._in_flight, self._was_late = BatchInFlight(stamp, layout, time.monotonic()), False
         return stamp
 
     def count_step(self, layout: Layout) -> None:

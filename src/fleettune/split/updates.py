@@ -10,8 +10,8 @@ from typing import TypeVar
 from fleettune.ledger import records
 from fleettune.model.adapter import pack, unpack
 from fleettune.model.probe import probe
-from fleettune.split.replica import Change
-from fleettune.split.worker import Worker
+from fleettune.split.compute_thread import ComputeThread
+from fleettune.split.replica import ReplicaChange
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.labels import REPLICA, Label
@@ -28,7 +28,7 @@ T = TypeVar("T")
 
 
 class UpdateWriter:
-    def __init__(self, context: Context, worker: Worker, coordinators: Roster) -> None:
+    def __init__(self, context: Context, worker: ComputeThread, coordinators: Roster) -> None:
         self._context, self._worker, self._coordinators = context, worker, coordinators
         self._index = 0
         self._in_order = asyncio.Lock()
@@ -36,7 +36,7 @@ class UpdateWriter:
     def now(self) -> float:
         return self._coordinators.ledger_time() or 0.0
 
-    async def write(self, ticket: pb.Ticket, replica: int, change: Change) -> float:
+    async def write(self, ticket: pb.Ticket, replica: int, change: ReplicaChange) -> float:
         """Returns when the update was saved, however long the store takes. Only then may its legs get a receipt."""
         context, codec = self._context, update_codec(ticket.codec)
         packed, checksum = await self._worker.compute(self._pack, change, ticket.codec)
@@ -63,7 +63,7 @@ class UpdateWriter:
         await self._context.store.log.append(records.encode(records.Envelope(record, secrets.randbits(63), 0.0)))
         return self.now()
 
-    def _pack(self, change: Change, step_codec: int) -> tuple[bytes, bytes]:
+    def _pack(self, change: ReplicaChange, step_codec: int) -> tuple[bytes, bytes]:
         """The probe is of the factors as they are stored."""
         config, codec = self._context.base.config, update_codec(step_codec)
         packed = pack(change.factors, codec)

@@ -1,4 +1,4 @@
-"""Blobs, named by their content and cut into chunks. The hash in the key lets any replica serve any read."""
+"""Blobs, named by their content and cut into chunks. The hash in the key lets any node serve any read."""
 
 import asyncio
 import hashlib
@@ -22,7 +22,7 @@ _CHUNK_COUNT = "Chunks"
 _WRITES_IN_FLIGHT = 4  # chunks, of all of a client's blobs together; the leader holds every client's in memory
 _READS_IN_FLIGHT = 16
 _CHUNKS_OF_ONE_BLOB = 4
-_REPLICA_LAG_S = 2.0  # how long "not found" is doubted when a replica could not be asked
+_NODE_LAG_S = 2.0  # how long "not found" is doubted when a node could not be asked
 
 
 class Blobs:
@@ -32,7 +32,7 @@ class Blobs:
         self._reading = asyncio.Semaphore(_READS_IN_FLIGHT)
 
     async def put(self, label: str, data: bytes) -> str:
-        """Returns the key once every chunk is synced on two replicas."""
+        """Returns the key once every chunk is synced on two nodes."""
         if not _LABEL.fullmatch(label):
             raise ValueError(f"a blob's label is words joined by dots, not {label!r}")
         key = f"{label}.{await _digest(data)}"
@@ -58,7 +58,7 @@ class Blobs:
                 except BlobMissing:
                     denials += 1
             waited = time.monotonic() - started
-            if denials == len(stream.links) or (denials and waited > _REPLICA_LAG_S):
+            if denials == len(stream.links) or (denials and waited > _NODE_LAG_S):
                 raise BlobMissing(f"The store has no sound copy of {key}.")
             if waited > PATIENCE_S:
                 raise StoreUnavailable(f"No store node answered a read of {key}.")

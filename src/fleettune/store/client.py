@@ -9,7 +9,7 @@ from fleettune.errors import UserError
 from fleettune.store.blobs import Blobs
 from fleettune.store.bus import Bus
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.layout import BLOB_STREAM, LOG_STREAM, REPLICAS, Address
+from fleettune.store.layout import BLOB_STREAM, LOG_STREAM, NODES_PER_GROUP, Address
 from fleettune.store.link import Link
 from fleettune.store.log import Log
 from fleettune.store.stream import Stream
@@ -32,8 +32,8 @@ class Store:
     @classmethod
     async def connect(cls, groups: Sequence[Sequence[str]], credentials_folder: Path) -> "Store":
         """Waits, for as long as it takes, until every stream has a leader. The first group holds the log."""
-        if not groups or any(len(group) != REPLICAS for group in groups):
-            raise UserError(f"Give the store one or more groups of exactly {REPLICAS} addresses.")
+        if not groups or any(len(group) != NODES_PER_GROUP for group in groups):
+            raise UserError(f"Give the store one or more groups of exactly {NODES_PER_GROUP} addresses.")
         addresses = [[Address.parse(text) for text in group] for group in groups]
         tls = tls_context(credentials_folder)
 
@@ -60,7 +60,7 @@ class Store:
 
     @property
     def is_in_reach(self) -> bool:
-        return all(sum(link.is_up for link in stream.links) > REPLICAS // 2 for stream in self._streams)
+        return all(sum(link.is_up for link in stream.links) > NODES_PER_GROUP // 2 for stream in self._streams)
 
     async def fullest(self) -> tuple[str, float]:
         """The stream that has used most of its quota, and how much of it."""
@@ -69,7 +69,7 @@ class Store:
         return max(shares, key=lambda each: each[1])
 
     async def scrub(self) -> list[str]:
-        """Read every replica in full, and say what each lacks. NATS neither looks for a flipped bit nor mends one."""
+        """Read every copy in full, and say what each lacks. NATS neither looks for a flipped bit nor mends one."""
         return [*await self.log.scrub(), *await self.blobs.scrub()]
 
     async def close(self) -> None:

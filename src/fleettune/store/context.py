@@ -73,7 +73,7 @@ class Context:
 
     @asynccontextmanager
     async def following_ledger(self) -> AsyncIterator[Ledger]:
-        """For a server that is on the cluster's terms. The very first one sets them."""
+        """For a server that is on the deployment's terms. The very first one sets them."""
         terms = await asyncio.to_thread(lambda: self.terms)
         async with Ledger.following(self.store) as ledger:
             while ledger.state.terms is None:
@@ -88,8 +88,8 @@ def check_terms(own: Terms, cluster: Terms) -> None:
     for name, mine in msgspec.structs.asdict(own).items():
         if mine != (theirs := getattr(cluster, name)):
             raise UserError(
-                f"This machine's {name} is {mine} and the cluster's is {theirs}: give it the same "
-                f"{'model folder' if name == 'model' else 'setting'}, or begin a new cluster with `fleettune init`."
+                f"This machine's {name} is {mine} and the deployment's is {theirs}: give it the same "
+                f"{'model folder' if name == 'model' else 'setting'}, or begin a new deployment with `fleettune init`."
             )
 
 

@@ -14,4 +14,4 @@ class Trimmed(StoreUnavailable):
 
 
 class BlobMissing(StoreUnavailable):
-    """No replica that answered holds a sound copy of the blob."""
+    """No node that answered holds a sound copy of the blob."""

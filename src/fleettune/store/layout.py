@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from fleettune.errors import UserError
 
-REPLICAS = 3
+NODES_PER_GROUP = 3
 
 LOG_STREAM = "LOG"
 LOG_SUBJECT = "log"
@@ -12,7 +12,7 @@ LOG_ECHO = "echo"  # where the leader repeats each entry once it is committed
 BLOB_STREAM = "BLOBS"
 BLOB_PREFIX = "blob"
 BUS_PREFIX = "bus"
-READ_PREFIX = "$JS.API.DIRECT.GET"  # answered by one replica from its own disk
+READ_PREFIX = "$JS.API.DIRECT.GET"  # answered by one node from its own disk
 
 CHUNK_BYTES = 1 << 20
 LARGEST_MESSAGE = 8 << 20

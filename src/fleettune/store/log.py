@@ -1,6 +1,6 @@
 """The one ordered log: append to it, and follow it from any point through any fault.
 
-A replica holds only committed entries, and those never change, so any replica may supply any entry. A follower takes
+A node holds only committed entries, and those never change, so any node may supply any entry. A follower takes
 new entries from the leader's echo, which is quick but may drop some, and reads whatever is missing by its number.
 """
 
@@ -26,8 +26,8 @@ logger = logging.getLogger(__name__)
 
 LARGEST_ENTRY = LARGEST_MESSAGE - 4096
 
-_QUIET_S = 0.25  # a follower that hears nothing for this long asks a replica whether it has missed something
-_ECHOES_KEPT = 4096  # a follower that lags further reads from a replica instead
+_QUIET_S = 0.25  # a follower that hears nothing for this long asks a node whether it has missed something
+_ECHOES_KEPT = 4096  # a follower that lags further reads from a node instead
 _BATCH = {"batch": 2000, "max_bytes": 4 << 20}
 _ORIGINAL_TIME = "Original-Time"
 
@@ -62,10 +62,10 @@ class Log:
         self._stream = stream
         self._followers: set[_Follower] = set()
         self._is_listening = False
-        self._replica = 0
+        self._node = 0
 
     async def append(self, data: bytes) -> None:
-        """Returns once the entry is synced on two replicas. It lands once, however often it had to be sent."""
+        """Returns once the entry is synced on two nodes. It lands once, however often it had to be sent."""
         if len(data) > LARGEST_ENTRY:
             raise ValueError(f"an entry of {len(data)} bytes is over the limit of {LARGEST_ENTRY}")
         await self._stream.write(LOG_SUBJECT, data, {"Nats-Msg-Id": secrets.token_urlsafe(12)})
@@ -123,7 +123,7 @@ class Log:
                         yield entry
                     may_be_behind = bool(entries)
                     if not entries and follower.echoes and follower.echoes[0].sequence > after + 1:
-                        await asyncio.sleep(RETRY_PAUSE_S / 10)  # that replica lags: the next is asked in a moment
+                        await asyncio.sleep(RETRY_PAUSE_S / 10)  # that node lags: the next is asked in a moment
                 else:
                     may_be_behind = not await _stirs(follower)
         finally:
@@ -158,10 +158,10 @@ class Log:
             follower.stirred.set()
 
     async def _read(self, after: int) -> list[Entry]:
-        """What one replica holds straight after `after`. If it has nothing, the next call asks another."""
-        entries = await self._read_from(self._stream.links[self._replica], after)
+        """What one node holds straight after `after`. If it has nothing, the next call asks another."""
+        entries = await self._read_from(self._stream.links[self._node], after)
         if not entries:
-            self._replica = (self._replica + 1) % len(self._stream.links)
+            self._node = (self._node + 1) % len(self._stream.links)
         return entries
 
     async def _read_from(self, link: Link, after: int) -> list[Entry]:
@@ -178,7 +178,7 @@ class Log:
         return entries
 
     async def _is_trimmed(self, sequence: int) -> bool:
-        """Only the leader can tell that from a damaged replica."""
+        """Only the leader can tell that from a damaged copy."""
         with suppress(StoreUnavailable):
             return sequence < (await self._stream.call("INFO", {}, patience=0))["state"]["first_seq"]
         return False

@@ -89,7 +89,7 @@ def check_place(node: StoreNode) -> None:
     path = node.folder / _PLACE_FILE
     if node.data_folder.exists() and path.exists() and (place := path.read_text()) != _place(node):
         raise UserError(
-            f"The disk of {node.name} is that of store {place}, and the cluster file makes it {_place(node)}: "
+            f"The disk of {node.name} is that of store {place}, and the deployment file makes it {_place(node)}: "
             "put the store's machines back in their old order and number. To change those, see docs/runbook.md."
         )
 

@@ -32,10 +32,10 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     expecting_until: float = 0.0
     """From a coordinator: the latest time at which a device that it sent away will call again."""
 
-    seats: int = 0
-    seated: int = 0
+    slots: int = 0
+    slots_taken: int = 0
     overdue: int = 0
-    """Seats still held after their leg should have ended."""
+    """Slots still held after their leg should have ended."""
     stopped: list[int] = []
     """Legs that have lately taken their last step, which the ledger does not know until they are handed in."""
     budget_bytes: int = 0

@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import Any
 
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.layout import BLOB_PREFIX, BLOB_STREAM, LOG_ECHO, LOG_STREAM, LOG_SUBJECT, REPLICAS
+from fleettune.store.layout import BLOB_PREFIX, BLOB_STREAM, LOG_ECHO, LOG_STREAM, LOG_SUBJECT, NODES_PER_GROUP
 from fleettune.store.link import Link
 from fleettune.store.server import StoreNode
 from fleettune.store.stream import RETRY_PAUSE_S, Stream
@@ -20,7 +20,7 @@ _ATTEMPT_S = 0.5
 
 
 def stream_settings(node: StoreNode) -> list[dict[str, Any]]:
-    shared = {"storage": "file", "num_replicas": REPLICAS, "allow_direct": True, "discard": "new"}
+    shared = {"storage": "file", "num_replicas": NODES_PER_GROUP, "allow_direct": True, "discard": "new"}
     log_bytes = int(node.max_bytes * _LOG_SHARE) if LOG_STREAM in node.streams else 0
     log = {
         "name": LOG_STREAM,

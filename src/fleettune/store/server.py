@@ -77,7 +77,7 @@ def configuration(node: StoreNode) -> dict[str, Any]:
         "verify": True,
         "timeout": 10,
     }
-    # Kept off the routes: a client chooses the replica that it reads, and is itself connected to all three nodes.
+    # Kept off the routes: a client chooses the node that it reads, and is itself connected to all three nodes.
     local_only = {"deny": [f"{READ_PREFIX}.>", f"{BUS_PREFIX}.>", LOG_ECHO]}
     return {
         "server_name": f"store-{node.group}-{node.index}",  # its identity in Raft, for life

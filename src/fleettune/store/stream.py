@@ -1,4 +1,4 @@
-"""One replicated stream as a client sees it: writes go to whoever leads, reads to a replica of the caller's choice."""
+"""One replicated stream as a client sees it: writes go to whoever leads, reads to a node of the caller's choice."""
 
 import asyncio
 import json
@@ -14,7 +14,7 @@ from fleettune.store.link import Link, NoAnswer
 
 PATIENCE_S = 30.0  # an election takes up to 9 s, and may have to be held twice
 RETRY_PAUSE_S = 0.1
-SCRUB_TRIES = 3  # a sound replica may be slow, or a moment behind
+SCRUB_TRIES = 3  # a sound copy may be slow, or a moment behind
 
 _ELECTED = "$JS.EVENT.ADVISORY.STREAM.LEADER_ELECTED"
 _FULL = ("maximum bytes exceeded", "insufficient resources", "insufficient storage")

@@ -45,4 +45,4 @@ HAND_IN = Call("aggregator", "HandIn", pb.HandInRequest, pb.HandInReply)
 PIECE_BYTES = 256 << 10
 """The most of a download in one reply."""
 CHECK_IN_HOLD_S = 10.0
-"""The longest that a coordinator holds a check-in while it looks for a seat."""
+"""The longest that a coordinator holds a check-in while it looks for a slot."""

@@ -29,7 +29,7 @@ class Token(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     SECRET_FIELD_NUMBER: _builtins.int
-    DOORS_FIELD_NUMBER: _builtins.int
+    JOIN_ADDRESSES_FIELD_NUMBER: _builtins.int
     COORDINATORS_FIELD_NUMBER: _builtins.int
     SERVERS_CA_FIELD_NUMBER: _builtins.int
     BOOKMARK_KEY_FIELD_NUMBER: _builtins.int
@@ -39,7 +39,7 @@ class Token(_message.Message):
     bookmark_key: _builtins.bytes
     """never shown to a server"""
     @_builtins.property
-    def doors(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+    def join_addresses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """where the coordinators answer Join"""
 
     @_builtins.property
@@ -48,14 +48,14 @@ class Token(_message.Message):
         self,
         *,
         secret: _builtins.bytes = ...,
-        doors: _abc.Iterable[_builtins.str] | None = ...,
+        join_addresses: _abc.Iterable[_builtins.str] | None = ...,
         coordinators: _abc.Iterable[_builtins.str] | None = ...,
         servers_ca: _builtins.bytes = ...,
         bookmark_key: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "doors", b"doors", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "join_addresses", b"join_addresses", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

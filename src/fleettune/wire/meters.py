@@ -12,7 +12,7 @@ refusals: Counter[str] = Counter()
 prometheus.disable_created_metrics()
 _SECONDS = prometheus.Histogram(
     "fleettune_call_seconds",
-    "From a call's arrival to its answer, with any wait for admission or for a seat.",
+    "From a call's arrival to its answer, with any wait for admission or for a slot.",
     ["call"],
     buckets=(0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30),
 )

@@ -31,9 +31,9 @@ def eventful_run() -> Script:
     script.open()
     first = script.found()
     for device in "abc":
-        script.sight(device, 100, first)
+        script.report_backlog(device, 100, first)
     script.leg("a", first, 16)
-    leg = script.seat("b", first)
+    leg = script.assign("b", first)
     update = script.train(leg, 24)
     script.hand_in(leg, update)
     script.hand_in(leg, update)
@@ -44,7 +44,7 @@ def eventful_run() -> Script:
         script.publish(first)
     script.leg("a", second, 8)
     script.publish(second)
-    refused, late = script.seat("c", first), script.seat("b", first)
+    refused, late = script.assign("c", first), script.assign("b", first)
     script.hand_in(refused, script.train(refused, 8), r.Refusal(refused.number, Reason.NOT_FINITE, "NaN"))
     script.close()
     script.hand_in(late, script.train(late, 8))
@@ -53,10 +53,10 @@ def eventful_run() -> Script:
     script.publish(first)
     for record, left in ((r.Rollback(first, kept), 50), (r.Restored(1), 42)):
         script.propose(record)
-        script.sight("a", left, first)
+        script.report_backlog("a", left, first)
         script.leg("a", first, 8)
         script.publish(first)
-    script.sight("c", 50, first)
+    script.report_backlog("c", 50, first)
     script.leg("c", first, 8)
     script.propose(r.Revoke("c"))
     script.close()
@@ -160,7 +160,7 @@ FAULTS = [
     (1, "cut off more", publish_something_else),
     (1, "new weights but no updates", lambda s: change(line(s, lines.Version, cause="republish"), blob="other")),
     (2, "went from version", lambda s: change(merge(s, -1), version=2)),
-    (2, "seated on an older", lambda s: change(line(s, lines.Leg, -1), version=merge(s).version)),
+    (2, "started on an older", lambda s: change(line(s, lines.Leg, -1), version=merge(s).version)),
     (2, "after", lambda s: s.note("a", "handed", cluster="c1", version=merge(s).version)),
     (2, "never existed", lambda s: s.note("a", "handed", cluster="c1", version=10**12)),
     (2, "turn down", lambda s: s.note("a", "refused", reason="older_version")),
@@ -223,7 +223,7 @@ def test_an_update_lost_with_its_devices_disk_is_no_breach(tmp_path):
 
 def test_merges_add_up_after_a_restore_that_lacked_a_blob(tmp_path):
     (script := eventful_run()).open()
-    script.sight("a", 50, "c1")
+    script.report_backlog("a", 50, "c1")
     script.leg("a", "c1", 8)
     script.publish("c1")
     script.propose(r.Restored(2, [script.state.clusters["c1"].head.weights]))

@@ -6,22 +6,22 @@ import time
 
 import pytest
 
-from fleettune.lab.emulator.cues import Phase, Stage
-from fleettune.lab.emulator.devices.board import OVER_CAP_CODE, Board
+from fleettune.lab.emulator.devices.status_table import OVER_CAP_CODE, StatusTable
+from fleettune.lab.emulator.messages import Phase, Stage
 from fleettune.lab.emulator.sizing import one_machine
 from fleettune.lab.workloads.spec import Workload
 from fleettune.ops.launch.children import ONE_THREAD
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.writing import as_toml
 from fleettune.wire.identity import Authority
 from tests.support.emulation import calm_workload, trouble_devices
 
-GREEDY_NURSERY = """
+GREEDY_FORK_SERVER = """
 import runpy
 from fleettune.device.program import Device
 
 Device.night = lambda self, after: bytearray(int(float(self._kind) * self._memory_bytes))
-runpy.run_module("fleettune.lab.emulator.devices.nursery", run_name="__main__")
+runpy.run_module("fleettune.lab.emulator.devices.fork_server", run_name="__main__")
 """
 
 
@@ -31,16 +31,18 @@ def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_pa
         monkeypatch.setenv(name, value)
     workload = calm_workload(tmp_path / "workload", devices=2, examples=5)
     trouble_devices(workload, [{"kind": share_used, "memory_mb": memory_mb} for share_used in (0.9, 1.2)])
-    cluster = Cluster.of({"machines": [one_machine(Workload.read(workload), 7400, {})]}, tmp_path, "")
-    (tmp_path / "cluster.toml").write_text(as_toml(cluster))
-    Authority.create(cluster.authority)
-    board = Board.create(devices=2, nights=1)
-    board.announce(Stage(1, Phase.OPEN))
-    arguments = [tmp_path, workload, "127.0.0.1", str(board.descriptors), "null"]
-    with subprocess.Popen([sys.executable, "-c", GREEDY_NURSERY, *arguments], pass_fds=board.descriptors) as nursery:
-        while nursery.poll() is None and not (board.rows["finished"] | board.rows["exit_code"]).all():
+    deployment = Deployment.of({"machines": [one_machine(Workload.read(workload), 7400, {})]}, tmp_path, "")
+    (tmp_path / "cluster.toml").write_text(as_toml(deployment))
+    Authority.create(deployment.authority)
+    status_table = StatusTable.create(devices=2, nights=1)
+    status_table.announce(Stage(1, Phase.OPEN))
+    arguments = [tmp_path, workload, "127.0.0.1", str(status_table.descriptors), "null"]
+    with subprocess.Popen(
+        [sys.executable, "-c", GREEDY_FORK_SERVER, *arguments], pass_fds=status_table.descriptors
+    ) as fork_server:
+        while fork_server.poll() is None and not (status_table.rows["finished"] | status_table.rows["exit_code"]).all():
             time.sleep(0.05)
-        board.announce(Stage(1, Phase.SETTLED))
-    board.close()
-    assert board.rows["exit_code"].tolist() == [0, OVER_CAP_CODE]
-    assert board.rows["finished"].tolist() == [1, 0]
+        status_table.announce(Stage(1, Phase.SETTLED))
+    status_table.close()
+    assert status_table.rows["exit_code"].tolist() == [0, OVER_CAP_CODE]
+    assert status_table.rows["finished"].tolist() == [1, 0]

@@ -9,21 +9,21 @@ from fleettune.lab.emulator.faults.cable import Cable
 from fleettune.lab.emulator.faults.schedule import random_faults, victims
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.lab.workloads.spec import DeviceSpec, Fault
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 
 
-def cluster(port: int = 7400) -> Cluster:
+def deployment(port: int = 7400) -> Deployment:
     machine = {"hosts": ["127.0.0.1"], "port": port, "store": 3, "coordinator": 1, "aggregator": 1, "split": 3}
-    return Cluster.of({"machines": [machine]}, Path(), "")
+    return Deployment.of({"machines": [machine]}, Path(), "")
 
 
 def test_a_fault_strikes_the_busiest_that_are_well():
     fault, load = Fault(night=1, at=0, role="split", count=2, action="kill"), {"split-2": 5, "split-3": 9}
-    assert victims(fault, cluster(), load, ailing=[]) == ["split-3", "split-2"]
-    assert victims(fault, cluster(), load, ailing=["split-3"]) == ["split-2", "split-1"]
-    assert victims(fault.model_copy(update={"alone": True}), cluster(), load, ailing=["split-3"]) == []
+    assert victims(fault, deployment(), load, ailing=[]) == ["split-3", "split-2"]
+    assert victims(fault, deployment(), load, ailing=["split-3"]) == ["split-2", "split-1"]
+    assert victims(fault.model_copy(update={"alone": True}), deployment(), load, ailing=["split-3"]) == []
 
 
 def test_random_faults_follow_their_seed_and_all_end():
@@ -44,8 +44,8 @@ async def test_a_cut_holds_bytes_back_until_it_heals(direction, server_hears):
         writer.close()
 
     with free_ports() as port:
-        cable, server = Cable(), cluster(port).servers["split-1"]
-        wiring = await cable.plug_in(cluster(port), server)
+        cable, server = Cable(), deployment(port).servers["split-1"]
+        wiring = await cable.plug_in(deployment(port), server)
         async with await asyncio.start_server(echo, server.host, wiring.port):
             reader, writer = await asyncio.open_connection(server.host, server.port)
             cable.cut(direction)

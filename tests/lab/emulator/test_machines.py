@@ -7,7 +7,7 @@ import zlib
 
 import msgspec
 
-from fleettune.lab.emulator.parcels import Piece, unpack
+from fleettune.lab.emulator.log_shipping import Piece, unpack
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.wire.identity import Authority
 from tests.support.emulation import add_faults, calm_workload, start, succeed

@@ -7,7 +7,7 @@ import pytest
 from fleettune.ledger.state import State
 from fleettune.ops.console.tonight import Tonight
 from fleettune.ops.console.watch import Watch
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.store.presence import Member, Roster
 
 MACHINES = [{"hosts": ["127.0.0.1"], "store": 3, "coordinator": 1, "aggregator": 1, "split": 2}]
@@ -29,14 +29,14 @@ class StillRoster(Roster):
 @pytest.fixture
 def watch_of():
     def make(script, down=(), waiting=0):
-        cluster = Cluster.of({"machines": MACHINES}, Path(), "the test")
-        up = [server for name, server in cluster.servers.items() if name not in down]
+        deployment = Deployment.of({"machines": MACHINES}, Path(), "the test")
+        up = [server for name, server in deployment.servers.items() if name not in down]
         members = [Member(each.role, each.name, each.address, 1, waiting=waiting) for each in up]
-        room = {"seats": 8, "seated": 3, "budget_bytes": 1 << 30, "used_bytes": 1 << 28}
+        room = {"slots": 8, "slots_taken": 3, "budget_bytes": 1 << 30, "used_bytes": 1 << 28}
         members = [msgspec.structs.replace(each, **room) if each.role == "split" else each for each in members]
         roles = ("coordinator", "aggregator", "split")
         rosters = {role: StillRoster(script, [each for each in members if each.role == role]) for role in roles}
-        watch = Watch(cluster, State(), rosters, Tonight())
+        watch = Watch(deployment, State(), rosters, Tonight())
         watch.state = script.state
         watch.store_nodes_up = {server.address for server in up if server.role == "store"}
         watch.store_answered_at = float("inf")

@@ -38,8 +38,8 @@ async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, wa
 
         script.kinds["k00001"] = '<img src=x onerror="throw 1">'
         heard = len(script.lines)
-        script.sight("k00001", 999, "c1")
-        leg = script.seat("k00001", "c1")
+        script.report_backlog("k00001", 999, "c1")
+        leg = script.assign("k00001", "c1")
         script.hand_in(leg, script.train(leg, 8), r.Refusal(leg.number, Reason.NOT_FINITE, "a NaN"))
         for line in script.lines[heard:]:
             watch.hear(line)

@@ -14,10 +14,10 @@ def nights(tmp_path):
     script.open()
     cluster = script.found()
     for name, usable in {"whole": 40, "late": 30, "broken": 20, "empty": 0}.items():
-        script.sight(name, usable, cluster)
-    script.sight("tiny", 10, excuse=Reason.TOO_SMALL)
-    twice = script.seat("whole", cluster)
-    broken = script.seat("broken", cluster)
+        script.report_backlog(name, usable, cluster)
+    script.report_backlog("tiny", 10, excuse=Reason.TOO_SMALL)
+    twice = script.assign("whole", cluster)
+    broken = script.assign("broken", cluster)
     script.now += 2
     update = script.train(twice, 24)
     script.hand_in(twice, update)
@@ -29,7 +29,7 @@ def nights(tmp_path):
     script.now += 2
     script.leg("whole", cluster, 16)
     script.leg("late", cluster, 10)
-    late = script.seat("late", cluster)
+    late = script.assign("late", cluster)
     script.close()
     script.now += 0.5
     script.publish(cluster)
@@ -37,7 +37,7 @@ def nights(tmp_path):
     script.hand_in(late, script.train(late, 20))
 
     script.open()
-    script.sight("whole", 8, cluster)
+    script.report_backlog("whole", 8, cluster)
     script.leg("whole", cluster, 8)
     script.publish(cluster)
     script.close()
@@ -96,7 +96,7 @@ def test_neither_lumping_nor_splitting_passes_for_accuracy(tmp_path, clusters, a
     for _ in range(4):
         script.found()
     for name, number in zip("abcd", clusters, strict=True):
-        script.sight(name, 20, f"c{number}")
+        script.report_backlog(name, 20, f"c{number}")
     script.write(tmp_path, nights=1)
     rows = "".join(f"{name},1,chat,{task}\n" for name, task in zip("abcd", "xxyy", strict=True))
     (tmp_path / "workload/truth.csv").write_text("id,night,first_task,last_task\n" + rows)

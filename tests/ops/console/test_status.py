@@ -26,13 +26,13 @@ def script():
     script.open(window_s=100)
     script.found()
     for name in ("done", "training", "waiting", "silent"):
-        script.sight(name, 100, "c1")
-    script.sight("refused", 100, excuse=Reason.TOO_SMALL)
-    script.seat("silent", "c1")
+        script.report_backlog(name, 100, "c1")
+    script.report_backlog("refused", 100, excuse=Reason.TOO_SMALL)
+    script.assign("silent", "c1")
     script.now += 19
     script.leg("done", "c1", 100)
     script.publish("c1")
-    script.seat("training", "c1")
+    script.assign("training", "c1")
     return script
 
 
@@ -41,7 +41,7 @@ def test_it_says_what_the_round_waits_for(script, watch_of):
     assert view.waiting_for == [
         "a server in the role aggregator",
         "1 device training",
-        "1 device waiting for a seat",
+        "1 device waiting for a slot",
         "1 device silent past the end of a leg",
         "1 device not heard from in this round",
     ]
@@ -54,7 +54,9 @@ def test_a_large_round_is_read_from_its_last_snapshot_but_one(script, watch_of):
     assert lately(small)[0] is None and lately(large)[0] == large[1]
 
     whole = watch_of(script)
-    late = Watch(whole.cluster, msgspec.msgpack.decode(msgspec.msgpack.encode(script.state), type=State), whole.rosters)
+    late = Watch(
+        whole.deployment, msgspec.msgpack.decode(msgspec.msgpack.encode(script.state), type=State), whole.rosters
+    )
     late.state, heard = script.state, len(script.lines)
     script.now += 4
     script.leg("waiting", "c1", 60)
@@ -69,7 +71,7 @@ def test_a_large_round_is_read_from_its_last_snapshot_but_one(script, watch_of):
 def test_it_says_when_the_round_will_end(script, watch_of):
     # 40 s for the two at work, and the grace for the two that are not.
     assert overview(watch_of(script)).outlook.startswith("Round 1 should end in about 70 s, with 10 s to spare.")
-    script.sight("unheard", 300, "c1")
+    script.report_backlog("unheard", 300, "c1")
     assert overview(watch_of(script)).outlook == (
         "Round 1 will end in 80 s, at this pace 100 examples short. "
         "It may take longer: the speed of 3 devices is not known yet."
@@ -87,10 +89,10 @@ def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(wa
     script = Script(dict.fromkeys(("slow", "a", "b", "c"), "scanner"))
     script.open(window_s=1000)
     script.found()
-    script.sight("slow", 110, "c1")
-    slow = script.seat("slow", "c1")
+    script.report_backlog("slow", 110, "c1")
+    slow = script.assign("slow", "c1")
     for name in "abc":
-        script.sight(name, 1010, "c1")
+        script.report_backlog(name, 1010, "c1")
         script.leg(name, "c1", 1000)
     script.now += 7
     script.hand_in(slow, script.train(slow, 10))
@@ -98,7 +100,7 @@ def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(wa
     view = overview(watch_of(script, waiting=1))
     assert view.examples_left / view.examples_per_s < 1
     assert view.ends_in_s == pytest.approx(100) and "1 slow device will be the last" in view.outlook
-    script.seat("slow", "c1")
+    script.assign("slow", "c1")
     script.now += 5
     assert overview(watch_of(script, waiting=1)).ends_in_s == pytest.approx(95)
 
@@ -107,7 +109,7 @@ def test_it_follows_an_update_through_its_life(script, watch_of):
     def facts():
         return explain_update(watch_of(script), leg.update_id).facts
 
-    leg = script.seat("waiting", "c1")
+    leg = script.assign("waiting", "c1")
     assert facts()["outcome"] == "not handed in"
     script.close()
     script.hand_in(leg, script.train(leg, 8))
@@ -115,7 +117,7 @@ def test_it_follows_an_update_through_its_life(script, watch_of):
     script.open()
     script.publish("c1")
     assert (facts()["outcome"], facts()["version"]) == ("merged", script.state.clusters["c1"].head.number)
-    leg = script.seat("waiting", "c1")
+    leg = script.assign("waiting", "c1")
     script.propose(r.Refusal(leg.number, Reason.NOT_FINITE, "a NaN"))
     assert facts()["reason"] == "not_finite"
     assert explain_update(watch_of(script), "u99999").facts["outcome"] == "unknown"

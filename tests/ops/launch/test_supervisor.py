@@ -8,7 +8,7 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.lab.emulator.machine import until
 from fleettune.lab.emulator.sizing import free_ports
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.keys import issue_keys
 from fleettune.ops.launch.supervisor import Supervised, check_ports, supervising
 from fleettune.ops.launch.writing import as_toml
@@ -19,13 +19,15 @@ from fleettune.wire.identity import Authority
 def store_node(tmp_path):
     with free_ports() as port:
         machine = {"hosts": ["127.0.0.1"], "port": port, "store": 3, "coordinator": 1, "aggregator": 1, "split": 1}
-        cluster = Cluster.of({"machines": [machine]}, tmp_path, "")
-        (tmp_path / "cluster.toml").write_text(as_toml(cluster))
-        yield Supervised(cluster, tmp_path / "cluster.toml", cluster.servers["store-1"])
+        deployment = Deployment.of({"machines": [machine]}, tmp_path, "")
+        (tmp_path / "cluster.toml").write_text(as_toml(deployment))
+        yield Supervised(deployment, tmp_path / "cluster.toml", deployment.servers["store-1"])
 
 
 async def test_a_server_that_dies_is_started_again_and_none_is_left_at_the_end(store_node, tmp_path):
-    issue_keys(Cluster.load(tmp_path / "cluster.toml"), Authority.create(tmp_path / "authority"), [store_node.server])
+    issue_keys(
+        Deployment.load(tmp_path / "cluster.toml"), Authority.create(tmp_path / "authority"), [store_node.server]
+    )
     log = store_node.folder / "server.log"
     async with supervising([store_node], drain_s=5):
         assert await until(lambda: log.exists() and "starting" in log.read_text(), 120)

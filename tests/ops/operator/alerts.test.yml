@@ -6,7 +6,7 @@ tests:
       - { series: 'fleettune_round_open{instance="c"}', values: 1x60 }
       - { series: 'fleettune_devices{instance="c", state="unfinished"}', values: 9x60 }
       - { series: 'fleettune_call_seconds_count{instance="s", call="Backward"}', values: 0+100x30 3000x30 }
-      - { series: 'fleettune_store_replicas{instance="n", stream="LOG"}', values: 3x30 2x30 }
+      - { series: 'fleettune_store_copies{instance="n", stream="LOG"}', values: 3x30 2x30 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 29m, exp_samples: [] }
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

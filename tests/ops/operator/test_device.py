@@ -1,4 +1,4 @@
-"""Real devices, from their tokens on, against one cluster of real processes."""
+"""Real devices, from their tokens on, against one deployment of real processes."""
 
 import json
 import os
@@ -20,7 +20,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.parts import parts_of
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrolment import read_token, servers_ca_pem
+from fleettune.wire.enrollment import read_token, servers_ca_pem
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Refused, TryAgain
@@ -157,7 +157,7 @@ def test_a_device_with_another_model_is_refused(site, tmp_path):
         weights.seek(-100_000, os.SEEK_END)
         weights.write(b"another")
     own = Credentials.load(site.folder / "keeper/keys")
-    coordinators = [site.cluster.servers["coordinator-1"].address]
+    coordinators = [site.deployment.servers["coordinator-1"].address]
     device = Device(own, coordinators, tmp_path, BaseModel(model), lambda night: [], 1 << 30, "", GrpcLink(own))
     with pytest.raises(Refused, match="wrong_model"):
         device.night()
@@ -207,18 +207,21 @@ def test_tokens_end_and_a_revoked_device_never_comes_back(site, tmp_path):
     assert site.metric("coordinator-1", "fleettune_refusals_total", reason="not_enrolled") > 0
 
 
-def test_strangers_reach_only_the_door_and_write_nothing(site, tmp_path):
-    token, server = read_token(text := site.run("enroll", "patient")), site.cluster.servers["coordinator-1"]
-    link, door = GrpcLink(Credentials("", "device", b"", b"", servers_ca_pem(token), b"")), token.doors[0]
+def test_strangers_reach_only_the_join_port_and_write_nothing(site, tmp_path):
+    token, server = read_token(text := site.run("enroll", "patient")), site.deployment.servers["coordinator-1"]
+    link, join_address = (
+        GrpcLink(Credentials("", "device", b"", b"", servers_ca_pem(token), b"")),
+        token.join_addresses[0],
+    )
     time.sleep(1)
     written = site.metric("coordinator-1", "fleettune_ledger_records")
     for _ in range(300):
         for secret in (os.urandom(16), token.secret):
             with pytest.raises(Refused, match=r"bad_token|malformed"):
-                link.call(door, calls.JOIN, pb.JoinRequest(secret=secret, public_key=os.urandom(91)), 30)
+                link.call(join_address, calls.JOIN, pb.JoinRequest(secret=secret, public_key=os.urandom(91)), 30)
     for address, call, request in [
-        (door, calls.JOIN, pb.JoinRequest(secret=bytes(10_000))),
-        (door, calls.HELLO, pb.HelloRequest()),
+        (join_address, calls.JOIN, pb.JoinRequest(secret=bytes(10_000))),
+        (join_address, calls.HELLO, pb.HelloRequest()),
         (server.address, calls.HELLO, pb.HelloRequest()),
     ]:
         with pytest.raises(TryAgain):
@@ -226,7 +229,7 @@ def test_strangers_reach_only_the_door_and_write_nothing(site, tmp_path):
     assert site.metric("coordinator-1", "fleettune_ledger_records") <= written + 5
 
     files = site.metric("coordinator-1", "process_open_fds")
-    idlers = [socket.create_connection((server.host, server.door_port)) for _ in range(600)]
+    idlers = [socket.create_connection((server.host, server.join_port)) for _ in range(600)]
     assert site.metric("coordinator-1", "process_open_fds") < files + 300
     Trainer(tmp_path, text).close()  # once the idlers have been thrown out
     for idler in idlers:
@@ -235,18 +238,18 @@ def test_strangers_reach_only_the_door_and_write_nothing(site, tmp_path):
 
 def test_each_server_has_only_the_secrets_of_its_role(site):
     def secrets(name: str) -> set[str]:
-        files = [*site.cluster.keys_of(site.cluster.servers[name]).iterdir()]
+        files = [*site.deployment.keys_of(site.deployment.servers[name]).iterdir()]
         assert all(stat.S_IMODE(file.stat().st_mode) == 0o600 for file in files)
         return {file.name for file in files if "key" in file.name}
 
     assert secrets("store-1") == {"key.pem"}
     assert secrets("split-1") == secrets("aggregator-1") == {"key.pem", "seal.key"}
     assert secrets("coordinator-1") == {"key.pem", "seal.key", "devices-ca-key.pem"}
-    site.cluster.authority.rename(site.folder / "elsewhere")
+    site.deployment.authority.rename(site.folder / "elsewhere")
     try:
         site.run("restart", "aggregator")
     finally:
-        (site.folder / "elsewhere").rename(site.cluster.authority)
+        (site.folder / "elsewhere").rename(site.deployment.authority)
 
 
 def test_every_metric_in_the_alerts_and_the_reference_is_served(site):
@@ -257,7 +260,7 @@ def test_every_metric_in_the_alerts_and_the_reference_is_served(site):
     served = set(
         re.findall(
             r"^# TYPE fleettune_(\w+)",
-            "".join(site.page(name, "/metrics") for name in site.cluster.servers),
+            "".join(site.page(name, "/metrics") for name in site.deployment.servers),
             re.MULTILINE,
         )
     )

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from fleettune.cli import COMMANDS
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import table_schema
 from fleettune.wire.refusals import Reason
 
@@ -31,15 +31,15 @@ def check(tool: str, *arguments: object) -> str:
 
 def test_the_reference_lists_every_setting_and_no_other():
     settings = set()
-    for name, schema in table_schema(Cluster, []).items():
+    for name, schema in table_schema(Deployment, []).items():
         path = [name, 0] if "items" in schema else [name] if "$ref" in schema else None
-        settings |= {f"{name}.{key}" for key in table_schema(Cluster, path)} if path else {name}
+        settings |= {f"{name}.{key}" for key in table_schema(Deployment, path)} if path else {name}
     assert rows("Settings") == settings
 
 
 def test_the_reference_lists_every_refusal_and_every_command_of_the_operator():
     assert rows("Refusals") == set(Reason)
-    commands = {name for name, module in COMMANDS.items() if module.split(".")[1] in ("operator", "device")}
+    commands = {name for name, module in COMMANDS.items() if ".operator." in module or ".device." in module}
     assert commands <= set(re.findall(r"`fleettune (\w+)`", (ROOT / "docs/reference.md").read_text()))
 
 

@@ -13,7 +13,7 @@ from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrolment import read_token, write_token
+from fleettune.wire.enrollment import read_token, write_token
 from fleettune.wire.identity import SERVERS_CA_FILE, Credentials, load_seal_key
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import TryAgain
@@ -97,24 +97,25 @@ def test_after_a_rekey_the_stolen_keys_open_nothing_and_devices_keep_their_place
         site.wait_for("a", "Waiting for a round")
         site.run("open", "--wait")
         assert site.processes["a"].wait(300) == 0
-        planted, cluster = site.run("enroll", "thief"), site.cluster
-        coordinator = cluster.servers["coordinator-1"]
-        stolen = shutil.copytree(cluster.keys_of(coordinator), tmp_path / "stolen")
+        planted, deployment = site.run("enroll", "thief"), site.deployment
+        coordinator = deployment.servers["coordinator-1"]
+        stolen = shutil.copytree(deployment.keys_of(coordinator), tmp_path / "stolen")
         site.run("backup", "monday")
         restore(site, "monday", rekey=True)
 
-        keys, old_device = cluster.keys_of(coordinator), Credentials.load(tmp_path / "a/.fleettune/keys")
+        keys, old_device = deployment.keys_of(coordinator), Credentials.load(tmp_path / "a/.fleettune/keys")
         authority = Credentials.load(keys).servers_ca_pem
         assert load_seal_key(stolen) != load_seal_key(keys)
         (stolen / SERVERS_CA_FILE).write_bytes(authority)  # which is public
-        assert asyncio.run(store_answers(cluster, keys)) and not asyncio.run(store_answers(cluster, stolen))
+        assert asyncio.run(store_answers(deployment, keys)) and not asyncio.run(store_answers(deployment, stolen))
         link = GrpcLink(replace(old_device, servers_ca_pem=authority))
         with pytest.raises(TryAgain):
             link.call(coordinator.address, calls.HELLO, pb.HelloRequest(), 10)
         old = read_token(planted)
         with pytest.raises(UserError, match="withdrawn"):
             Trainer(
-                tmp_path / "thief", write_token(old.secret, list(old.doors), list(old.coordinators), authority, b"")
+                tmp_path / "thief",
+                write_token(old.secret, list(old.join_addresses), list(old.coordinators), authority, b""),
             )
 
         site.write("a/1.jsonl", 24)
@@ -165,4 +166,4 @@ def test_the_operator_s_word_starts_two_store_nodes_without_the_third(tmp_path):
         for node in ("store-1", "store-2"):
             site.run("vouch", node, "--yes")
         Trainer(tmp_path / "a", token).close()
-        assert site.metric("store-1", "fleettune_store_replicas", stream="LOG") == 2
+        assert site.metric("store-1", "fleettune_store_copies", stream="LOG") == 2

@@ -28,7 +28,7 @@ def test_a_rolling_restart_loses_no_leg_and_a_new_split_server_takes_legs_in_mid
             until(lambda: all(now > then for now, then in zip(acknowledged(), before, strict=True)))
 
         def pids() -> set[int]:
-            return {json.loads(site.page(name, "/health"))["pid"] for name in site.cluster.servers}
+            return {json.loads(site.page(name, "/health"))["pid"] for name in site.deployment.servers}
 
         everyone_goes_on()
         site.edit("\nsplit = 1\n", "\nsplit = 2\n")
@@ -61,7 +61,7 @@ def test_a_stop_lets_the_leg_under_way_end_and_the_schedule_opens_the_round(tmp_
         site.device("a")
         site.edit("# opens_at =", f'opens_at = "{datetime.datetime.now() - datetime.timedelta(minutes=1):%H:%M}"')
         site.run("restart", "coordinator")
-        until(lambda: site.metric("split-1", "fleettune_seats_taken") == 1)
+        until(lambda: site.metric("split-1", "fleettune_slots_taken") == 1)
         assert "still open" in site.run("open", code=1)
         assert "already runs" in site.run("up", code=1)
 
@@ -74,15 +74,15 @@ def test_a_stop_lets_the_leg_under_way_end_and_the_schedule_opens_the_round(tmp_
 
 def test_a_restart_stops_nothing_if_a_server_could_not_start_on_the_changed_file(tmp_path):
     with running_site(tmp_path) as site, socket.create_server(("127.0.0.1", 0)) as taken:
-        port, file = site.cluster.machines[0].port, tmp_path / "cluster.toml"
+        port, file = site.deployment.machines[0].port, tmp_path / "cluster.toml"
         good = file.read_text()
 
         def pids() -> set[int]:
-            return {json.loads(site.page(name, "/health"))["pid"] for name in site.cluster.servers}
+            return {json.loads(site.page(name, "/health"))["pid"] for name in site.deployment.servers}
 
         before = pids()
         for role, old, new, complaint in (
-            ((), "version_rank = 32", "version_rank = 64", "version_rank is 64 and the cluster's is 32"),
+            ((), "version_rank = 32", "version_rank = 64", "version_rank is 64 and the deployment's is 32"),
             ((), "token_limit = 192", 'model = "missing"', "missing"),
             ((), "# budget_mb =", "budget_mb = 1", "holds no slot"),
             ((), 'keys = "keys"', 'keys = "elsewhere"', "has no keys"),
@@ -115,7 +115,7 @@ def test_a_server_on_other_terms_is_refused_and_the_others_go_on(tmp_path):
         site.edit("aggregator = 1", "aggregator = 2")
         site.start("reload", "reload")
         for name in ("split-2", "aggregator-2"):
-            site.wait_for("up", f"{name}: This machine's version_rank is 64 and the cluster's is 32")
+            site.wait_for("up", f"{name}: This machine's version_rank is 64 and the deployment's is 32")
             with pytest.raises((urllib.error.URLError, ConnectionError)):
                 site.page(name, "/health")
         assert site.metric("split-1", "fleettune_healthy") == 1
@@ -123,7 +123,7 @@ def test_a_server_on_other_terms_is_refused_and_the_others_go_on(tmp_path):
         site.stop("reload"), site.stop("up")
         site.edit("version_rank = 64", "version_rank = 32")
         site.edit("version_rank = 32", "version_rank = 8")
-        assert "version_rank is 8 and the cluster's is 32" in site.run("up", code=1).splitlines()[-1]
+        assert "version_rank is 8 and the deployment's is 32" in site.run("up", code=1).splitlines()[-1]
 
 
 def test_the_token_limit_changes_between_rounds_and_what_was_skipped_is_then_trained(tmp_path):

@@ -1,4 +1,4 @@
-"""What needs no running cluster."""
+"""What needs no running deployment."""
 
 import socket
 
@@ -14,7 +14,7 @@ from fleettune.ledger import recovery
 from fleettune.ledger import state as ledger
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.parts import identity_of
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.heldout import is_worse
 
 
@@ -22,10 +22,10 @@ from fleettune.ops.operator.heldout import is_worse
 def test_init_spreads_the_store_and_writes_a_file_that_can_be_moved(tmp_path, count):
     hosts = [f"--host=m{index}.example.com" for index in range(count)]
     assert CliRunner().invoke(main, ["init", str(tmp_path / "here"), *hosts]).exit_code == 0
-    cluster = Cluster.load((tmp_path / "here").rename(tmp_path / "there") / "cluster.toml")
-    assert len({node.host for node in cluster.of_role("store")}) == min(count, 3)
-    assert all(cluster.keys_of(server).is_dir() for server in cluster.servers.values())
-    assert len({server.host for server in cluster.of_role("split")}) == count
+    deployment = Deployment.load((tmp_path / "here").rename(tmp_path / "there") / "cluster.toml")
+    assert len({node.host for node in deployment.of_role("store")}) == min(count, 3)
+    assert all(deployment.keys_of(server).is_dir() for server in deployment.servers.values())
+    assert len({server.host for server in deployment.of_role("split")}) == count
 
 
 def test_init_does_not_size_other_machines_by_its_own_cores(tmp_path, monkeypatch):
@@ -34,7 +34,7 @@ def test_init_does_not_size_other_machines_by_its_own_cores(tmp_path, monkeypatc
         said = CliRunner().invoke(
             main, ["init", str(tmp_path / name), "--host", socket.gethostname(), "--host=far", *options]
         )
-        hosts = [server.host for server in Cluster.load(tmp_path / name / "cluster.toml").of_role("split")]
+        hosts = [server.host for server in Deployment.load(tmp_path / name / "cluster.toml").of_role("split")]
         assert [hosts.count(host) for host in (socket.gethostname(), "far")] == counts
         assert ("one split server each" in said.output) == (not options)
 

@@ -1,4 +1,4 @@
-"""A cluster that outlives the records which its store keeps."""
+"""A deployment that outlives the records which its store keeps."""
 
 import gzip
 import json

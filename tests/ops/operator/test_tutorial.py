@@ -39,7 +39,7 @@ def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
     base_loss, loss = (float(re.findall(rf"([\d.]+)  {what}", said)[-1]) for what in ("the base model", "version"))
     assert loss < base_loss / 10
 
-    adapter = tmp_path / "my-cluster" / "my-adapter"
+    adapter = tmp_path / "my-deployment" / "my-adapter"
     names = {"base_folder": SMALL_MODEL, "adapter_folder": adapter, "prompt": "The big bag arrived torn. Send it to?"}
     exec(blocks((adapter / "README.md").read_text(), "python"), names)
     assert names["answer"] == "repacking line"

@@ -7,7 +7,7 @@ import subprocess
 import psutil
 
 from fleettune.ops.launch import old_settings
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import read_toml, validated
 from fleettune.ops.launch.writing import as_toml
 from fleettune.ops.operator.upgrade import NOTICE
@@ -56,7 +56,7 @@ def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path)
 
         # Before the upgrade the new release writes nothing, so the old one goes on.
         machines = read_toml(folder / "cluster.toml")["machines"]
-        (folder / "bare.toml").write_text(as_toml(validated(Cluster, {"machines": machines}, "")))
+        (folder / "bare.toml").write_text(as_toml(validated(Deployment, {"machines": machines}, "")))
         for command in (["versions"], ["status"], ["revoke", "a"]):
             refusal = new.run(*command, "--cluster", "bare.toml", code=1)
             assert "follows rules version 1 and this release 2: run `fleettune upgrade`" in refusal
@@ -76,7 +76,7 @@ def test_an_upgrade_stops_the_old_release_and_keeps_every_durable_fact(tmp_path)
         old.stop("up")
         new.edit("held_back = 8", "held_back = 0")
         new.up()
-        assert new.cluster.coordinator.idle_call_s == 0.3
+        assert new.deployment.coordinator.idle_call_s == 0.3
         assert [row["version"] for row in new.json("versions")] == [row["version"] for row in versions]
         new.run("export", "c1", "after")
         before, after = ((folder / name / "adapter_model.safetensors").read_bytes() for name in ("before", "after"))

@@ -13,9 +13,9 @@ async def test_only_accepted_records_appear_as_updates_and_versions(tmp_path):
         async with Ledger.following(store) as ledger:
             await ledger.propose(r.Enroll(["d"]))
             await ledger.propose(r.OpenRound(1, 60))
-            await ledger.propose(r.Regroup(0, {}, [r.Founding(b"", None)], "the first"))
+            await ledger.propose(r.Regroup(0, {}, [r.NewCluster(b"", None)], "the first"))
             await ledger.propose(r.Takeover("c1", "a", 1))
-            leg = await ledger.propose(r.Seating("d", 1, "c1", 0, 0, PLAN, "s", 1, 0.1, 5, 1, 9, "k", 0))
+            leg = await ledger.propose(r.Assignment("d", 1, "c1", 0, 0, PLAN, "s", 1, 0.1, 5, 1, 9, "k", 0))
             update = r.Update(leg.number, "", r.Work(2, 16, 800, 80, 1.0), 1.0, bytes(256))
             sums = r.Arithmetic([], 0, [], [], [], 0, 0)
             publish = r.Publish("c1", 1, 0, "blob", 32, {leg.number: 1.0, leg.number + 1: 1.0}, sums, 0)

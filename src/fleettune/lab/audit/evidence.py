@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from fleettune.ops.transcript import lines
-from fleettune.ops.transcript.run_info import Emulation
+from fleettune.ops.transcript.run_info import RunInfo
 
 
 class Breach(msgspec.Struct):
@@ -66,7 +66,7 @@ class Evidence:
         self.server_legs: dict[int, list[ServerLeg]] = defaultdict(list)
         for leg in _server_legs(run):
             self.server_legs[leg.leg].append(leg)
-        nights = Emulation.read(run).nights
+        nights = RunInfo.read(run).nights
         self._cut_short = {(device, night.night) for night in nights for device in night.histories_cut_short}
 
     def missing_line(self, device: str, night: int, breach: Breach) -> Breach | Unchecked:

@@ -56,7 +56,7 @@ def audit_run(run: Path) -> list[Verdict]:
             verdicts[checks].add(checks.check_device(evidence, device, history), device)
     for _ in {leg.device for leg in evidence.legs.values()} - witnesses:
         for checks in _WITNESSED_BY_DEVICES:
-            verdicts[checks].unchecked["devices that were seated, and whose history is not in the run"] += 1
+            verdicts[checks].unchecked["devices that were given a slot, and whose history is not in the run"] += 1
     return list(verdicts.values())
 
 

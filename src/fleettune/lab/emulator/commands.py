@@ -20,23 +20,23 @@ _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
 @click.option("--split-servers", "split", type=click.IntRange(1, 128), help="[default: about one for each core]")
 @click.option("--aggregators", "aggregator", type=click.IntRange(1, 20), help="[default: 2]")
 @click.option("--coordinators", "coordinator", type=click.IntRange(1, 10), help="[default: 2]")
-@click.option("--slots", "--seats", "seats", type=_COUNT, help="Legs at once on each split server.")
+@click.option("--slots", "--seats", "slots", type=_COUNT, help="Legs at once on each split server.")
 @click.option("--codec", type=click.Choice(["exact", "half", "int8", "int4"]), help="How a step's tensors travel.")
 @click.option("--set", "assignments", multiple=True, metavar="KEY=VALUE", help="Any setting, as in token_limit=2048.")
 @click.option("--random-faults", type=click.IntRange(min=0), default=0, help="Add this many, over all the nights.")
 @click.option("--seed", default=0, help="Of the random faults.")
 @click.option("--capture/--no-capture", default=True, help="Search all that devices send for the workload's canaries.")
-@click.option("--cluster", "cluster_file", type=_PATH, help="Run this machine's share of the machines in this file.")
+@click.option("--cluster", "deployment_file", type=_PATH, help="Run this machine's share of the machines in this file.")
 @click.option("--machine", help="This machine's host in that file.  [default: its host name]")
-def emulate(seats: int | None, codec: str | None, assignments: tuple[str, ...], **given: Any) -> None:
+def emulate(slots: int | None, codec: str | None, assignments: tuple[str, ...], **given: Any) -> None:
     """Take the fleet in the folder WORKLOAD through its nights, with every node a real process."""
     _leave_the_cores_to_the_fleet()
     from fleettune.lab.emulator import emulation
 
     counts = {role: given.pop(role) for role in ("split", "aggregator", "coordinator")}
-    if given["cluster_file"] and any(counts.values()):
+    if given["deployment_file"] and any(counts.values()):
         raise UserError("With --cluster, the file says how many servers there are: set the numbers there.")
-    named = [f"{key}={value}" for key, value in (("split.slots", seats), ("coordinator.codec", codec)) if value]
+    named = [f"{key}={value}" for key, value in (("split.slots", slots), ("coordinator.codec", codec)) if value]
     options = emulation.Options(counts=counts, assignments=[*named, *assignments], **given)
     if report := emulation.emulate(options):
         _summarise(report)

@@ -11,7 +11,7 @@ from rich.live import Live
 from rich.progress_bar import ProgressBar
 from rich.table import Table
 
-from fleettune.lab.emulator.crew import Crew
+from fleettune.lab.emulator.machine_group import MachineGroup
 from fleettune.lab.workloads.spec import Fault, Workload
 from fleettune.ledger.state import SavedLeg, State
 from fleettune.store.follower import Ledger
@@ -35,7 +35,7 @@ class Display:
         length = "for good" if fault.for_s is None else f"for {fault.for_s:g} s"
         self.say(f"  fault: {fault.action} {', '.join(names)}{point}, {length}")
 
-    async def follow(self, night: int, ledger: Ledger, crew: Crew) -> None:
+    async def follow(self, night: int, ledger: Ledger, machines: MachineGroup) -> None:
         """Until it is cancelled."""
         live = Live(console=self._console, auto_refresh=False, transient=True)
         if self._console.is_terminal:
@@ -44,13 +44,13 @@ class Display:
             for look in itertools.count(1):
                 self._note_losses(ledger.state)
                 if live.is_started and look % _LOOKS_A_REDRAW == 0:
-                    live.update(self._picture(night, ledger, crew.totals(night)), refresh=True)
+                    live.update(self._picture(night, ledger, machines.totals(night)), refresh=True)
                 elif look % _LOOKS_A_LINE == 0:
-                    self.say(self._line(night, ledger, crew.totals(night)))
+                    self.say(self._line(night, ledger, machines.totals(night)))
                 await asyncio.sleep(_LOOK_S)
         finally:
             live.stop()
-            self.say(self._line(night, ledger, crew.totals(night)))
+            self.say(self._line(night, ledger, machines.totals(night)))
 
     def _note_losses(self, state: State) -> None:
         for name, cluster in state.clusters.items():

@@ -1,4 +1,4 @@
-"""An emulation from its options to its report. One machine is a cluster whose conductor has nobody else to wait for."""
+"""Runs an emulation, from its options to its report. One machine or many follow the same path."""
 
 import asyncio
 import logging
@@ -13,21 +13,21 @@ from typing import Any
 import uvloop
 
 from fleettune.errors import UserError, first_user_error
-from fleettune.lab.emulator import parcels, sizing
-from fleettune.lab.emulator.conductor import Conductor
-from fleettune.lab.emulator.crew import Crew, follow
-from fleettune.lab.emulator.cues import GATHERING
+from fleettune.lab.emulator import log_shipping, sizing
+from fleettune.lab.emulator.controller import Controller
 from fleettune.lab.emulator.display import Display
 from fleettune.lab.emulator.faults.schedule import random_faults
 from fleettune.lab.emulator.faults.store_health import StoreHealth
 from fleettune.lab.emulator.machine import Machine
+from fleettune.lab.emulator.machine_group import MachineGroup, follow
+from fleettune.lab.emulator.messages import GATHERING
 from fleettune.lab.emulator.report import report_run
 from fleettune.lab.emulator.results import Results
 from fleettune.lab.emulator.share import Share
 from fleettune.lab.workloads.spec import Workload
 from fleettune.model.base import check_whole
 from fleettune.model.gguf import as_folder
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.keys import issue_keys
 from fleettune.ops.launch.reading import override, read_toml
 from fleettune.ops.launch.writing import as_toml
@@ -52,12 +52,12 @@ class Options:
     random_faults: int = 0
     seed: int = 0
     capture: bool = True
-    cluster_file: Path | None = None
+    deployment_file: Path | None = None
     machine: str | None = None
 
 
 def emulate(options: Options) -> Mapping[str, Any] | None:
-    """The report; None on a machine that does not conduct."""
+    """The report; None on a machine that is not the controller."""
     signal.signal(signal.SIGINT, signal.default_int_handler)  # a script's background job inherits it ignored
     logging.basicConfig(format="  warning: %(message)s")
     workload = Workload.read(options.workload)
@@ -69,14 +69,14 @@ def emulate(options: Options) -> Mapping[str, Any] | None:
             uvloop.run(_take_part(share, options.capture and (workload.folder / "canaries.txt").exists()))
         except* UserError as errors:
             raise first_user_error(errors) from None
-    return report_run(share.run) if share.conducts else None
+    return report_run(share.run) if share.is_controller else None
 
 
 def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
     """Everything is checked before anything is written."""
     run = options.out.resolve()
-    if options.cluster_file:
-        settings, folder = read_toml(options.cluster_file), options.cluster_file.parent
+    if options.deployment_file:
+        settings, folder = read_toml(options.deployment_file), options.deployment_file.parent
     else:
         port = stack.enter_context(sizing.free_ports())
         settings, folder = {"machines": [sizing.one_machine(workload, port, options.counts)]}, run
@@ -87,34 +87,34 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
     if options.model:
         settings["model"] = str(as_folder(options.model, Path.home() / ".cache" / "fleettune").resolve())
     override(settings, options.assignments)
-    cluster = Cluster.of(settings, folder, str(options.cluster_file or "--set"))
-    share = Share(run, workload, cluster, cluster.this_host(options.machine))
+    deployment = Deployment.of(settings, folder, str(options.deployment_file or "--set"))
+    share = Share(run, workload, deployment, deployment.this_host(options.machine))
     _check(share)
 
-    may_rejoin = options.cluster_file is not None and share.cluster_file.exists()
+    may_rejoin = options.deployment_file is not None and share.deployment_file.exists()
     if run.exists() and not may_rejoin and (not run.is_dir() or any(run.iterdir())):
         raise UserError(f"{options.out} is in the way: remove it, or name a new folder.")
-    authority = Authority.load(cluster.authority) if options.cluster_file else None
+    authority = Authority.load(deployment.authority) if options.deployment_file else None
     try:
         share.scratch.mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise UserError(
             f"Cannot write {options.out} ({error.strerror}): name a folder that you may write to."
         ) from None
-    share.cluster_file.write_text(as_toml(cluster))
-    authority = authority or Authority.create(cluster.authority)
+    share.deployment_file.write_text(as_toml(deployment))
+    authority = authority or Authority.create(deployment.authority)
     authority.issue("operator", "emulator").save(share.scratch / "keys")
-    if not cluster.operator_keys.exists():
-        authority.issue("operator", "operator").save(cluster.operator_keys)
-    issue_keys(cluster, authority, cluster.on(share.host))
+    if not deployment.operator_keys.exists():
+        authority.issue("operator", "operator").save(deployment.operator_keys)
+    issue_keys(deployment, authority, deployment.on(share.host))
     with suppress(FileExistsError):
-        (run / "base").symlink_to(cluster.model, target_is_directory=True)
+        (run / "base").symlink_to(deployment.model, target_is_directory=True)
     return share
 
 
 def _check(share: Share) -> None:
-    check_whole(share.cluster.model)
-    if not any(group.emulates_devices for group in share.cluster.machines):
+    check_whole(share.deployment.model)
+    if not any(group.emulates_devices for group in share.deployment.machines):
         raise UserError("No machine runs devices: set emulates_devices = true under [[machines]].")
     if share.shard and share.devices and not any(share.workload.data_folder(each).is_dir() for each in share.devices):
         index, count = share.shard
@@ -129,24 +129,24 @@ def _check(share: Share) -> None:
 async def _take_part(share: Share, capture: bool) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, signal.raise_signal, signal.SIGINT)
     display = Display(share.workload)
-    display.say(f"Starting {len(share.cluster.on(share.host))} servers and {len(share.devices):,} devices")
+    display.say(f"Starting {len(share.deployment.on(share.host))} servers and {len(share.devices):,} devices")
     async with Machine.running(share, capture) as machine:
-        store = await Store.connect(share.cluster.store_addresses, share.scratch / "keys")
+        store = await Store.connect(share.deployment.store_addresses, share.scratch / "keys")
         try:
-            await (_conduct(share, store, machine, display) if share.conducts else follow(store, machine))
+            await (_control(share, store, machine, display) if share.is_controller else follow(store, machine))
         finally:
             await store.close()
 
 
-async def _conduct(share: Share, store: Store, machine: Machine, display: Display) -> None:
-    crew, health = Crew(store, machine), StoreHealth(share.cluster, share.scratch / "keys")
+async def _control(share: Share, store: Store, machine: Machine, display: Display) -> None:
+    machines, health = MachineGroup(store, machine), StoreHealth(share.deployment, share.scratch / "keys")
     async with AsyncExitStack() as stack:
         stack.push_async_callback(health.close)
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
-        stack.callback(tasks.create_task(crew.keep_in_touch()).cancel)
+        stack.callback(tasks.create_task(machines.keep_in_touch()).cancel)
         async with Ledger.following(store) as ledger:
-            await Conductor(share, store, ledger, crew, health, display).conduct(Results(share))
-        await crew.bring_to(GATHERING)
-        await parcels.gather(store, share.run)
+            await Controller(share, store, ledger, machines, health, display).run(Results(share))
+        await machines.bring_to(GATHERING)
+        await log_shipping.gather(store, share.run)
         await export_ledger(store, share.run / "ledger.jsonl")
-        await crew.dismiss()
+        await machines.dismiss()

@@ -1,4 +1,4 @@
-"""One machine's part in an emulation: it runs its servers and devices, follows the cues, and says how it is doing."""
+"""One machine's part in an emulation: it runs its servers and devices, obeys the controller, and reports progress."""
 
 import asyncio
 import logging
@@ -9,9 +9,9 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import NoReturn
 
-from fleettune.lab.emulator.cues import GATHERING, OVER, START, Cue, Fired, Phase, Progress, Stage, Strike
 from fleettune.lab.emulator.devices.fleet import Fleet
 from fleettune.lab.emulator.faults.victim import Victim
+from fleettune.lab.emulator.messages import GATHERING, OVER, START, Directive, Fired, Injection, Phase, Progress, Stage
 from fleettune.lab.emulator.meter import Meter
 from fleettune.lab.emulator.share import Share
 from fleettune.ops.launch.supervisor import check_ports, supervising
@@ -36,16 +36,16 @@ class Machine:
         self._has_a_past = (share.run / "devices").exists()
         self._first_night = 0
         self._boot = secrets.randbits(63)
-        self._cue: Cue | None = None
-        self._cued = asyncio.Event()
-        self._strikes: dict[Strike, asyncio.Task[None] | None] = {}
+        self._directive: Directive | None = None
+        self._directed = asyncio.Event()
+        self._injections: dict[Injection, asyncio.Task[None] | None] = {}
         self._fired: list[Fired] = []
         self._ailing: set[str] = set()
 
     @classmethod
     @asynccontextmanager
     async def running(cls, share: Share, capture: bool) -> AsyncIterator["Machine"]:
-        check_ports(servers := share.cluster.on(share.host))
+        check_ports(servers := share.deployment.on(share.host))
         victims = {server.name: Victim(share, server) for server in servers}
         async with AsyncExitStack() as stack:
             for victim in victims.values():
@@ -56,16 +56,16 @@ class Machine:
             async with running(machine._watch(), machine._follow()):
                 yield machine
 
-    def obey(self, cue: Cue) -> None:
-        """The strikes in the first cue that it hears were meant for an earlier life of this machine."""
-        for strike in cue.strikes:
-            if strike.server in self._victims and strike not in self._strikes:
-                self._strikes[strike] = asyncio.create_task(self._strike(strike)) if self._cue else None
-        self._cue = cue
-        self._cued.set()
+    def obey(self, directive: Directive) -> None:
+        """The strikes in the first directive that it hears were meant for an earlier life of this machine."""
+        for injection in directive.injections:
+            if injection.server in self._victims and injection not in self._injections:
+                self._injections[injection] = asyncio.create_task(self._strike(injection)) if self._directive else None
+        self._directive = directive
+        self._directed.set()
 
     def progress(self) -> Progress:
-        rows = self._fleet.board.rows
+        rows = self._fleet.status_table.rows
         return Progress(
             host=self.share.host,
             boot=self._boot,
@@ -78,7 +78,7 @@ class Machine:
             ended=self._fleet.ended(),
             usage=self._meter.usage,
             fired=list(self._fired),
-            taken=list(self._strikes),
+            taken=list(self._injections),
             ailing=sorted(self._ailing),
             crashes={name: each.supervised.crashes for name, each in self._victims.items() if each.supervised.crashes},
         )
@@ -93,9 +93,9 @@ class Machine:
         self.stage = await self._reach(OVER)
 
     async def _night(self, night: int) -> None:
-        board = self._fleet.board
+        status_table = self._fleet.status_table
         await self._reach(preparing := Stage(night, Phase.PREPARING))
-        board.announce(preparing)
+        status_table.announce(preparing)
         for victim in self._victims.values():
             await victim.prepare(night)
         await until(lambda: self._fleet.all_are("ready", night), _STRAGGLERS_S)
@@ -104,46 +104,46 @@ class Machine:
 
         await self._reach(opened := Stage(night, Phase.OPEN))
         self._meter.start()
-        board.announce(opened)
+        status_table.announce(opened)
         self.stage = opened
 
         await self._reach(closed := Stage(night, Phase.CLOSED))
-        board.announce(closed)
+        status_table.announce(closed)
 
         await self._reach(settled := Stage(night, Phase.SETTLED))
         self._meter.stop()
-        board.announce(settled)
+        status_table.announce(settled)
         # A day passes between two nights, so a fault that would end by itself has ended.
-        under_way = [task for task in self._strikes.values() if task and task.cancel()]
+        under_way = [task for task in self._injections.values() if task and task.cancel()]
         await asyncio.gather(*under_way, return_exceptions=True)
         if not await until(lambda: self._fleet.all_are("finished", night), _STRAGGLERS_S):
             log.warning("some devices on %s were still busy %d s after night %d", self.share.host, _STRAGGLERS_S, night)
         self.stage = settled
 
     async def _reach(self, stage: Stage) -> Stage:
-        while self._cue is None or self._cue.stage < stage:
-            self._cued.clear()
-            await self._cued.wait()
-        return self._cue.stage
+        while self._directive is None or self._directive.stage < stage:
+            self._directed.clear()
+            await self._directed.wait()
+        return self._directive.stage
 
-    async def _strike(self, strike: Strike) -> None:
-        fault, victim = self.share.workload.faults[strike.fault], self._victims[strike.server]
-        self._ailing.add(strike.server)
+    async def _strike(self, injection: Injection) -> None:
+        fault, victim = self.share.workload.faults[injection.fault], self._victims[injection.server]
+        self._ailing.add(injection.server)
         try:
             if fault.point:
                 await victim.stop_at(fault.point)
         except asyncio.CancelledError:
-            self._ailing.discard(strike.server)
+            self._ailing.discard(injection.server)
             raise
         self._meter.sample()
         undo = victim.suffer(fault)
-        self._fired.append(Fired(strike, time.time()))
+        self._fired.append(Fired(injection, time.time()))
         if fault.for_s is not None:
             try:
                 await asyncio.sleep(fault.for_s)
             finally:
                 undo()
-                self._ailing.discard(strike.server)
+                self._ailing.discard(injection.server)
 
     async def _watch(self) -> NoReturn:
         while True:

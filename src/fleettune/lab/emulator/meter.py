@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from fleettune.lab.emulator.cues import Usage
+from fleettune.lab.emulator.messages import Usage
 
 _clock_of = ctypes.CDLL(None).clock_getcpuclockid
 

@@ -9,11 +9,11 @@ from fleettune.ops.console.figures import Figures, Run
 from fleettune.ops.console.report import write_report
 from fleettune.ops.transcript.history import histories
 from fleettune.ops.transcript.lines import Transcript
-from fleettune.ops.transcript.run_info import Emulation
+from fleettune.ops.transcript.run_info import RunInfo
 
 
 def report_run(folder: Path) -> Figures:
-    emulation, ledger = Emulation.read(folder), Transcript.read(folder / "ledger.jsonl")
+    emulation, ledger = RunInfo.read(folder), Transcript.read(folder / "ledger.jsonl")
     tasks = _true_tasks(Path(emulation.workload)) if emulation.workload else {}
     return write_report(folder, Run(emulation, ledger, histories(folder), tasks=tasks))
 

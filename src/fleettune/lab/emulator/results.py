@@ -1,4 +1,4 @@
-"""What the conductor writes down after each night: the adapters, and `emulation.json` for the report and the audit."""
+"""What the controller writes down after each night: the adapters, and `emulation.json` for the report and the audit."""
 
 import json
 from collections import Counter, defaultdict
@@ -6,13 +6,13 @@ from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
-from fleettune.lab.emulator.crew import Crew
-from fleettune.lab.emulator.cues import Phase, Progress
+from fleettune.lab.emulator.machine_group import MachineGroup
+from fleettune.lab.emulator.messages import Phase, Progress
 from fleettune.lab.emulator.share import Share
 from fleettune.ledger.state import State
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import export_peft
-from fleettune.ops.launch.cluster import SERVER_ROLES
+from fleettune.ops.launch.deployment import SERVER_ROLES
 from fleettune.store.client import Store
 from fleettune.store.versions import read_version
 from fleettune.wire.files import replace_file
@@ -28,17 +28,17 @@ class Results:
     def nights_recorded(self) -> int:
         return len(self.nights)
 
-    async def record(self, night: int, store: Store, state: State, crew: Crew) -> None:
+    async def record(self, night: int, store: Store, state: State, machines: MachineGroup) -> None:
         await self._export_adapters(night, store, state)
-        workload, cluster = self._share.workload, self._share.cluster
-        self.nights.append({"night": night, **self._figures(crew.of_night(night))})
+        workload, deployment = self._share.workload, self._share.deployment
+        self.nights.append({"night": night, **self._figures(machines.of_night(night))})
         emulation = {
             "workload": str(workload.folder),
             "name": workload.name,
-            "model": str(cluster.model),
-            "machines": len(cluster.hosts),
-            "cores": crew.totals(night)["cores"],
-            "settings": cluster.model_dump(mode="json"),
+            "model": str(deployment.model),
+            "machines": len(deployment.hosts),
+            "cores": machines.totals(night)["cores"],
+            "settings": deployment.model_dump(mode="json"),
             "nights": self.nights,
             "devices": {
                 device.id: {"kind": device.kind, "normal": device.is_normal, "slow": device.slowdown > 1}
@@ -48,12 +48,12 @@ class Results:
         replace_file(self._path, json.dumps(emulation, indent=1).encode() + b"\n")
 
     async def _export_adapters(self, night: int, store: Store, state: State) -> None:
-        config = ModelConfig.load(self._share.cluster.model)
+        config = ModelConfig.load(self._share.deployment.model)
         for name, cluster in state.clusters.items():
             if version := cluster.kept.get(night):
-                adapter = await read_version(store, config, self._share.cluster.recipe, version)
+                adapter = await read_version(store, config, self._share.deployment.recipe, version)
                 folder = self._share.run / "adapters" / f"night-{night}" / name
-                export_peft(adapter, config, folder, str(self._share.cluster.model.resolve()))
+                export_peft(adapter, config, folder, str(self._share.deployment.model.resolve()))
 
     def _figures(self, machines: list[Progress]) -> dict[str, Any]:
         def cpu_seconds(role: str) -> float:
@@ -81,9 +81,9 @@ class Results:
     def _faults(self, machines: Iterable[Progress]) -> list[dict[str, Any]]:
         by_fault = defaultdict(list)
         for fired in sorted((fired for machine in machines for fired in machine.fired), key=lambda fired: fired.t):
-            by_fault[fired.strike.fault].append(fired)
+            by_fault[fired.injection.fault].append(fired)
         return [
             self._share.workload.faults[index].model_dump(exclude_defaults=True)
-            | {"t": firings[0].t, "nodes": [fired.strike.server for fired in firings]}
+            | {"t": firings[0].t, "nodes": [fired.injection.server for fired in firings]}
             for index, firings in by_fault.items()
         ]

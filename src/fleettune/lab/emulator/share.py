@@ -6,20 +6,20 @@ from pathlib import Path
 from typing import Self
 
 from fleettune.lab.workloads.spec import DeviceSpec, Workload
-from fleettune.ops.launch.cluster import Cluster
-from fleettune.ops.operator.options import CLUSTER_FILE
+from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.operator.options import DEPLOYMENT_FILE
 
 
 @dataclass(frozen=True)
 class Share:
     run: Path
     workload: Workload
-    cluster: Cluster
+    deployment: Deployment
     host: str
 
     @classmethod
     def from_arguments(cls, run: str, workload: str, host: str) -> Self:
-        return cls(Path(run), Workload.read(Path(workload)), Cluster.load(Path(run) / CLUSTER_FILE), host)
+        return cls(Path(run), Workload.read(Path(workload)), Deployment.load(Path(run) / DEPLOYMENT_FILE), host)
 
     @property
     def arguments(self) -> list[object]:
@@ -27,12 +27,12 @@ class Share:
         return [self.run, self.workload.folder, self.host]
 
     @property
-    def conducts(self) -> bool:
-        return self.host == self.cluster.hosts[0]
+    def is_controller(self) -> bool:
+        return self.host == self.deployment.hosts[0]
 
     @property
     def shard(self) -> tuple[int, int] | None:
-        hosts = [host for group in self.cluster.machines if group.emulates_devices for host in group.hosts]
+        hosts = [host for group in self.deployment.machines if group.emulates_devices for host in group.hosts]
         return (hosts.index(self.host), len(hosts)) if self.host in hosts else None
 
     @cached_property
@@ -40,8 +40,8 @@ class Share:
         return self.workload.devices[self.shard[0] :: self.shard[1]] if self.shard else []
 
     @property
-    def cluster_file(self) -> Path:
-        return self.run / CLUSTER_FILE
+    def deployment_file(self) -> Path:
+        return self.run / DEPLOYMENT_FILE
 
     @property
     def scratch(self) -> Path:

@@ -1,4 +1,4 @@
-"""A cluster for one machine: servers to suit its cores, on ports that no other emulation there is using."""
+"""A deployment for one machine: servers to suit its cores, on ports that no other emulation there is using."""
 
 import os
 import socket
@@ -9,7 +9,7 @@ from typing import Any
 from fleettune.errors import UserError
 from fleettune.lab.emulator.faults.cable import BEHIND_RELAY
 from fleettune.lab.workloads.spec import Workload
-from fleettune.ops.launch.cluster import LOOPBACK
+from fleettune.ops.launch.deployment import LOOPBACK
 
 _BLOCK = 2 * BEHIND_RELAY
 _BLOCKS = range(2000, 20_000, _BLOCK)

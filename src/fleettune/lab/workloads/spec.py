@@ -4,7 +4,16 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, Self
 
-from pydantic import BaseModel, ConfigDict, Field, NonNegativeFloat, PositiveFloat, PositiveInt, model_validator
+from pydantic import (
+    BaseModel,
+    ConfigDict,
+    Field,
+    NonNegativeFloat,
+    PositiveFloat,
+    PositiveInt,
+    field_validator,
+    model_validator,
+)
 
 from fleettune.lab.workloads.fleet import BEHAVIOURS
 from fleettune.ops.capacity.workload import DeviceRow, Header, Share, read_devices, read_header
@@ -15,7 +24,7 @@ Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_dis
 POINTS: dict[str, tuple[str, ...]] = {
     "split": ("saving", "saved"),
     "aggregator": ("saving", "saved", "acknowledging", "merging", "publishing", "published", "deleting"),
-    "coordinator": ("seating", "seated", "regrouped", "closing", "closed"),
+    "coordinator": ("assigning", "assigned", "regrouped", "closing", "closed"),
     "store": (),
 }
 """The moments in each role's work at which a fault can be made to strike."""
@@ -38,6 +47,12 @@ class Fault(_Checked):
     sync_s: PositiveFloat = 1.0
     alone: bool = False
     """Waits until every server of the role is back from earlier faults."""
+
+    @field_validator("point")
+    @classmethod
+    def _by_its_present_name(cls, point: str) -> str:
+        """Workloads written for the first release still run."""
+        return {"seating": "assigning", "seated": "assigned"}.get(point, point)
 
     @model_validator(mode="after")
     def _suits_its_role(self) -> Self:

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from fleettune.coordinator.planning import Forecast, Pace, Planner, step_bytes
+from fleettune.coordinator.planning import DevicePace, LegForecast, Planner, step_bytes
 from fleettune.errors import UserError
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Round
@@ -17,7 +17,7 @@ from fleettune.model.footprint import device_flops, version_bytes
 from fleettune.ops.capacity.fleets import Group, usual_pace
 from fleettune.ops.capacity.hardware import Site, recomputing, slots_of
 from fleettune.ops.capacity.schedule import CLUSTERS, Job, Schedule, Servers, schedule
-from fleettune.store.layout import REPLICAS
+from fleettune.store.layout import NODES_PER_GROUP
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from fleettune.wire.tensors import update_codec
@@ -155,13 +155,13 @@ def estimate(fleet: Sequence[Group], planner: Planner, site: Site) -> Estimate:
         / sum(group.tokens for group, _ in trained),
         mbit_s_each_way=sum(each.group.count * each.bytes for each in shares) / 2 / working_s / 125_000,
         store_mb_s=store_mb_s,
-        store_nodes=REPLICAS * math.ceil(store_mb_s / STORE_GROUP_MB_S),
-        store_gb=REPLICAS * (ledger_bytes + (KEPT_ROUNDS + 2) * versions_bytes + on_their_way) / 1e9,
+        store_nodes=NODES_PER_GROUP * math.ceil(store_mb_s / STORE_GROUP_MB_S),
+        store_gb=NODES_PER_GROUP * (ledger_bytes + (KEPT_ROUNDS + 2) * versions_bytes + on_their_way) / 1e9,
         kinds={kind: _outcome(each) for kind, each in kinds.items()},
     )
 
 
-def _plan(planner: Planner, site: Site, group: Group, usual: Pace, left_s: float) -> Forecast | None:
+def _plan(planner: Planner, site: Site, group: Group, usual: DevicePace, left_s: float) -> LegForecast | None:
     backlog = pb.Backlog(total=group.examples, mean_positions=group.positions, mean_answer=group.answer)
     try:
         return planner.plan(
@@ -171,7 +171,7 @@ def _plan(planner: Planner, site: Site, group: Group, usual: Pace, left_s: float
         return None
 
 
-def _job(planner: Planner, site: Site, group: Group, forecast: Forecast) -> Job:
+def _job(planner: Planner, site: Site, group: Group, forecast: LegForecast) -> Job:
     config, plan, pace = planner.config, forecast.plan, group.pace
     positions = group.examples * group.positions / forecast.steps
     device_s = (
@@ -187,17 +187,17 @@ def _job(planner: Planner, site: Site, group: Group, forecast: Forecast) -> Job:
     return Job(group.count, group.examples, steps, step_s, full * server_s, core_s, talking_s, update_bytes)
 
 
-def _update_bytes(planner: Planner, forecast: Forecast) -> int:
+def _update_bytes(planner: Planner, forecast: LegForecast) -> int:
     plan = forecast.plan
     return packed_size(planner.config, range(plan.cut), 2 * plan.rank, update_codec(plan.codec))
 
 
-def _leg_bytes(planner: Planner, forecast: Forecast) -> int:
+def _leg_bytes(planner: Planner, forecast: LegForecast) -> int:
     version = packed_size(planner.config, range(forecast.plan.cut), planner.recipe.version_rank, VERSION_CODEC)
     return version + _update_bytes(planner, forecast) + FRAMING_BYTES_A_LEG
 
 
-def _stepping_bytes(planner: Planner, group: Group, forecast: Forecast) -> float:
+def _stepping_bytes(planner: Planner, group: Group, forecast: LegForecast) -> float:
     positions, answer_share = group.examples * group.positions, group.answer / group.positions
     tensors = step_bytes(planner.config, Codec(forecast.plan.codec), positions, answer_share, forecast.plan.skips)
     return tensors + forecast.steps * FRAMING_BYTES_A_STEP

@@ -8,7 +8,7 @@ from itertools import accumulate
 from pathlib import Path
 from statistics import NormalDist, fmean
 
-from fleettune.coordinator.planning import Pace
+from fleettune.coordinator.planning import DevicePace
 from fleettune.device.examples import Examples
 from fleettune.device.sources import jsonl_source
 from fleettune.errors import UserError
@@ -27,7 +27,7 @@ class Group:
     kind: str
     count: float
     memory_mb: float
-    pace: Pace
+    pace: DevicePace
     examples: int
     positions: float
     """Computed and sent for an example, on average; of those, the scored ones; and those that shared text saves."""
@@ -44,15 +44,15 @@ class Group:
         return replace(self, pace=self.pace._replace(flops_per_s=flops_per_s / self.slowdown))
 
 
-def usual_pace(fleet: Sequence[Group]) -> Pace:
+def usual_pace(fleet: Sequence[Group]) -> DevicePace:
     """Of the device in the middle, by its link."""
     ordered = sorted(fleet, key=lambda group: group.pace.bytes_per_s)
     counted = list(accumulate(group.count for group in ordered))
     return ordered[bisect_left(counted, counted[-1] / 2)].pace
 
 
-def pace_of(gflops: float, rtt_ms: float, mbit_s: float, slowdown: float) -> Pace:
-    return Pace(gflops * 1e9 / slowdown, slowdown * max(rtt_ms, 0.5) / 1000, (mbit_s or 1e4) * 125_000 / slowdown)
+def pace_of(gflops: float, rtt_ms: float, mbit_s: float, slowdown: float) -> DevicePace:
+    return DevicePace(gflops * 1e9 / slowdown, slowdown * max(rtt_ms, 0.5) / 1000, (mbit_s or 1e4) * 125_000 / slowdown)
 
 
 def described(

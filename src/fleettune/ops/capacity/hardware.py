@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from fleettune.coordinator.planning import Forecast, Planner
+from fleettune.coordinator.planning import LegForecast, Planner
 from fleettune.errors import UserError
 from fleettune.model import footprint
 from fleettune.model.config import PROJECTIONS, ModelConfig
@@ -41,7 +41,7 @@ def slots_of(planner: Planner, site: Site) -> int:
     return slots
 
 
-def recomputing(planner: Planner, site: Site, forecast: Forecast, positions: float) -> float:
+def recomputing(planner: Planner, site: Site, forecast: LegForecast, positions: float) -> float:
     """How much longer a server's passes take, because those whose graphs do not fit run forward twice.
 
     A step takes forward passes, each half of a device's arithmetic, until the first gradient has come back.

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from fleettune.coordinator import cycles
-from fleettune.coordinator.cycles import Traffic
+from fleettune.coordinator.cycles import StoreTraffic
 from fleettune.coordinator.pacing import SLOW_TIMES
 from fleettune.model.recipe import Recipe
 
@@ -70,7 +70,7 @@ def schedule(jobs: Sequence[Job], servers: Servers, recipe: Recipe) -> Schedule:
     at_once = [s / least_s for s in stepping_s]
     replicas = min(servers.number + CLUSTERS - 1, servers.number * CLUSTERS, max(1.0, sum(at_once)))
     leg_bytes = sum(legs * job.update_bytes for job, legs in zip(jobs, at_once, strict=True))
-    traffic = Traffic(
+    traffic = StoreTraffic(
         round(sum(at_once)), round(leg_bytes), round(replicas * servers.replica_bytes), servers.store_mb_s
     )
     cycle_s = cycles.cycle_s(usual.step_s, usual.server_s, traffic, servers.window_s)

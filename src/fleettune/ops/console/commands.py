@@ -1,4 +1,4 @@
-"""The commands that look at a running cluster. None changes anything."""
+"""The commands that look at a running deployment. None changes anything."""
 
 import json
 import os
@@ -9,23 +9,23 @@ import click
 
 from fleettune.errors import UserError
 from fleettune.ops.launch.children import ONE_THREAD
-from fleettune.ops.operator.options import PATH, cluster_option, json_option
+from fleettune.ops.operator.options import PATH, deployment_option, json_option
 
 
 @click.command(context_settings={"show_default": True})
-@cluster_option
+@deployment_option
 @click.option("--device", metavar="NAME", help="Explain this device.")
 @click.option("--update", metavar="ID", help="Explain what became of this update, like u1234.")
 @json_option
-def status(cluster_file: Path, device: str | None, update: str | None, as_json: bool) -> None:
+def status(deployment_file: Path, device: str | None, update: str | None, as_json: bool) -> None:
     """Say what the round is waiting for, and when it will end."""
     from fleettune.ops.console import explain
     from fleettune.ops.console.watch import watching
-    from fleettune.ops.launch.cluster import Cluster
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.operator.session import run
 
     async def look() -> explain.Explanation:
-        async with watching(Cluster.load(cluster_file), is_quick=not update) as watch:
+        async with watching(Deployment.load(deployment_file), is_quick=not update) as watch:
             if device:
                 return explain.explain_device(watch, device)
             return explain.explain_update(watch, update) if update else explain.explain_round(watch)
@@ -37,12 +37,12 @@ def status(cluster_file: Path, device: str | None, update: str | None, as_json: 
 
 
 @click.command(context_settings={"show_default": True})
-@cluster_option
+@deployment_option
 @click.option("--host", default="127.0.0.1", help="The address to listen on. Any but loopback needs a token.")
 @click.option("--port", type=click.IntRange(0, 65535), default=7399)
 @click.option("--token", envvar="FLEETTUNE_DASHBOARD_TOKEN", show_envvar=True, help="Made up if needed and not given.")
 @click.option("--reports", type=PATH, default="reports", help="The folder in which it writes each night's report.")
-def dashboard(cluster_file: Path, host: str, port: int, token: str | None, reports: Path) -> None:
+def dashboard(deployment_file: Path, host: str, port: int, token: str | None, reports: Path) -> None:
     """Serve a live, read-only page of the night, until interrupted, and write each night's report.
 
     It speaks plain HTTP. To reach it across a network that you do not trust, use an SSH tunnel or a TLS proxy.
@@ -55,14 +55,14 @@ def dashboard(cluster_file: Path, host: str, port: int, token: str | None, repor
     from fleettune.ops.console.dashboard import Dashboard, is_loopback
     from fleettune.ops.console.tonight import Tonight
     from fleettune.ops.console.watch import watching
-    from fleettune.ops.launch.cluster import Cluster
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.operator.session import run
 
     token = token or (None if is_loopback(host) else secrets.token_urlsafe(24))
 
     async def serve() -> None:
         async with (
-            watching(Cluster.load(cluster_file), Tonight()) as watch,
+            watching(Deployment.load(deployment_file), Tonight()) as watch,
             (page := Dashboard(watch, token)).serving(host, port) as bound,
         ):
             click.echo(f"The dashboard is at http://{host}:{bound}/" + (f"?token={quote(token)}" if token else ""))
@@ -80,9 +80,9 @@ def dashboard(cluster_file: Path, host: str, port: int, token: str | None, repor
 
 @click.command()
 @click.argument("folder", type=PATH)
-@cluster_option
+@deployment_option
 @json_option
-def archive(folder: Path, cluster_file: Path, as_json: bool) -> None:
+def archive(folder: Path, deployment_file: Path, as_json: bool) -> None:
     """Add to FOLDER the ledger's records that it lacks.
 
     The store keeps only the latest rounds' records, so run this every morning to keep them all for an audit.
@@ -93,7 +93,7 @@ def archive(folder: Path, cluster_file: Path, as_json: bool) -> None:
     from fleettune.ops.operator.session import on_store
 
     try:
-        added = on_store(cluster_file, lambda _, store: archive(store, folder))
+        added = on_store(deployment_file, lambda _, store: archive(store, folder))
     except OSError as error:
         raise UserError(f"Cannot write {folder} ({error.strerror}): make room, or name another folder.") from None
     if as_json:

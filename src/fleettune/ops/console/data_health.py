@@ -28,7 +28,11 @@ class Problem(Struct):
 
 
 def problems(state: State) -> dict[str, Problem]:
-    said = {name: each.sighting.lines for name, each in state.devices.items() if each.sighting and not each.revoked}
+    said = {
+        name: each.backlog_report.lines
+        for name, each in state.devices.items()
+        if each.backlog_report and not each.revoked
+    }
     found = {}
     for kind in PROBLEMS:
         if counts := {name: number for name, lines in said.items() if (number := getattr(lines, kind))}:

@@ -35,7 +35,7 @@ class DeviceNight:
             return "did not call while the round was open"
         if not self.usable:
             return "none of its lines could be used" if self.unusable else "nothing to train"
-        return "went silent" if self.last_leg else "not seated before the round closed"
+        return "went silent" if self.last_leg else "not given a slot before the round closed"
 
 
 class DeviceNights:
@@ -49,7 +49,7 @@ class DeviceNights:
                 night = self[line.device, line.trained_for]
                 night.merged += line.examples if line.update in in_a_version else 0
                 night.finished_at = line.t
-            elif isinstance(line, lines.Leg | lines.Sighting):
+            elif isinstance(line, lines.Leg | lines.BacklogReport):
                 night = self[line.device, line.night]
                 night.called = True
                 if isinstance(line, lines.Leg):

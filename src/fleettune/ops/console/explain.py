@@ -59,20 +59,20 @@ def explain_device(watch: Watch, name: str) -> Explanation:
         for each in cluster.pending.values()
         if isinstance(each, SavedLeg)
     )
-    unmerged = [each.update_id for each in pending if each.seating.device == name]
+    unmerged = [each.update_id for each in pending if each.assignment.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
         stage, STAGES[stage]
     )
     if stage == "refused":
         standing = "revoked" if device.revoked else f"{standing} ({device.excuse})"
-    elif device.sighting and device.sighting.pause:
-        standing += f" ({device.sighting.pause})"
+    elif device.backlog_report and device.backlog_report.pause:
+        standing += f" ({device.backlog_report.pause})"
     sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
     if home := device.cluster and state.title(device.cluster):
         sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")
     sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {device.unsaved:,} are left.")
-    if device.sighting:
-        sentences += device_in_words(device.sighting.lines)
+    if device.backlog_report:
+        sentences += device_in_words(device.backlog_report.lines)
     if leg:
         sentences += _leg_in_words(leg, now)
     if unmerged:
@@ -88,8 +88,9 @@ def explain_device(watch: Watch, name: str) -> Explanation:
         "highest_version": device.highest_version,
         "examples_saved": saved,
         "examples_left": device.unsaved,
-        "lines": device.sighting and msgspec.structs.asdict(device.sighting.lines),
-        "leg": leg and {"leg": leg.number, "server": leg.seating.server, **msgspec.structs.asdict(leg.seating.plan)},
+        "lines": device.backlog_report and msgspec.structs.asdict(device.backlog_report.lines),
+        "leg": leg
+        and {"leg": leg.number, "server": leg.assignment.server, **msgspec.structs.asdict(leg.assignment.plan)},
         "unmerged": unmerged,
     }
     return Explanation(sentences, facts)
@@ -106,8 +107,8 @@ def explain_update(watch: Watch, name: str) -> Explanation:
         return Explanation(list(sentences), {"update": name, "outcome": outcome, **facts})
 
     if leg := state.legs.get(number):
-        sentence = f"{name} has not been handed in yet by {leg.seating.device}."
-        return fate("not handed in", sentence, *_leg_in_words(leg, watch.now()), device=leg.seating.device)
+        sentence = f"{name} has not been handed in yet by {leg.assignment.device}."
+        return fate("not handed in", sentence, *_leg_in_words(leg, watch.now()), device=leg.assignment.device)
     if answer is None:
         why = f"its leg was lost or never existed, or it is over {ANSWER_ROUNDS} rounds old"
         return fate("unknown", f"The ledger has no answer for {name}: {why}.")
@@ -128,9 +129,9 @@ def explain_update(watch: Watch, name: str) -> Explanation:
 
 
 def _leg_in_words(leg: Leg, now: float) -> list[str]:
-    plan = leg.seating.plan
+    plan = leg.assignment.plan
     ends = f"ends in {duration(leg.ends - now)}" if leg.ends > now else f"was to end {duration(now - leg.ends)} ago"
     return [
-        f"Leg {leg.number}, from version {leg.version.number} on {leg.seating.server}, {ends}.",
+        f"Leg {leg.number}, from version {leg.version.number} on {leg.assignment.server}, {ends}.",
         f"Its plan is cut {plan.cut}, rank {plan.rank} and batch {plan.batch}: {plan.why}.",
     ]

@@ -9,7 +9,7 @@ from fleettune.ops.console.timings import AFTERMATH_S, Timings, longest_gap
 from fleettune.ops.console.trends import Trends
 from fleettune.ops.transcript import lines
 from fleettune.ops.transcript.history import Event
-from fleettune.ops.transcript.run_info import Emulation, Fault, Night
+from fleettune.ops.transcript.run_info import Fault, Night, RunInfo
 
 Figures = dict[str, Any]
 
@@ -22,7 +22,7 @@ class Run:
 
     def __init__(
         self,
-        emulation: Emulation,
+        emulation: RunInfo,
         ledger: lines.Transcript,
         histories: Iterable[tuple[str, Sequence[Event]]],
         title: Callable[[str], str] = str,
@@ -141,7 +141,7 @@ def _work(updates: Iterable[lines.Update]) -> dict[str, int]:
     return dict(total)
 
 
-def _coverage(emulation: Emulation, fleet: Mapping[str, DeviceNight]) -> Figures:
+def _coverage(emulation: RunInfo, fleet: Mapping[str, DeviceNight]) -> Figures:
     """Shares are of the devices that had something to train, or that never got as far as saying."""
     expected = [(emulation.devices[name], night) for name, night in fleet.items() if night.usable or not night.called]
     normal = _tally(night for profile, night in expected if profile.normal)

@@ -22,7 +22,7 @@ Stage = Literal["done", "training", "waiting", "silent", "paused", "unusable", "
 STAGES: dict[Stage, str] = {
     "done": "with nothing left to train",
     "training": "training",
-    "waiting": "waiting for a seat",
+    "waiting": "waiting for a slot",
     "silent": "silent past the end of a leg",
     "paused": "paused by its application",
     "unusable": "left with data that cannot be trained",
@@ -54,8 +54,8 @@ class ServerView(Struct):
     role: str
     name: str
     health: Literal["up", "draining", "down"]
-    seated: int = 0
-    seats: int = 0
+    slots_taken: int = 0
+    slots: int = 0
     used_bytes: int = 0
     budget_bytes: int = 0
 
@@ -90,14 +90,14 @@ class Overview(Struct):
 def stage_of(state: State, device: Device, now: float) -> Stage:
     if device.revoked or device.excuse:
         return "refused"
-    if device.sighting is None:
+    if device.backlog_report is None:
         return "unheard"
-    if device.sighting.pause:
+    if device.backlog_report.pause:
         return "paused"
     if device.done:
         return "unusable" if device.is_blocked_by_data else "done"
-    if (leg := state.legs.get(device.leg or 0)) and leg.seating.round == state.round.number:
-        return "training" if now < leg.ends + leg.seating.patience_s else "silent"
+    if (leg := state.legs.get(device.leg or 0)) and leg.assignment.round == state.round.number:
+        return "training" if now < leg.ends + leg.assignment.patience_s else "silent"
     return "waiting"
 
 
@@ -151,10 +151,10 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -
     window_s = max(this.ends_at - now, 0)
     coordinators = watch.rosters["coordinator"].alive()
     if coordinators and not stages["training"] and not any(member.waiting for member in coordinators):
-        legs_end = (leg.ends for leg in state.legs.values() if leg.seating.round == this.number)
+        legs_end = (leg.ends for leg in state.legs.values() if leg.assignment.round == this.number)
         expected = (member.expecting_until for member in coordinators)
         quiet_since = max(this.heard_at, this.opened_at + this.at_least_s, *legs_end, *expected)
-        ends_s = quiet_since + watch.cluster.coordinator.grace_s - now
+        ends_s = quiet_since + watch.deployment.coordinator.grace_s - now
         if now >= quiet_since and (why := outage(state)):
             return window_s, (
                 f"No device has been heard for {duration(now - this.heard_at)}, and {why}. That looks like an outage, "
@@ -166,7 +166,7 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -
         return window_s, f"Round {this.number} will end within {duration(window_s)}. Nothing has been merged lately."
     at_work = [name for name, each in state.devices.items() if stage_of(state, each, now) in ("training", "waiting")]
     left = {name: state.devices[name].remaining for name in at_work}
-    in_leg_s, rates = {leg.seating.device: now - leg.seated_at for leg in state.legs.values()}, watch.trends.rates
+    in_leg_s, rates = {leg.assignment.device: now - leg.assigned_at for leg in state.legs.values()}, watch.trends.rates
     ends_s, short, slow = forecast(left, in_leg_s, rates, pace, window_s)
     tail = f" {plural(slow, 'slow device')} will be the last." if 0 < slow < len(left) / 2 else ""
     if unknown := len(left.keys() - rates.keys()):
@@ -176,7 +176,7 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -
             f"Round {this.number} will end in {duration(window_s)}, at this pace {count(short)} examples short.{tail}"
         )
     if stages["silent"] or stages["unheard"]:
-        ends_s = min(ends_s + watch.cluster.coordinator.grace_s, window_s)
+        ends_s = min(ends_s + watch.deployment.coordinator.grace_s, window_s)
     spare = duration(window_s - ends_s)
     return ends_s, f"Round {this.number} should end in about {duration(ends_s)}, with {spare} to spare.{tail}"
 
@@ -244,15 +244,15 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
 
 
 def _servers(watch: Watch) -> list[ServerView]:
-    """Those of the cluster file, and any that have joined since it was read."""
+    """Those of the deployment file, and any that have joined since it was read."""
     views = {
         name: ServerView(server.role, name, "up" if server.address in watch.store_nodes_up else "down")
-        for name, server in watch.cluster.servers.items()
+        for name, server in watch.deployment.servers.items()
     }
     views |= {member.name: _heard(member) for member in watch.members()}
     return list(views.values())
 
 
 def _heard(member: Member) -> ServerView:
-    room = member.seated, member.seats, member.used_bytes, member.budget_bytes
+    room = member.slots_taken, member.slots, member.used_bytes, member.budget_bytes
     return ServerView(member.role, member.name, "draining" if member.draining else "up", *room)

@@ -63,9 +63,9 @@ class Timings:
     def last_given_up(self, legs: Iterable[int]) -> float:
         return max((self._given_up_at.get(leg, -math.inf) for leg in legs), default=-math.inf)
 
-    def most_at_once(self, seated_at: dict[int, float]) -> int:
-        """A leg counts for as long as its steps took, from the ledger's time of seating: devices' clocks differ."""
-        spans = [(seated_at[leg], seconds) for leg, seconds in self._training if leg in seated_at]
+    def most_at_once(self, assigned_at: dict[int, float]) -> int:
+        """A leg counts for as long as its steps took, from the ledger's time of assignment: devices' clocks differ."""
+        spans = [(assigned_at[leg], seconds) for leg, seconds in self._training if leg in assigned_at]
         changes = sorted([(start, 1) for start, _ in spans] + [(start + seconds, -1) for start, seconds in spans])
         return int(np.cumsum([change for _, change in changes]).max(initial=0))
 

@@ -10,7 +10,7 @@ from fleettune.ledger.state import State
 from fleettune.ops.console.figures import Run
 from fleettune.ops.transcript import lines
 from fleettune.ops.transcript.history import Event
-from fleettune.ops.transcript.run_info import Emulation, Night, Profile
+from fleettune.ops.transcript.run_info import Night, Profile, RunInfo
 
 
 class Tonight:
@@ -38,7 +38,7 @@ class Tonight:
         ledger, night = lines.Transcript(self._lines), state.round.number
         fleet, histories = {}, defaultdict(list)
         for name, device in state.devices.items():
-            if seen := device.sighting:
+            if seen := device.backlog_report:
                 queued = seen.total - device.position
                 counts = {each: getattr(seen.lines, each) for each in ("broken", "skipped", "trimmed", "held_back")}
                 histories[name].append(Event(0.0, night, "read", usable=queued, **counts))
@@ -52,5 +52,5 @@ class Tonight:
             if refusal.update in legs:
                 histories[legs[refusal.update]].append(Event(refusal.t, night, "refused", reason=refusal.reason))
         titles = {name: state.title(name) for name in state.clusters}
-        emulation = Emulation("", f"round {night}", 0, fleet, [Night(night, {}, {}, [])])
+        emulation = RunInfo("", f"round {night}", 0, fleet, [Night(night, {}, {}, [])])
         return partial(Run, emulation, ledger, histories.items(), titles.__getitem__)

@@ -49,12 +49,12 @@ class Trends:
         self._unmerged: dict[str, lines.Update] = {}
         self._clusters: dict[str, str] = {}
         self._centres: dict[str, list[bytes]] = {}
-        self._seated_at: dict[str, float] = {}
+        self._assigned_at: dict[str, float] = {}
         self._effort: dict[str, tuple[float, float]] = {}
 
     @property
     def rates(self) -> dict[str, float]:
-        """The examples a second of each device's latest legs, from their seating to their acknowledgement."""
+        """The examples a second of each device's latest legs, from their assignment to their acknowledgement."""
         return {device: examples / seconds for device, (examples, seconds) in self._effort.items() if examples}
 
     def hear(self, line: lines.AnyLine) -> None:
@@ -68,12 +68,12 @@ class Trends:
         at_s, trend.centres = line.t - trend.opened_at, self._centres
         match line:
             case lines.Leg(device=device, cluster=cluster):
-                self._seated_at[device] = line.t
+                self._assigned_at[device] = line.t
                 self._place(trend, at_s, device, cluster)
             case lines.Update():
                 self._unmerged[line.update] = line
                 self._note_effort(line)
-            case lines.Sighting(device=device, cluster=cluster):
+            case lines.BacklogReport(device=device, cluster=cluster):
                 self._place(trend, at_s, device, cluster)
             case lines.Refusal(reason=reason):
                 trend.refusals[reason] += 1
@@ -89,9 +89,9 @@ class Trends:
             trend.clusters[device] = self._clusters[device] = cluster
 
     def _note_effort(self, line: lines.Update) -> None:
-        if (seated_at := self._seated_at.pop(line.device, None)) is not None and not line.carried:
+        if (assigned_at := self._assigned_at.pop(line.device, None)) is not None and not line.carried:
             examples, seconds = self._effort.get(line.device, (0.0, 0.0))
-            self._effort[line.device] = examples / 2 + line.examples, seconds / 2 + max(line.t - seated_at, 1e-3)
+            self._effort[line.device] = examples / 2 + line.examples, seconds / 2 + max(line.t - assigned_at, 1e-3)
 
     def _merge(self, trend: Trend, at_s: float, line: lines.Version) -> None:
         if updates := [self._unmerged.pop(name) for name in line.updates if name in self._unmerged]:

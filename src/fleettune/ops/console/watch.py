@@ -1,4 +1,4 @@
-"""A live view of a running cluster that writes nothing: the ledger as it grows, and the servers' heartbeats."""
+"""A live view of a running deployment that writes nothing: the ledger as it grows, and the servers' heartbeats."""
 
 import asyncio
 import time
@@ -10,7 +10,7 @@ from fleettune.ledger import records
 from fleettune.ledger.state import State
 from fleettune.ops.console.tonight import Tonight
 from fleettune.ops.console.trends import Trend, Trends
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.health import reported_troubles
 from fleettune.ops.operator.session import store_of
 from fleettune.ops.transcript import lines
@@ -30,9 +30,9 @@ QUICK_RECORDS = 50_000
 
 class Watch:
     def __init__(
-        self, cluster: Cluster, state: State, rosters: dict[str, Roster], tonight: Tonight | None = None
+        self, deployment: Deployment, state: State, rosters: dict[str, Roster], tonight: Tonight | None = None
     ) -> None:
-        self.cluster = cluster
+        self.deployment = deployment
         self.rosters = rosters
         self.tonight = tonight
         self.kinds: dict[str, str] = {}
@@ -47,7 +47,7 @@ class Watch:
     def _begin_at(self, state: State) -> None:
         """In the middle of a round, its trend covers only what follows."""
         self.state, self.trends = state, Trends(self.title)
-        self.kinds |= {name: each.sighting.kind for name, each in state.devices.items() if each.sighting}
+        self.kinds |= {name: each.backlog_report.kind for name, each in state.devices.items() if each.backlog_report}
         if state.round.open:
             since_s = state.time - state.round.opened_at
             self.trends.nights[state.round.number] = Trend(state.store_time - since_s, merged=[(since_s, 0.0)])
@@ -67,7 +67,7 @@ class Watch:
         self.trends.hear(line)
         if self.tonight is not None:
             self.tonight.hear(line)
-        if isinstance(line, lines.Sighting):
+        if isinstance(line, lines.BacklogReport):
             self.kinds[line.device] = line.device_kind
         elif isinstance(line, lines.Version):
             self.fates.setdefault(line.night, {}).update(dict.fromkeys(line.merged, (line.cluster, line.version)))
@@ -99,17 +99,19 @@ class Watch:
             await self.read_store_health()
 
     async def read_store_health(self) -> None:
-        self.store_troubles = await reported_troubles(self.cluster.of_role("store"))
+        self.store_troubles = await reported_troubles(self.deployment.of_role("store"))
 
 
 @asynccontextmanager
-async def watching(cluster: Cluster, tonight: Tonight | None = None, is_quick: bool = False) -> AsyncIterator[Watch]:
+async def watching(
+    deployment: Deployment, tonight: Tonight | None = None, is_quick: bool = False
+) -> AsyncIterator[Watch]:
     """A view that has caught up, and has had time to hear every server. A quick one may skip most of the round."""
-    async with store_of(cluster) as store:
+    async with store_of(deployment) as store:
         rosters = {role: await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")}
         all_heard_at = time.monotonic() + 1.5 * BEAT_S
         state = await starting_state(store, lately if is_quick else _before_the_latest_round)
-        watch = Watch(cluster, state, rosters, tonight)
+        watch = Watch(deployment, state, rosters, tonight)
         end = await store.log.last_sequence()
         async with running(watch.follow(store), watch.poll(store), watch.poll_store_health()):
             await watch.read_store_health()

@@ -1,1 +1,1 @@
-"""Starts and supervises one machine's servers from the cluster file."""
+"""Starts and supervises one machine's servers from the deployment file."""

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import aiohttp
 
-from fleettune.ops.launch.cluster import LOOPBACK, Server
+from fleettune.ops.launch.deployment import LOOPBACK, Server
 
 _PATIENCE = aiohttp.ClientTimeout(5)
 

@@ -2,15 +2,15 @@
 
 from collections.abc import Iterable
 
-from fleettune.ops.launch.cluster import Cluster, Server
+from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.wire.identity import CERTIFICATE_FILE, Authority
 
 
-def lacking_keys(cluster: Cluster, servers: Iterable[Server]) -> list[Server]:
-    return [server for server in servers if not (cluster.keys_of(server) / CERTIFICATE_FILE).exists()]
+def lacking_keys(deployment: Deployment, servers: Iterable[Server]) -> list[Server]:
+    return [server for server in servers if not (deployment.keys_of(server) / CERTIFICATE_FILE).exists()]
 
 
-def issue_keys(cluster: Cluster, authority: Authority, servers: Iterable[Server]) -> None:
+def issue_keys(deployment: Deployment, authority: Authority, servers: Iterable[Server]) -> None:
     for server in servers:
         hosts = [server.host] if server.role == "store" else []
-        authority.equip(cluster.keys_of(server), server.role, server.name, hosts)
+        authority.equip(deployment.keys_of(server), server.role, server.name, hosts)

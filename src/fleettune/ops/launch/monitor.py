@@ -12,7 +12,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, REGISTRY, generate_lates
 from prometheus_client.core import GaugeMetricFamily, Metric
 
 from fleettune.errors import UserError
-from fleettune.ops.launch.cluster import Server
+from fleettune.ops.launch.deployment import Server
 
 _IDLE_S = 75
 _FRESH_S = 0.5

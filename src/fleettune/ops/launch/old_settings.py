@@ -1,8 +1,8 @@
-"""The settings of the last release's cluster file, as this release's."""
+"""The settings of the last release's deployment file, as this release's."""
 
 from typing import Any, NamedTuple
 
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import table_schema
 
 RENAMED = {"split.seats": "split.slots"}
@@ -23,7 +23,7 @@ def carried_over(written: dict[str, Any], chosen: dict[str, Any]) -> Carried:
     for old_name, value in _flat(written).items():
         if old_name in were_chosen or old_name in FIXED:
             section, _, key = RENAMED.get(old_name, old_name).rpartition(".")
-            if key in table_schema(Cluster, [section] if section else []):
+            if key in table_schema(Deployment, [section] if section else []):
                 (carried.settings.setdefault(section, {}) if section else carried.settings)[key] = value
             elif old_name in were_chosen:
                 carried.dropped.append(old_name)

@@ -1,4 +1,4 @@
-"""Runs one server of a cluster file: `python -m fleettune.ops.launch.serve CLUSTER_FILE NAME`."""
+"""Runs one server of a deployment file: `python -m fleettune.ops.launch.serve DEPLOYMENT_FILE NAME`."""
 
 import asyncio
 import logging
@@ -16,7 +16,7 @@ import uvloop
 
 from fleettune.errors import UserError, first_user_error
 from fleettune.model.base import BaseModel
-from fleettune.ops.launch.cluster import Cluster, Server
+from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
 from fleettune.ops.launch.vitals import examine_server, examine_store_node
@@ -40,34 +40,34 @@ class Wiring:
     store: list[list[str]]
 
 
-def serve(cluster_file: Path, name: str, wiring: Wiring | None = None) -> None:
+def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> None:
     """SIGTERM drains the server. A mistake that only the operator can mend ends it with `os.EX_CONFIG`."""
     log_to_stderr()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     try:
-        cluster = Cluster.load(cluster_file)
-        if (server := cluster.servers.get(name)) is None:
-            raise UserError(f"{cluster_file} has no server {name!r}: choose from {', '.join(cluster.servers)}.")
-        uvloop.run(_run_monitored(cluster, server, wiring or Wiring(server.port, cluster.store_addresses)))
+        deployment = Deployment.load(deployment_file)
+        if (server := deployment.servers.get(name)) is None:
+            raise UserError(f"{deployment_file} has no server {name!r}: choose from {', '.join(deployment.servers)}.")
+        uvloop.run(_run_monitored(deployment, server, wiring or Wiring(server.port, deployment.store_addresses)))
     except* UserError as errors:
         log.error("%s", first_user_error(errors))
         os._exit(os.EX_CONFIG)
 
 
-async def _run_monitored(cluster: Cluster, server: Server, wiring: Wiring) -> None:
+async def _run_monitored(deployment: Deployment, server: Server, wiring: Wiring) -> None:
     log.info("starting %s at %s", server.name, server.address)
     async with (monitor := Monitor(server)).listening():
-        await _run(cluster, server, wiring, monitor)
+        await _run(deployment, server, wiring, monitor)
 
 
-async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monitor) -> None:
-    keys, task, loop = cluster.keys_of(server), asyncio.current_task(), asyncio.get_running_loop()
+async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:
+    keys, task, loop = deployment.keys_of(server), asyncio.current_task(), asyncio.get_running_loop()
     assert task is not None
     loop.add_signal_handler(signal.SIGTERM, task.cancel)
     with suppress(asyncio.CancelledError):
         if server.role == "store":
-            node = store_node_of(cluster, server, wiring)
+            node = store_node_of(deployment, server, wiring)
             link, disk = Link(node.local_address, tls_context(keys)), DiskProbe(node.folder)
             monitor.examine = partial(examine_store_node, node, link, disk)
             try:
@@ -75,38 +75,38 @@ async def _run(cluster: Cluster, server: Server, wiring: Wiring, monitor: Monito
             finally:
                 await link.close()
         role = import_module(f"fleettune.{server.role}.server")
-        context = context_of(cluster, server, wiring.port, await Store.connect(wiring.store, keys))
+        context = context_of(deployment, server, wiring.port, await Store.connect(wiring.store, keys))
         monitor.examine = partial(examine_server, context)
         loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:
-            await role.run(context, getattr(cluster, server.role))
+            await role.run(context, getattr(deployment, server.role))
         finally:
             await context.store.close()
 
 
-def context_of(cluster: Cluster, server: Server, port: int, store: Store) -> Context:
-    keys, door = cluster.keys_of(server), f"{server.listen_host}:{server.door_port}"
+def context_of(deployment: Deployment, server: Server, port: int, store: Store) -> Context:
+    keys, join_address = deployment.keys_of(server), f"{server.listen_host}:{server.join_port}"
     return Context(
         credentials=Credentials.load(keys),
         seal=Seal(load_seal_key(keys)),
         address=server.address,
         listen=f"{server.listen_host}:{port}",
-        base=BaseModel(cluster.model),
+        base=BaseModel(deployment.model),
         store=store,
-        recipe=cluster.recipe,
-        token_limit=cluster.token_limit,
+        recipe=deployment.recipe,
+        token_limit=deployment.token_limit,
         stopping=asyncio.Event(),
-        joining=Joining(door, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
+        joining=Joining(join_address, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
     )
 
 
-def store_node_of(cluster: Cluster, server: Server, wiring: Wiring) -> StoreNode:
-    group, index = divmod(cluster.of_role("store").index(server), len(wiring.store[0]))
+def store_node_of(deployment: Deployment, server: Server, wiring: Wiring) -> StoreNode:
+    group, index = divmod(deployment.of_role("store").index(server), len(wiring.store[0]))
     dialled = list(wiring.store[group])
     dialled[index] = f"{server.host}:{wiring.port}"
     addresses, groups = (dialled[0], dialled[1], dialled[2]), len(wiring.store)
-    max_bytes = int(cluster.store.max_gb * 2**30)
-    folder, keys = cluster.folder(server), cluster.keys_of(server)
+    max_bytes = int(deployment.store.max_gb * 2**30)
+    folder, keys = deployment.folder(server), deployment.keys_of(server)
     return StoreNode(server.name, folder, keys, group, index, addresses, server.listen_host, max_bytes, groups)
 
 

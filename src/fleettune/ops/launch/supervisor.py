@@ -14,7 +14,7 @@ from typing import NoReturn
 from fleettune.errors import UserError
 from fleettune.model.heap import HUGE_PAGES, ONE_ARENA
 from fleettune.ops.launch.children import Child
-from fleettune.ops.launch.cluster import Cluster, Server
+from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.logs import LOG_FILE
 
 log = logging.getLogger(__name__)
@@ -29,10 +29,10 @@ _STEADY_AFTER_S = 30.0
 class Supervised:
     """One server, restarted whenever it ends while `wanted` is set."""
 
-    def __init__(self, cluster: Cluster, cluster_file: Path, server: Server) -> None:
+    def __init__(self, deployment: Deployment, deployment_file: Path, server: Server) -> None:
         self.server = server
-        self.folder = cluster.folder(server)
-        self.command: Sequence[object] = ["fleettune.ops.launch.serve", cluster_file, server.name]
+        self.folder = deployment.folder(server)
+        self.command: Sequence[object] = ["fleettune.ops.launch.serve", deployment_file, server.name]
         self.child: Child | None = None
         self.crashes = 0
         self.wanted = asyncio.Event()
@@ -95,12 +95,12 @@ async def supervising(servers: Sequence[Supervised], drain_s: float) -> AsyncIte
 
 def check_ports(servers: Iterable[Server]) -> None:
     for server in servers:
-        door = [server.door_port] if server.role == "coordinator" else []
-        for port in (*range(server.port, server.port + server.ports), *door, server.monitor_port):
+        join_ports = [server.join_port] if server.role == "coordinator" else []
+        for port in (*range(server.port, server.port + server.ports), *join_ports, server.monitor_port):
             try:
                 socket.create_server((server.listen_host, port)).close()
             except OSError as error:
                 raise UserError(
                     f"{server.name} cannot listen on port {port} ({os.strerror(error.errno or 0)}): "
-                    "stop what is using it, or change `port` in the cluster file."
+                    "stop what is using it, or change `port` in the deployment file."
                 ) from None

@@ -37,11 +37,11 @@ async def examine_server(context: Context) -> Reading:
         refusals.add_metric([reason], meters.refusals[reason])
     reading.metrics.append(refusals)
     if vitals.member and vitals.member.role == "split":
-        _seats(reading, vitals.member)
+        _slots(reading, vitals.member)
     if vitals.member and vitals.ledger:
         await _lag(reading, context, vitals.ledger)
         if vitals.member.role == "coordinator":
-            reading.gauge("waiting_devices", "Held here until there is a seat.", vitals.member.waiting)
+            reading.gauge("waiting_devices", "Held here until there is a slot.", vitals.member.waiting)
             _night(reading, vitals.ledger)
     if context.stopping.is_set():
         reading.trouble = "it is draining"
@@ -74,7 +74,7 @@ async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Re
     reading.gauge("store_sync_seconds", "The quickest sync on this node's disk in the last few seconds.", sync_s)
     reading.gauges("store_bytes", "Held in each stream.", "stream", used)
     reading.gauges("store_quota_bytes", "A stream refuses writes beyond this.", "stream", quota)
-    reading.gauges("store_replicas", "Of three, those that are up to date.", "stream", current)
+    reading.gauges("store_copies", "Of three, those that are up to date.", "stream", current)
     with suppress(OSError):
         reading.gauge("store_disk_free_bytes", "On this node's disk.", shutil.disk_usage(node.folder).free)
     return reading
@@ -95,11 +95,11 @@ async def _level_followers(stream: Stream) -> tuple[dict[str, Any], set[str]]:
         await asyncio.sleep(_LEVEL_WITHIN_S / 20)
 
 
-def _seats(reading: Reading, member: Member) -> None:
-    reading.gauge("seats", "The most legs at once.", member.seats)
-    reading.gauge("seats_taken", "Legs now.", member.seated)
-    reading.gauge("seat_budget_bytes", "For seats, versions and graphs.", member.budget_bytes)
-    reading.gauge("seat_used_bytes", "Of that budget.", member.used_bytes)
+def _slots(reading: Reading, member: Member) -> None:
+    reading.gauge("slots", "The most legs at once.", member.slots)
+    reading.gauge("slots_taken", "Legs now.", member.slots_taken)
+    reading.gauge("slot_budget_bytes", "For slots, versions and graphs.", member.budget_bytes)
+    reading.gauge("slot_used_bytes", "Of that budget.", member.used_bytes)
     reading.metrics.append(CounterMetricFamily("fleettune_busy_seconds", "Spent on arithmetic.", member.busy_s))
 
 
@@ -113,7 +113,7 @@ async def _lag(reading: Reading, context: Context, ledger: Ledger) -> None:
 
 
 def _standing(device: Device) -> str:
-    if device.revoked or not device.sighting:
+    if device.revoked or not device.backlog_report:
         return "revoked" if device.revoked else "unheard"
     return "unfinished" if not device.done else "unusable" if device.is_blocked_by_data else "done"
 
@@ -124,8 +124,8 @@ def _night(reading: Reading, ledger: Ledger) -> None:
     reading.gauge("round", "The latest round's number.", state.round.number)
     reading.gauge("round_open", "1 while it is open.", state.round.open)
     reading.gauge("round_age_seconds", "Since it opened.", now - state.round.opened_at if state.round.number else 0)
-    reading.gauge("legs", "Seated and not yet answered.", len(state.legs))
-    said = [asdict(each.sighting.lines) for each in state.devices.values() if each.sighting]
+    reading.gauge("legs", "Started and not yet answered.", len(state.legs))
+    said = [asdict(each.backlog_report.lines) for each in state.devices.values() if each.backlog_report]
     lines = {kind: sum(each[kind] for each in said) for kind in LineCounts.__struct_fields__}
     reading.gauges("lines", "What devices made of their new lines in the latest round.", "kind", lines)
     devices = Counter(map(_standing, state.devices.values()))

@@ -1,4 +1,4 @@
-"""A cluster as a TOML file, in which every setting comes with its explanation."""
+"""A deployment as a TOML file, in which every setting comes with its explanation."""
 
 import json
 import textwrap
@@ -6,14 +6,14 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 from fleettune.model.base import SMALL_MODEL
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import table_schema
 
 
-def as_toml(cluster: Cluster) -> str:
-    settings = cluster.model_dump(mode="json")
+def as_toml(deployment: Deployment) -> str:
+    settings = deployment.model_dump(mode="json")
     tables = {name: settings.pop(name) for name in list(settings) if isinstance(settings[name], dict | list)}
-    if cluster.model == SMALL_MODEL:  # wherever each machine has installed it
+    if deployment.model == SMALL_MODEL:  # wherever each machine has installed it
         settings["model"] = None
     lines = list(_keys(settings, []))
     for group in tables.pop("machines"):
@@ -24,7 +24,7 @@ def as_toml(cluster: Cluster) -> str:
 
 
 def _keys(table: dict[str, Any], path: Sequence[str | int]) -> Iterator[str]:
-    schema = table_schema(Cluster, path)
+    schema = table_schema(Deployment, path)
     for key, value in table.items():
         yield from textwrap.wrap(schema[key].get("description", ""), 118, initial_indent="# ", subsequent_indent="# ")
         yield f"# {key} =" if value is None else f"{key} = {json.dumps(value, ensure_ascii=False)}"

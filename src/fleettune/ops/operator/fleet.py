@@ -1,4 +1,4 @@
-"""The operator's say over the fleet: who is in it, and when it trains."""
+"""The operator's control of the fleet: who is in it, and when it trains."""
 
 import re
 import secrets
@@ -8,47 +8,47 @@ from pathlib import Path
 from fleettune.coordinator import rounds
 from fleettune.errors import UserError
 from fleettune.ledger import records
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.session import enact
 from fleettune.store.follower import Ledger
-from fleettune.wire.enrolment import digest, write_token
+from fleettune.wire.enrollment import digest, write_token
 from fleettune.wire.identity import Credentials, derive_key
 
 _NAME = re.compile(r"[\w.-]{1,40}", re.ASCII)
 
 
-async def invite(cluster: Cluster, ledger: Ledger, name: str, depot_size: int | None, lifetime_s: float) -> str:
+async def invite(deployment: Deployment, ledger: Ledger, name: str, depot_size: int | None, lifetime_s: float) -> str:
     if not _NAME.fullmatch(name):
         raise UserError(f"{name!r} cannot be a name: use up to 40 letters, digits, dots and dashes.")
-    secret, coordinators = secrets.token_bytes(16), cluster.of_role("coordinator")
+    secret, coordinators = secrets.token_bytes(16), deployment.of_role("coordinator")
     invitation = records.Invite(digest(secret), name, depot_size is not None, depot_size or 1, lifetime_s)
     await enact(ledger, invitation, "choose another name")
-    doors = [f"{server.host}:{server.door_port}" for server in coordinators]
-    own, addresses = Credentials.load(cluster.operator_keys), [server.address for server in coordinators]
-    return write_token(secret, doors, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name))
+    join_addresses = [f"{server.host}:{server.join_port}" for server in coordinators]
+    own, addresses = Credentials.load(deployment.operator_keys), [server.address for server in coordinators]
+    return write_token(secret, join_addresses, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name))
 
 
-async def revoke(cluster: Cluster, ledger: Ledger, name: str) -> str:
+async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:
     """A device for good, or the unused tokens of a device or a depot. Says what it did."""
     if name not in ledger.state.devices:
         await enact(ledger, records.Withdraw(name), "give a device's whole name, or a depot's")
         return f"The tokens for {name} are withdrawn. Devices that have joined with them are still enrolled."
-    with _revoked_file(cluster).open("a") as file:
+    with _revoked_file(deployment).open("a") as file:
         print(name, file=file)
     await ledger.propose(records.Withdraw(name))
     await enact(ledger, records.Revoke(name), "check the name")
     return f"{name} is revoked for good, and the token with which it joined is withdrawn."
 
 
-def ever_revoked(cluster: Cluster) -> list[str]:
+def ever_revoked(deployment: Deployment) -> list[str]:
     """Kept outside the ledger as well, so that restoring an older backup lets nobody back in."""
     with suppress(FileNotFoundError):
-        return sorted(set(_revoked_file(cluster).read_text().splitlines()))
+        return sorted(set(_revoked_file(deployment).read_text().splitlines()))
     return []
 
 
-async def open_round(cluster: Cluster, ledger: Ledger, window_s: float | None) -> int:
-    state, settings = ledger.state, cluster.coordinator
+async def open_round(deployment: Deployment, ledger: Ledger, window_s: float | None) -> int:
+    state, settings = ledger.state, deployment.coordinator
     if all(device.revoked for device in state.devices.values()):
         raise UserError("No device has joined, so the round would close at once: start with `fleettune enroll`.")
     number, waking_s = state.round.number + 1, rounds.waking_s(settings, by_hand=True)
@@ -69,5 +69,5 @@ async def wait_for_last_versions(ledger: Ledger, number: int) -> None:
         await ledger.changed(ledger.state.sequence, 1.0)
 
 
-def _revoked_file(cluster: Cluster) -> Path:
-    return cluster.authority / "revoked.txt"
+def _revoked_file(deployment: Deployment) -> Path:
+    return deployment.authority / "revoked.txt"

@@ -18,7 +18,7 @@ from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.inference import Inference
 from fleettune.model.shapes import SHAPES
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import versions
 from fleettune.store.client import Store
 from fleettune.wire.fingerprint import MOST_EXAMPLES
@@ -35,11 +35,11 @@ class Evaluation:
     warning: str | None
 
 
-async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, name: str | None) -> Evaluation:
+async def evaluate(deployment: Deployment, store: Store, state: State, path: Path, name: str | None) -> Evaluation:
     """Without a name, for the cluster that a device with these examples would be put in."""
-    base = versions.base_of(cluster, state)
+    base = versions.base_of(deployment, state)
     try:
-        examples = Examples.of(jsonl_source(path).read(), encoder(base.folder, cluster.token_limit))
+        examples = Examples.of(jsonl_source(path).read(), encoder(base.folder, deployment.token_limit))
     except OSError as error:
         raise UserError(f"Cannot read {path} ({error.strerror}): check the path.") from None
     if not len(examples):
@@ -54,7 +54,7 @@ async def evaluate(cluster: Cluster, store: Store, state: State, path: Path, nam
     losses = {}
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
         if version.weights not in losses:
-            adapter = await versions.read(cluster, store, base, version)
+            adapter = await versions.read(deployment, store, base, version)
             losses[version.weights] = await asyncio.to_thread(_losses, base, adapter, examples)
     by_version = {version.number: losses[version.weights] for version in kept}
     means = {number: float(losses_E.mean()) for number, losses_E in by_version.items()}

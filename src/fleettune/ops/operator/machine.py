@@ -1,4 +1,4 @@
-"""One machine's servers in the operator's hands: kept up, matched to the cluster file, and restarted in turn."""
+"""One machine's servers in the operator's hands: kept up, matched to the deployment file, and restarted in turn."""
 
 import asyncio
 import fcntl
@@ -14,7 +14,7 @@ from typing import NoReturn
 import psutil
 
 from fleettune.errors import UserError
-from fleettune.ops.launch.cluster import Cluster, Server
+from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import health_of, troubles
 from fleettune.ops.launch.keys import issue_keys, lacking_keys
 from fleettune.ops.launch.logs import LOG_FILE, trim_log
@@ -33,22 +33,22 @@ _LOOK_S = 0.25
 
 
 class Machine:
-    def __init__(self, cluster_file: Path, host: str, roles: Collection[str]) -> None:
-        self._cluster_file = cluster_file
+    def __init__(self, deployment_file: Path, host: str, roles: Collection[str]) -> None:
+        self._deployment_file = deployment_file
         self._host = host
         self._roles = roles
         self._running: dict[Server, tuple[Supervised, asyncio.Task[NoReturn]]] = {}
         self._is_up = False
 
     async def run(self) -> None:
-        """SIGHUP reads the cluster file again. SIGTERM or Ctrl-C drains the servers, and a second one kills them."""
+        """SIGHUP reads the deployment file again. SIGTERM or Ctrl-C drains the servers, and a second one kills them."""
         signals: asyncio.Queue[int] = asyncio.Queue()
         for number in (signal.SIGHUP, signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, signals.put_nowait, number)
-        with _claimed(cluster := Cluster.load(self._cluster_file), self._host):
+        with _claimed(deployment := Deployment.load(self._deployment_file), self._host):
             try:
                 async with asyncio.TaskGroup() as self._tasks:
-                    await self._match(cluster)
+                    await self._match(deployment)
                     chores = [self._tasks.create_task(chore) for chore in (self._announce(), self._trim_logs())]
                     while await signals.get() == signal.SIGHUP:
                         await self._reload()
@@ -65,21 +65,21 @@ class Machine:
 
     async def _reload(self) -> None:
         try:
-            await self._match(Cluster.load(self._cluster_file))
+            await self._match(Deployment.load(self._deployment_file))
         except UserError as error:
             log.error("Nothing has changed. %s", error)
 
-    async def _match(self, cluster: Cluster) -> None:
-        wanted = [server for server in cluster.on(self._host) if server.role in self._roles]
+    async def _match(self, deployment: Deployment) -> None:
+        wanted = [server for server in deployment.on(self._host) if server.role in self._roles]
         if not wanted:
             raise UserError(f"{self._host} has no server to run: give it one under [[machines]].")
         new = [server for server in wanted if server not in self._running]
         if self._running and any(server.role == "store" for server in self._running.keys() ^ set(wanted)):
             raise UserError("Store nodes cannot be added, moved or removed by a reload: see docs/runbook.md.")
-        prepare(cluster, new)
+        prepare(deployment, new)
         for server in new:
             log.info("Starting %s at %s.", server.name, server.address)
-            supervised = Supervised(cluster, self._cluster_file, server)
+            supervised = Supervised(deployment, self._deployment_file, server)
             self._running[server] = supervised, self._tasks.create_task(self._keep(supervised))
         await self._stop(self._running.keys() - set(wanted))
 
@@ -119,57 +119,57 @@ class Machine:
                     await asyncio.to_thread(trim_log, supervised.folder / LOG_FILE)
 
 
-def prepare(cluster: Cluster, servers: Sequence[Server]) -> None:
-    """Where the authority is at hand, as when one machine is the whole cluster, new servers get their keys from it."""
+def prepare(deployment: Deployment, servers: Sequence[Server]) -> None:
+    """If the authority's keys are on this machine, as in a deployment of one, new servers get theirs from it."""
     check_ports(servers)
-    if lacking := lacking_keys(cluster, servers):
-        if not cluster.authority.is_dir():
+    if lacking := lacking_keys(deployment, servers):
+        if not deployment.authority.is_dir():
             raise UserError(
                 f"{lacking[0].name} has no keys: run `fleettune keys` where you ran `fleettune init`, "
-                f"and copy the folder {lacking[0].host} into {cluster.keys}."
+                f"and copy the folder {lacking[0].host} into {deployment.keys}."
             )
-        issue_keys(cluster, Authority.load(cluster.authority), lacking)
+        issue_keys(deployment, Authority.load(deployment.authority), lacking)
 
 
-async def reload(cluster: Cluster, host: str) -> None:
-    supervisor = _supervisor(cluster, host)
-    prepare(cluster, [server for server in cluster.on(host) if (await health_of(server, True)).pid is None])
+async def reload(deployment: Deployment, host: str) -> None:
+    supervisor = _supervisor(deployment, host)
+    prepare(deployment, [server for server in deployment.on(host) if (await health_of(server, True)).pid is None])
     supervisor.send_signal(signal.SIGHUP)
-    await wait_until_well(cluster, cluster.on(host), host)
+    await wait_until_well(deployment, deployment.on(host), host)
 
 
-async def check_restart(cluster: Cluster, servers: Sequence[Server]) -> None:
-    """Raises `UserError` unless every one of them could start on this cluster file."""
+async def check_restart(deployment: Deployment, servers: Sequence[Server]) -> None:
+    """Raises `UserError` unless every one of them could start on this deployment file."""
     for server in servers:
-        processes = _processes_of(_supervisor(cluster, server.host), server)
+        processes = _processes_of(_supervisor(deployment, server.host), server)
         with suppress(psutil.NoSuchProcess):
             listening = [each for process in processes for each in process.net_connections() if not each.raddr]
             if listening and server.monitor_port not in {each.laddr.port for each in listening}:
                 check_ports([server])
-    await check_servers(cluster, servers)
+    await check_servers(deployment, servers)
 
 
-async def restart(cluster: Cluster, server: Server) -> None:
+async def restart(deployment: Deployment, server: Server) -> None:
     """Drains the server, and returns once its successor is well. A store node goes only while its group is whole."""
-    supervisor = _supervisor(cluster, server.host)
-    group = next((group for group in cluster.store_groups if server in group), [])
-    await wait_until_well(cluster, group, server.host)
+    supervisor = _supervisor(deployment, server.host)
+    group = next((group for group in deployment.store_groups if server in group), [])
+    await wait_until_well(deployment, group, server.host)
     for process in _processes_of(supervisor, server):
         with suppress(psutil.NoSuchProcess):
             process.terminate()
             with suppress(psutil.TimeoutExpired):
                 await asyncio.to_thread(process.wait, STOPPING_S)
             process.kill()
-    await wait_until_well(cluster, group or [server], server.host)
+    await wait_until_well(deployment, group or [server], server.host)
     await asyncio.sleep(BEAT_S)  # until the others have heard it
 
 
-async def wait_until_well(cluster: Cluster, servers: Sequence[Server], host: str) -> None:
+async def wait_until_well(deployment: Deployment, servers: Sequence[Server], host: str) -> None:
     give_up_at = time.monotonic() + STARTING_S
     while unwell := await troubles(servers, host):
         if time.monotonic() > give_up_at:
             name, trouble = next(iter(unwell.items()))
-            raise UserError(f"{name} is not well ({trouble}): see {cluster.data / name / LOG_FILE} on its machine.")
+            raise UserError(f"{name} is not well ({trouble}): see {deployment.data / name / LOG_FILE} on its machine.")
         await asyncio.sleep(_LOOK_S)
 
 
@@ -181,17 +181,19 @@ def _processes_of(supervisor: psutil.Process, server: Server) -> list[psutil.Pro
     return found
 
 
-def _lock_file(cluster: Cluster, host: str) -> Path:
-    return cluster.data / f"{host}.pid"
+def _lock_file(deployment: Deployment, host: str) -> Path:
+    return deployment.data / f"{host}.pid"
 
 
 @contextmanager
-def _claimed(cluster: Cluster, host: str) -> Iterator[None]:
+def _claimed(deployment: Deployment, host: str) -> Iterator[None]:
     try:
-        cluster.data.mkdir(parents=True, exist_ok=True)
-        lock = _lock_file(cluster, host).open("a")
+        deployment.data.mkdir(parents=True, exist_ok=True)
+        lock = _lock_file(deployment, host).open("a")
     except OSError as error:
-        raise UserError(f"Cannot write in {cluster.data} ({error.strerror}): set `data` to another folder.") from None
+        raise UserError(
+            f"Cannot write in {deployment.data} ({error.strerror}): set `data` to another folder."
+        ) from None
     with lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -202,9 +204,9 @@ def _claimed(cluster: Cluster, host: str) -> Iterator[None]:
         yield
 
 
-def _supervisor(cluster: Cluster, host: str) -> psutil.Process:
+def _supervisor(deployment: Deployment, host: str) -> psutil.Process:
     """The number in the file counts only while its lock is held."""
-    with suppress(FileNotFoundError), _lock_file(cluster, host).open() as lock:
+    with suppress(FileNotFoundError), _lock_file(deployment, host).open() as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:

@@ -1,4 +1,4 @@
-"""Asks the release before this one what its cluster file and its ledger mean, by running it."""
+"""Asks the release before this one what its deployment file and its ledger mean, by running it."""
 
 import asyncio
 import json
@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from fleettune.errors import UserError
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 
 _CHOSEN_SETTINGS = """
 import json, pathlib, sys
@@ -47,18 +47,18 @@ class OldRelease:
     def __init__(self, environment: Path) -> None:
         self._python = environment / "bin" / "python"
 
-    async def chosen_settings(self, cluster_file: Path) -> dict[str, Any] | None:
+    async def chosen_settings(self, deployment_file: Path) -> dict[str, Any] | None:
         """Those that differ from its defaults. None if the file is not one of its own."""
-        return json.loads(await self._run(_CHOSEN_SETTINGS, cluster_file))
+        return json.loads(await self._run(_CHOSEN_SETTINGS, deployment_file))
 
-    async def ledger(self, cluster: Cluster) -> tuple[dict[str, Any], bool]:
+    async def ledger(self, deployment: Deployment) -> tuple[dict[str, Any], bool]:
         """Its state, and whether its rules have ended already, as they have if an upgrade was interrupted."""
-        output = await self._run(_REPLAY, json.dumps(cluster.store_addresses), cluster.operator_keys)
+        output = await self._run(_REPLAY, json.dumps(deployment.store_addresses), deployment.operator_keys)
         state, has_ended = msgspec.msgpack.decode(output)
         return state, has_ended
 
     async def _run(self, program: str, *arguments: str | Path) -> bytes:
-        advice = "give --from the virtual environment of the release that the cluster has been running"
+        advice = "give --from the virtual environment of the release that the deployment has been running"
         command, pipe = (self._python, "-P", "-c", program, *arguments), asyncio.subprocess.PIPE
         try:
             process = await asyncio.create_subprocess_exec(*command, stdout=pipe, stderr=pipe)

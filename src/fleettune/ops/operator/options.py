@@ -5,21 +5,21 @@ from pathlib import Path
 import click
 
 PATH = click.Path(path_type=Path)
-CLUSTER_FILE = "cluster.toml"
+DEPLOYMENT_FILE = "cluster.toml"
 
 _UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
-cluster_option = click.option(
+deployment_option = click.option(
     "--cluster",
-    "cluster_file",
+    "deployment_file",
     type=PATH,
-    default=CLUSTER_FILE,
+    default=DEPLOYMENT_FILE,
     envvar="FLEETTUNE_CLUSTER",
     show_default=True,
     show_envvar=True,
-    help="The cluster file.",
+    help="The deployment file.",
 )
-machine_option = click.option("--machine", help="This machine's host in the cluster file.  [default: its host name]")
+machine_option = click.option("--machine", help="This machine's host in the deployment file.  [default: its host name]")
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for a script.")
 
 

@@ -12,7 +12,7 @@ from fleettune.ledger import records, rules
 from fleettune.ledger.recovery import lost_updates, needed_blobs
 from fleettune.ledger.state import SavedLeg, State
 from fleettune.ledger.versioning import RULES, version_of
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.fleet import ever_revoked
 from fleettune.store import backup, snapshots
 from fleettune.store.client import Store
@@ -43,7 +43,7 @@ async def back_up(store: Store, folder: Path) -> Contents:
     return _contents(_replay(folder, taken), taken)
 
 
-async def restore(cluster: Cluster, store: Store, folder: Path) -> tuple[Contents, int]:
+async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
     """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
     rosters = [await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")]
     await asyncio.sleep(LOST_AFTER_S)
@@ -54,18 +54,18 @@ async def restore(cluster: Cluster, store: Store, folder: Path) -> tuple[Content
     for snapshot in _snapshots_in(taken):
         if snapshot.sequence > taken.last_sequence:
             await store.blobs.delete(snapshot.key)  # made while the backup ran, of records that it does not have
-    missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(cluster, state)
-    restored = records.Restored(epoch, missing, ever_revoked(cluster))
+    missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(deployment, state)
+    restored = records.Restored(epoch, missing, ever_revoked(deployment))
     await store.log.append(records.encode(records.Envelope(restored, secrets.randbits(63), None)))
     return _contents(state, taken), epoch
 
 
-def _next_epoch(cluster: Cluster, state: State) -> int:
+def _next_epoch(deployment: Deployment, state: State) -> int:
     """Above every epoch that the lost records can have had, which the backup cannot know.
 
     Each is noted beside the authority before it is used. Should that folder be an old copy too, the hour decides.
     """
-    path, latest = cluster.authority / "epoch.txt", state.epoch
+    path, latest = deployment.authority / "epoch.txt", state.epoch
     with suppress(FileNotFoundError, ValueError):
         latest = max(latest, int(path.read_text()))
     epoch = max(latest + 1, (datetime.datetime.now(datetime.UTC) - _FIRST_HOUR) // datetime.timedelta(hours=1))
@@ -103,6 +103,8 @@ def _contents(state: State, taken: backup.Backup) -> Contents:
         round=state.round.number,
         devices=len(state.devices),
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
-        lost_updates={saved.leg.update_id: saved.leg.seating.device for saved in lost if isinstance(saved, SavedLeg)},
+        lost_updates={
+            saved.leg.update_id: saved.leg.assignment.device for saved in lost if isinstance(saved, SavedLeg)
+        },
         lost_versions=sorted({version.number for version in versions if version.weights in missing}),
     )

@@ -1,4 +1,4 @@
-"""An operator's connection to a running cluster. A server waits for the store for ever; a person should not."""
+"""An operator's connection to a running deployment. A server waits for the store for ever; a person should not."""
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 from fleettune.errors import UserError, first_user_error
 from fleettune.ledger.records import AnyRecord
 from fleettune.ledger.rules import Rejected
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.health import reported_troubles
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull, StoreUnavailable
@@ -22,31 +22,31 @@ PATIENCE_S = 14.0
 
 
 @asynccontextmanager
-async def store_of(cluster: Cluster) -> AsyncIterator[Store]:
-    if not cluster.operator_keys.is_dir():
-        raise UserError(f"There is no {cluster.operator_keys}: run this where you ran `fleettune init`.")
+async def store_of(deployment: Deployment) -> AsyncIterator[Store]:
+    if not deployment.operator_keys.is_dir():
+        raise UserError(f"There is no {deployment.operator_keys}: run this where you ran `fleettune init`.")
     try:
-        store = await asyncio.wait_for(Store.connect(cluster.store_addresses, cluster.operator_keys), PATIENCE_S)
+        store = await asyncio.wait_for(Store.connect(deployment.store_addresses, deployment.operator_keys), PATIENCE_S)
     except TimeoutError:
-        raise UserError(await _why_no_store(cluster)) from None
+        raise UserError(await _why_no_store(deployment)) from None
     try:
         yield store
     finally:
         await store.close()
 
 
-async def _why_no_store(cluster: Cluster) -> str:
-    if not (unwell := await reported_troubles(cluster.of_role("store"))):
-        nodes = ", ".join(cluster.store_addresses[0])
+async def _why_no_store(deployment: Deployment) -> str:
+    if not (unwell := await reported_troubles(deployment.of_role("store"))):
+        nodes = ", ".join(deployment.store_addresses[0])
         return f"The store does not answer at {nodes}: run `fleettune up` on its machines."
     reports = " ".join(f"{name} runs, but {trouble}." for name, trouble in unwell.items())
     return f"The store does not answer. {reports} See docs/runbook.md."
 
 
 @asynccontextmanager
-async def connected(cluster: Cluster) -> AsyncIterator[tuple[Store, Ledger]]:
+async def connected(deployment: Deployment) -> AsyncIterator[tuple[Store, Ledger]]:
     async with AsyncExitStack() as stack:
-        store = await stack.enter_async_context(store_of(cluster))
+        store = await stack.enter_async_context(store_of(deployment))
         yield store, await stack.enter_async_context(Ledger.following(store))
 
 
@@ -63,23 +63,23 @@ def run(work: Coroutine[Any, Any, T]) -> T:
     raise failure
 
 
-def on_cluster(cluster_file: Path, work: Callable[[Cluster, Store, Ledger], Awaitable[T]]) -> T:
+def on_ledger(deployment_file: Path, work: Callable[[Deployment, Store, Ledger], Awaitable[T]]) -> T:
     async def connect_and_work() -> T:
-        async with connected(cluster) as (store, ledger):
-            return await work(cluster, store, ledger)
+        async with connected(deployment) as (store, ledger):
+            return await work(deployment, store, ledger)
 
-    cluster = Cluster.load(cluster_file)
+    deployment = Deployment.load(deployment_file)
     return run(connect_and_work())
 
 
-def on_store(cluster_file: Path, work: Callable[[Cluster, Store], Awaitable[T]]) -> T:
+def on_store(deployment_file: Path, work: Callable[[Deployment, Store], Awaitable[T]]) -> T:
     """Without reading the ledger, which would write to it."""
 
     async def connect_and_work() -> T:
-        async with store_of(cluster) as store:
-            return await work(cluster, store)
+        async with store_of(deployment) as store:
+            return await work(deployment, store)
 
-    cluster = Cluster.load(cluster_file)
+    deployment = Deployment.load(deployment_file)
     return run(connect_and_work())
 
 

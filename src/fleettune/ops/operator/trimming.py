@@ -5,12 +5,12 @@ from contextlib import aclosing
 from fleettune.aggregator.sweep import sweep
 from fleettune.ledger import records, rules
 from fleettune.ledger.state import State
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.store import compaction, snapshots
 from fleettune.store.client import Store
 
 
-async def free_store(_: Cluster, store: Store) -> int:
+async def free_store(_: Deployment, store: Store) -> int:
     """Returns the last record that was dropped. It keeps two snapshots, so that one may be damaged."""
     state = await _read_without_writing(store)
     await sweep(store, state)

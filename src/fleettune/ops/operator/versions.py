@@ -14,14 +14,14 @@ from fleettune.model.export import export_peft
 from fleettune.model.inference import Inference
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
 from fleettune.store.errors import BlobMissing
 from fleettune.store.versions import read_version
 
 
-class Kept(NamedTuple):
+class KeptVersion(NamedTuple):
     cluster: str
     version: Version
     round: int | None
@@ -40,20 +40,22 @@ def resolve(state: State, task: str) -> str:
     raise UserError(f"There is no cluster {task!r}: {known}.")
 
 
-def kept_versions(state: State, task: str) -> list[Kept]:
+def kept_versions(state: State, task: str) -> list[KeptVersion]:
     """Oldest first. A version that stood for several rounds is listed under the first."""
     cluster = state.clusters[name := resolve(state, task)]
     rounds: dict[Version, int | None] = {version: None for version in cluster.versions if version.number}
     rounds |= {version: number for number, version in sorted(cluster.kept.items(), reverse=True)}
     reviews = {review.round: review for review in cluster.reviews}
     listed = [
-        Kept(name, version, number, version == cluster.head, version == cluster.released, reviews.get(number or 0))
+        KeptVersion(
+            name, version, number, version == cluster.head, version == cluster.released, reviews.get(number or 0)
+        )
         for version, number in rounds.items()
     ]
     return sorted(listed, key=lambda kept: kept.version.number)
 
 
-def find(state: State, task: str, number: int | None) -> Kept:
+def find(state: State, task: str, number: int | None) -> KeptVersion:
     """Without a number, the released one."""
     listed = kept_versions(state, task)
     for kept in listed:
@@ -77,44 +79,46 @@ def in_words(review: Review, task: str) -> str:
     return f"Version {review.version} of {task} is {verdict}: {review.why}.{advice}"
 
 
-def base_of(cluster: Cluster, state: State) -> BaseModel:
-    """The model in the cluster file, if it is the one that was trained."""
-    base, recipe = BaseModel(cluster.model), cluster.recipe
+def base_of(deployment: Deployment, state: State) -> BaseModel:
+    """The model in the deployment file, if it is the one that was trained."""
+    base, recipe = BaseModel(deployment.model), deployment.recipe
     if state.terms:
         check_terms(Terms(identity_of(base), recipe.version_rank), state.terms)
     return base
 
 
-async def read(cluster: Cluster, store: Store, base: BaseModel, version: Version) -> Adapter:
+async def read(deployment: Deployment, store: Store, base: BaseModel, version: Version) -> Adapter:
     try:
-        return await read_version(store, base.config, cluster.recipe, version)
+        return await read_version(store, base.config, deployment.recipe, version)
     except BlobMissing:
         raise UserError(f"Version {version.number} has just been replaced, or is damaged: try again.") from None
 
 
-async def export(cluster: Cluster, store: Store, state: State, kept: Kept, folder: Path, base_name: str | None) -> None:
+async def export(
+    deployment: Deployment, store: Store, state: State, kept: KeptVersion, folder: Path, base_name: str | None
+) -> None:
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise UserError(f"{folder} is in the way: remove it, or name a new folder.")
-    base = base_of(cluster, state)
-    adapter = await read(cluster, store, base, kept.version)
+    base = base_of(deployment, state)
+    adapter = await read(deployment, store, base, kept.version)
     try:
         export_peft(adapter, base.config, folder, base_name or str(base.folder.resolve()))
-        (folder / "README.md").write_text(_model_card(cluster, state, base, kept))
+        (folder / "README.md").write_text(_model_card(deployment, state, base, kept))
     except OSError as error:
         raise UserError(f"Cannot write {folder} ({error.strerror}): name a folder that you may write to.") from None
 
 
 async def ask(
-    cluster: Cluster, store: Store, state: State, kept: Kept, question: str, most_tokens: int, plain: bool
+    deployment: Deployment, store: Store, state: State, kept: KeptVersion, question: str, most_tokens: int, plain: bool
 ) -> str:
-    base = base_of(cluster, state)
-    model, encoder = Inference(base, await read(cluster, store, base, kept.version)), Encoder(base.folder)
+    base = base_of(deployment, state)
+    model, encoder = Inference(base, await read(deployment, store, base, kept.version)), Encoder(base.folder)
     return encoder.decode(
         await asyncio.to_thread(model.answer, encoder.prompt(question, plain), most_tokens, encoder.end_ids())
     )
 
 
-def _model_card(cluster: Cluster, state: State, base: BaseModel, kept: Kept) -> str:
+def _model_card(deployment: Deployment, state: State, base: BaseModel, kept: KeptVersion) -> str:
     config, version, review = base.config, kept.version, kept.review
     members = sum(device.cluster == kept.cluster and not device.revoked for device in state.devices.values())
     return f"""\
@@ -131,11 +135,11 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 | | |
 | --- | --- |
 | Base model | `{base.folder.name}`: {config.layers} layers of width {config.width}, identity `{identity_of(base)}` |
-| Rank | {version.rank or cluster.recipe.version_rank}, on all seven projections |
+| Rank | {version.rank or deployment.recipe.version_rank}, on all seven projections |
 | Last trained in round | {kept.round or "none since it was founded or rolled back"} |
 | Check | {f"{review.outcome}: {review.why}" if review else "none"} |
 | Devices in the cluster at export | {members} |
-| Longest example | {cluster.token_limit} tokens |
+| Longest example | {deployment.token_limit} tokens |
 | Exported | {datetime.date.today()} |
 
 ## Use

@@ -102,14 +102,14 @@ def _origin(state: State, name: str | None, number: int) -> _Origin:
 
 
 def _leg(leg: Leg, place: _Place) -> lines.Leg:
-    seating, plan = leg.seating, leg.seating.plan
+    assignment, plan = leg.assignment, leg.assignment.plan
     return lines.Leg(
         leg=leg.number,
-        device=seating.device,
-        cluster=seating.cluster,
+        device=assignment.device,
+        cluster=assignment.cluster,
         version=leg.version.number,
-        position=seating.position,
-        server=seating.server,
+        position=assignment.position,
+        server=assignment.server,
         cut=plan.cut,
         rank=plan.rank,
         batch=plan.batch,
@@ -122,16 +122,16 @@ def _saved(
 ) -> Iterator[lines.Update]:
     for name, cluster in state.clusters.items():
         if isinstance(saved := cluster.pending.get(record.leg), SavedLeg) and saved.update is record:
-            seating, work = saved.leg.seating, saved.update.work
+            assignment, work = saved.leg.assignment, saved.update.work
             yield lines.Update(
                 update=saved.leg.update_id,
-                device=seating.device,
+                device=assignment.device,
                 cluster=name,
                 examples=work.examples,
                 leg=saved.leg.number,
-                trained_for=seating.round,
+                trained_for=assignment.round,
                 carried=answer.carried,
-                position=seating.position,
+                position=assignment.position,
                 steps=work.steps,
                 tokens=work.tokens,
                 loss=saved.update.loss,
@@ -152,8 +152,8 @@ def _happenings(
             yield lines.Opened(window_s, **place)
         case records.CloseRound(why=why):
             yield lines.Closed(why, **place)
-        case records.Sighting(device, _, kind, total, cluster, excuse):
-            yield lines.Sighting(device, kind, total, cluster, excuse, **place)
+        case records.BacklogReport(device, _, kind, total, cluster, excuse):
+            yield lines.BacklogReport(device, kind, total, cluster, excuse, **place)
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)

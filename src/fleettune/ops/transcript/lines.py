@@ -33,7 +33,7 @@ class Closed(Line):
     why: str
 
 
-class Sighting(Line):
+class BacklogReport(Line, tag="backlog"):
     device: str
     device_kind: str
     total: int
@@ -71,7 +71,7 @@ class Update(Line):
     examples: int
     leg: int
     trained_for: int
-    """The night on which its leg was seated."""
+    """The night on which its leg was started."""
     carried: bool
     position: int
     steps: int
@@ -185,8 +185,8 @@ class Rejected(Line):
 
 
 _Tagged = (
-    Enrolled | Revoked | Opened | Closed | Sighting | Regrouped | Leg | Update | Refusal | Takeover | Version | Rejected
-    | Named | Review
+    Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
+    | Version | Rejected | Named | Review
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)

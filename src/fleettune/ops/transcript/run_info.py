@@ -31,7 +31,7 @@ class Night(msgspec.Struct):
     """Devices whose machine was lost that night, and with it the last lines that they wrote."""
 
 
-class Emulation(msgspec.Struct):
+class RunInfo(msgspec.Struct):
     workload: str
     name: str
     cores: int
@@ -39,7 +39,7 @@ class Emulation(msgspec.Struct):
     nights: list[Night]
 
     @classmethod
-    def read(cls, run: Path) -> "Emulation":
+    def read(cls, run: Path) -> "RunInfo":
         path = run / "emulation.json"
         try:
             return msgspec.json.decode(path.read_bytes(), type=cls)

@@ -175,7 +175,7 @@ def accept_stale_activations():
 
 def drop_late_updates():
     from fleettune.ledger import rules
-    from fleettune.ledger.state import Answer
+    from fleettune.ledger.answers import Answer
 
     @wraps(rules, "_first_answer")
     def _(sound, state, record):

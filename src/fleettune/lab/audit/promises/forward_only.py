@@ -20,7 +20,7 @@ def check_run(evidence: Evidence) -> Findings:
             heads[line.cluster] = line
         elif isinstance(line, lines.Leg):
             if line.version < (earlier := highest.get(line.device, line)).version:
-                yield Breach(f"leg {line.leg} was seated on an older version", [earlier, line], line.device)
+                yield Breach(f"leg {line.leg} was started on an older version", [earlier, line], line.device)
             else:
                 highest[line.device] = line
     yield Checked("versions", len(evidence.versions))

@@ -13,7 +13,7 @@ def check_run(evidence: Evidence) -> Findings:
         leg = evidence.legs.get(number)
         for account in accounts:
             if leg is None:
-                yield Breach(f"a server trained leg {number}, which the ledger never seated", [account])
+                yield Breach(f"a server trained leg {number}, which the ledger never started", [account])
             elif (account.device, account.version) != (leg.device, leg.version):
                 yield Breach(f"a server trained leg {number} for another device or version", [leg, account])
     for update in evidence.updates.values():

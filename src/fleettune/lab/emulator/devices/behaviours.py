@@ -3,8 +3,8 @@
 from collections import deque
 from typing import Any
 
-from fleettune.lab.emulator.cues import Phase
 from fleettune.lab.emulator.devices.links import Setting, Wrapper
+from fleettune.lab.emulator.messages import Phase
 from fleettune.lab.workloads.poisons import POISONS, spoilt
 from fleettune.model.adapter import Factors, pack, unpack
 from fleettune.model.codec import Codec, decode, encode, encoded_size

@@ -12,8 +12,8 @@ from typing import Any
 
 import numpy as np
 
-from fleettune.lab.emulator.cues import Phase, Stage
-from fleettune.lab.emulator.devices.board import RESTART_CODE, Board
+from fleettune.lab.emulator.devices.status_table import RESTART_CODE, StatusTable
+from fleettune.lab.emulator.messages import Phase, Stage
 from fleettune.lab.workloads.spec import DeviceSpec
 from fleettune.wire.calls import BACKWARD, CHECK_IN, FORWARD, HAND_IN, Call
 from fleettune.wire.link import Link
@@ -29,7 +29,7 @@ class Setting:
 
     spec: DeviceSpec
     folder: Path
-    board: Board
+    status_table: StatusTable
     row: np.void
     night: int = 0
     traffic: Traffic = field(default_factory=Traffic)
@@ -38,7 +38,7 @@ class Setting:
         return share is not None and self.row["trained"] >= share * self.row["examples"]
 
     def wait_for(self, phase: Phase, timeout_s: float | None = None) -> bool:
-        return self.board.wait(Stage(self.night, phase), timeout_s)
+        return self.status_table.wait(Stage(self.night, phase), timeout_s)
 
     def note(self, what: str, **details: object) -> None:
         line = {
@@ -161,7 +161,7 @@ class Lossy(Wrapper):
 
 
 class Restarting(Wrapper):
-    """Ends the process without warning, once a night. The nursery starts it again."""
+    """Ends the process without warning, once a night. The fork server starts it again."""
 
     def __init__(self, inner: Link, setting: Setting, done_on: int) -> None:
         super().__init__(inner, setting)

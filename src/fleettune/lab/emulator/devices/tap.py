@@ -36,7 +36,7 @@ def sender(listener: int, device: str) -> Callable[[str, bytes], None]:
 async def _search(share: Share, listener: socket.socket) -> None:
     from fleettune.lab.audit.capture import Tap  # not for the devices, which import this module too
 
-    tap = Tap(share.workload.folder, share.cluster.model, share.captures / f"{share.host}-{time.time():.0f}.json")
+    tap = Tap(share.workload.folder, share.deployment.model, share.captures / f"{share.host}-{time.time():.0f}.json")
 
     async def watch(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(asyncio.IncompleteReadError, ConnectionError):
@@ -52,8 +52,8 @@ async def _search(share: Share, listener: socket.socket) -> None:
         with suppress(TimeoutError):
             await asyncio.wait_for(stopping.wait(), _FLUSH_S)
         tap.flush()
-    if not share.conducts:  # the audit will not have these disks
-        tap.search_folder(share.cluster.data)
+    if not share.is_controller:  # the audit will not have these disks
+        tap.search_folder(share.deployment.data)
         tap.flush()
 
 

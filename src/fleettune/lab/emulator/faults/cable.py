@@ -5,7 +5,7 @@ import random
 import socket
 from contextlib import ExitStack, suppress
 
-from fleettune.ops.launch.cluster import LOOPBACK, Cluster, Server
+from fleettune.ops.launch.deployment import LOOPBACK, Deployment, Server
 from fleettune.ops.launch.serve import Wiring
 from fleettune.store.layout import Address
 
@@ -32,14 +32,14 @@ class Cable:
         self._inwards.set()
         self._outwards.set()
 
-    async def plug_in(self, cluster: Cluster, server: Server) -> Wiring:
+    async def plug_in(self, deployment: Deployment, server: Server) -> Wiring:
         """How the server must listen and dial for all its traffic to pass through here."""
         port = server.port + BEHIND_RELAY
         own_host = LOOPBACK if server.listen_host == "0.0.0.0" else server.listen_host
         for offset in range(server.ports):
             listener = socket.create_server((server.listen_host, server.port + offset))
             await self._relay(listener, Address(own_host, port + offset), self._inwards, self._outwards)
-        return Wiring(port, [[await self._towards(node) for node in group] for group in cluster.store_groups])
+        return Wiring(port, [[await self._towards(node) for node in group] for group in deployment.store_groups])
 
     async def close(self) -> None:
         for listener in self._listeners:

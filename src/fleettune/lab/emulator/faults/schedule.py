@@ -5,17 +5,17 @@ from collections.abc import Collection, Mapping, Sequence
 from random import Random
 from typing import get_args
 
-from fleettune.lab.emulator.cues import Strike
+from fleettune.lab.emulator.messages import Injection
 from fleettune.lab.workloads.spec import POINTS, Action, Fault, Role
 from fleettune.ledger.state import State
-from fleettune.ops.launch.cluster import Cluster
+from fleettune.ops.launch.deployment import Deployment
 
 _RARE_POINTS = ("regrouped", "closing", "closed")
 _RANDOM_ACTIONS = [action for action in get_args(Action) if action != "slow_disk"]  # not every kernel allows that
 
 
 def random_faults(count: int, seed: int, nights: int) -> list[Fault]:
-    """Every one ends, and the store suffers one at a time: three replicas promise no more."""
+    """Every one ends, and the store suffers one at a time: three nodes promise no more."""
     random, faults = Random(f"faults/{seed}"), []
     for index in range(count):
         role = random.choice(get_args(Role))
@@ -42,22 +42,24 @@ def load_by_server(state: State) -> Counter[str]:
     load: Counter[str] = Counter()
     for leg in state.legs.values():
         load.update(
-            filter(None, (leg.seating.server, leg.seating.coordinator, state.clusters[leg.seating.cluster].owner))
+            filter(
+                None, (leg.assignment.server, leg.assignment.coordinator, state.clusters[leg.assignment.cluster].owner)
+            )
         )
     load.update(cluster.owner for cluster in state.clusters.values() if cluster.owner)
     return load
 
 
-def victims(fault: Fault, cluster: Cluster, load: Mapping[str, int], ailing: Collection[str]) -> Sequence[str]:
+def victims(fault: Fault, deployment: Deployment, load: Mapping[str, int], ailing: Collection[str]) -> Sequence[str]:
     """The busiest that are not under another fault. None if the fault has to wait."""
-    names = [server.name for server in cluster.of_role(fault.role)]
+    names = [server.name for server in deployment.of_role(fault.role)]
     well = [name for name in names if name not in ailing]
     if fault.alone and well != names:
         return []
     return sorted(well, key=lambda name: -load.get(name, 0))[: fault.count]
 
 
-def due(faults: Sequence[Fault], night: int, trained: float, struck: Collection[Strike]) -> list[int]:
-    done = {strike.fault for strike in struck}
+def due(faults: Sequence[Fault], night: int, trained: float, struck: Collection[Injection]) -> list[int]:
+    done = {injection.fault for injection in struck}
     waiting = [n for n, fault in enumerate(faults) if fault.night == night and fault.at <= trained and n not in done]
     return sorted(waiting, key=lambda n: faults[n].at)

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
-from fleettune.ops.launch.cluster import Cluster, Server
+from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.layout import LOG_STREAM, Address, streams_of
 from fleettune.store.link import Link
@@ -17,8 +17,8 @@ _HEARD_WITHIN_NS = 1.5e9
 
 
 class StoreHealth:
-    def __init__(self, cluster: Cluster, keys: Path) -> None:
-        self._groups = cluster.store_groups
+    def __init__(self, deployment: Deployment, keys: Path) -> None:
+        self._groups = deployment.store_groups
         self._links = [[Link(Address(n.host, n.port), tls_context(keys)) for n in group] for group in self._groups]
 
     async def close(self) -> None:

@@ -11,11 +11,11 @@ from dataclasses import asdict
 import psutil
 
 from fleettune.lab.emulator.disks import copy_disk, replace_disk
-from fleettune.lab.emulator.faults import rigged
+from fleettune.lab.emulator.faults import instrumented
 from fleettune.lab.emulator.faults.cable import Cable
 from fleettune.lab.emulator.share import Share
 from fleettune.lab.workloads.spec import Fault
-from fleettune.ops.launch.cluster import Server
+from fleettune.ops.launch.deployment import Server
 from fleettune.ops.launch.serve import Wiring
 from fleettune.ops.launch.supervisor import Supervised
 
@@ -26,24 +26,24 @@ class Victim:
     def __init__(self, share: Share, server: Server) -> None:
         self.server = server
         self.cable = Cable()
-        self.supervised = Supervised(share.cluster, share.cluster_file, server)
+        self.supervised = Supervised(share.deployment, share.deployment_file, server)
         self._share = share
         self._faults = [fault for fault in share.workload.faults if fault.role == server.role]
         self._old_disk = share.scratch / server.name
         self._switch_file = share.scratch / f"{server.name}.switches"
-        self._switches = rigged.switches(self._switch_file)
+        self._switches = instrumented.switches(self._switch_file)
         self._switches["point"], self._switches["skew_s"], self._switches["sync_s"] = b"", 0.0, 0.0
         self._nats: list[psutil.Process] = []
 
     async def rig(self) -> None:
         """Only as far as the workload needs: a relay costs CPU, and a server with no such faults runs as it is."""
-        cluster, wiring = self._share.cluster, Wiring(self.server.port, self._share.cluster.store_addresses)
+        deployment, wiring = self._share.deployment, Wiring(self.server.port, self._share.deployment.store_addresses)
         if any(fault.action == "cut_off" for fault in self._faults):
-            wiring = await self.cable.plug_in(cluster, self.server)
+            wiring = await self.cable.plug_in(deployment, self.server)
         if any(fault.point or fault.action in ("cut_off", "clock_skew", "slow_disk") for fault in self._faults):
             self._switches["slows_disk"] = any(fault.action == "slow_disk" for fault in self._faults)
-            arguments = [self._share.cluster_file, self.server.name, json.dumps(asdict(wiring)), self._switch_file]
-            self.supervised.command = [rigged.__name__, *arguments]
+            arguments = [self._share.deployment_file, self.server.name, json.dumps(asdict(wiring)), self._switch_file]
+            self.supervised.command = [instrumented.__name__, *arguments]
 
     def pids(self) -> list[int]:
         """A store node is two processes."""

@@ -10,10 +10,10 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from fleettune.errors import UserError
-from fleettune.ops.operator.options import PATH, cluster_option, json_option
+from fleettune.ops.operator.options import PATH, deployment_option, json_option
 
 if TYPE_CHECKING:
-    from fleettune.ops.launch.cluster import Cluster
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.operator.heldout import Evaluation
     from fleettune.store.client import Store
     from fleettune.store.follower import Ledger
@@ -26,16 +26,16 @@ _version_option = click.option(
 
 
 @click.command()
-@cluster_option
+@deployment_option
 @json_option
-def versions(cluster_file: Path, as_json: bool) -> None:
+def versions(deployment_file: Path, as_json: bool) -> None:
     """List the versions that can be exported or rolled back to, with each night's held-out loss."""
     import msgspec
 
     from fleettune.ops.operator import session
     from fleettune.ops.operator.versions import kept_versions
 
-    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> list[dict[str, Any]]:
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> list[dict[str, Any]]:
         state = ledger.state
         members = Counter(device.cluster for device in state.devices.values() if not device.revoked)
         return [
@@ -46,7 +46,7 @@ def versions(cluster_file: Path, as_json: bool) -> None:
             for kept in kept_versions(state, name)
         ]
 
-    rows = session.on_cluster(cluster_file, work)
+    rows = session.on_ledger(deployment_file, work)
     if as_json:
         return click.echo(json.dumps(rows))
     width = max([7, *(len(row["name"]) for row in rows)])
@@ -65,26 +65,26 @@ def versions(cluster_file: Path, as_json: bool) -> None:
 @click.command()
 @click.argument("task")
 @click.argument("label", metavar="NAME")
-@cluster_option
-def name(task: str, label: str, cluster_file: Path) -> None:
+@deployment_option
+def name(task: str, label: str, deployment_file: Path) -> None:
     """Give the cluster TASK, such as c1, a NAME that every command takes and shows."""
     from fleettune.ledger.records import NameCluster
     from fleettune.ops.operator import session, versions
 
-    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> None:
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> None:
         await session.enact(ledger, NameCluster(versions.resolve(ledger.state, task), label), "choose another name")
 
     if not re.fullmatch(r"(?!c\d+$)[A-Za-z][\w.-]{0,39}", label, re.ASCII):
         raise UserError(f"{label!r} cannot be a name: use up to 40 letters, digits, dots and dashes, and not c7.")
-    session.on_cluster(cluster_file, work)
+    session.on_ledger(deployment_file, work)
     click.echo(f"{task} is now called {label}.")
 
 
 @click.command()
 @click.argument("task")
-@cluster_option
+@deployment_option
 @json_option
-def release(task: str, cluster_file: Path, as_json: bool) -> None:
+def release(task: str, deployment_file: Path, as_json: bool) -> None:
     """Release the latest night's version, though it was held or not measured.
 
     Later nights build on it, and need not do well on examples from before it. If a night has already begun without
@@ -93,14 +93,14 @@ def release(task: str, cluster_file: Path, as_json: bool) -> None:
     from fleettune.ledger.records import Release
     from fleettune.ops.operator import session, versions
 
-    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> int:
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
         found = ledger.state.clusters[name := versions.resolve(ledger.state, task)]
         if not found.is_unreleased:
             raise UserError(f"No version of {task} waits to be released: see `fleettune versions`.")
         await session.enact(ledger, Release(name, found.reviews[-1].version), "see `fleettune versions`")
         return found.released.number
 
-    result = {"cluster": task, "version": session.on_cluster(cluster_file, work)}
+    result = {"cluster": task, "version": session.on_ledger(deployment_file, work)}
     click.echo(json.dumps(result) if as_json else f"Version {result['version']} of {task} is released.")
 
 
@@ -109,32 +109,32 @@ def release(task: str, cluster_file: Path, as_json: bool) -> None:
 @click.argument("folder", type=PATH)
 @_version_option
 @click.option("--base", help="Where its user will find the base model: a folder or a hub name.  [default: this one]")
-@cluster_option
+@deployment_option
 @json_option
-def export(task: str, folder: Path, number: int | None, base: str | None, cluster_file: Path, as_json: bool) -> None:
+def export(task: str, folder: Path, number: int | None, base: str | None, deployment_file: Path, as_json: bool) -> None:
     """Write the released version as a PEFT adapter with a model card.
 
     TASK is a cluster of devices, such as c1. FOLDER must be new.
     """
     from fleettune.ops.operator import session, versions
 
-    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> int:
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
         kept = versions.find(ledger.state, task, number)
-        await versions.export(cluster, store, ledger.state, kept, folder, base)
+        await versions.export(deployment, store, ledger.state, kept, folder, base)
         if (found := ledger.state.clusters[kept.cluster]).is_unreleased:
             click.echo(f"Warning: {versions.in_words(found.reviews[-1], task)}", err=True)
         return kept.version.number
 
-    result = {"cluster": task, "version": session.on_cluster(cluster_file, work), "folder": str(folder)}
+    result = {"cluster": task, "version": session.on_ledger(deployment_file, work), "folder": str(folder)}
     click.echo(json.dumps(result) if as_json else f"Version {result['version']} of {task} is in {folder}.")
 
 
 @click.command()
 @click.argument("task")
 @click.argument("version", type=int)
-@cluster_option
+@deployment_option
 @json_option
-def rollback(task: str, version: int, cluster_file: Path, as_json: bool) -> None:
+def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> None:
     """Publish an older version's weights again, under a new number, and release it.
 
     TASK is a cluster of devices, such as c1. What was learnt since VERSION is dropped, and is not trained again.
@@ -143,7 +143,7 @@ def rollback(task: str, version: int, cluster_file: Path, as_json: bool) -> None
     from fleettune.ledger.records import Rollback
     from fleettune.ops.operator import session, versions
 
-    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> dict[str, Any]:
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         name = versions.find(ledger.state, task, version).cluster
         await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`")
         clusters = ledger.state.clusters
@@ -151,7 +151,7 @@ def rollback(task: str, version: int, cluster_file: Path, as_json: bool) -> None
         also = [ledger.state.title(each) for each in clusters if clusters[each].head.lineage == number and each != name]
         return {"cluster": task, "version": number, "weights_of": version, "also": also}
 
-    result = session.on_cluster(cluster_file, work)
+    result = session.on_ledger(deployment_file, work)
     if as_json:
         return click.echo(json.dumps(result))
     click.echo(f"Version {result['version']} of {task} has the weights of {version}.")
@@ -165,25 +165,25 @@ def rollback(task: str, version: int, cluster_file: Path, as_json: bool) -> None
 @_version_option
 @click.option("--tokens", type=click.IntRange(min=1), default=100, show_default=True, help="The longest answer.")
 @click.option("--plain", is_flag=True, help="Without the chat template, for plain prompts and completions.")
-@cluster_option
-def ask(task: str, question: str, number: int | None, tokens: int, plain: bool, cluster_file: Path) -> None:
+@deployment_option
+def ask(task: str, question: str, number: int | None, tokens: int, plain: bool, deployment_file: Path) -> None:
     """Print the released adapter's answer to a QUESTION, worked out on this machine."""
     from fleettune.ops.operator import session, versions
 
-    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> str:
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str:
         return await versions.ask(
-            cluster, store, ledger.state, versions.find(ledger.state, task, number), question, tokens, plain
+            deployment, store, ledger.state, versions.find(ledger.state, task, number), question, tokens, plain
         )
 
-    click.echo(session.on_cluster(cluster_file, work))
+    click.echo(session.on_ledger(deployment_file, work))
 
 
 @click.command()
 @click.argument("files", nargs=-1, required=True, type=PATH)
 @click.option("--task", help="The cluster to measure, such as c1.  [default: the one that each file is most like]")
-@cluster_option
+@deployment_option
 @json_option
-def evaluate(files: tuple[Path, ...], task: str | None, cluster_file: Path, as_json: bool) -> None:
+def evaluate(files: tuple[Path, ...], task: str | None, deployment_file: Path, as_json: bool) -> None:
     """Measure the kept versions on held-out examples of your own.
 
     Each of the FILES is JSONL, of one task. If the newest version is worse than an older one, this warns and ends
@@ -191,10 +191,10 @@ def evaluate(files: tuple[Path, ...], task: str | None, cluster_file: Path, as_j
     """
     from fleettune.ops.operator import heldout, session
 
-    async def work(cluster: "Cluster", store: "Store", ledger: "Ledger") -> list["Evaluation"]:
-        return [await heldout.evaluate(cluster, store, ledger.state, path, task) for path in files]
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> list["Evaluation"]:
+        return [await heldout.evaluate(deployment, store, ledger.state, path, task) for path in files]
 
-    results = session.on_cluster(cluster_file, work)
+    results = session.on_ledger(deployment_file, work)
     if as_json:
         click.echo(json.dumps([asdict(result) for result in results]))
     for result in [] if as_json else results:

@@ -6,10 +6,10 @@ from typing import TYPE_CHECKING
 
 import click
 
-from fleettune.ops.operator.options import cluster_option, duration, json_option
+from fleettune.ops.operator.options import deployment_option, duration, json_option
 
 if TYPE_CHECKING:
-    from fleettune.ops.launch.cluster import Cluster
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.store.follower import Ledger
 
 _wait_option = click.option(
@@ -21,9 +21,9 @@ _wait_option = click.option(
 @click.argument("name")
 @click.option("--depot", type=click.IntRange(min=1), metavar="N", help="NAME is a depot, for up to N devices.")
 @click.option("--expires", type=duration, default="24h", metavar="TIME", show_default=True, help="The time to join in.")
-@cluster_option
+@deployment_option
 @json_option
-def enroll(name: str, depot: int | None, expires: float, cluster_file: Path, as_json: bool) -> None:
+def enroll(name: str, depot: int | None, expires: float, deployment_file: Path, as_json: bool) -> None:
     """Print a token with which the device NAME can join.
 
     A depot's devices share one token, and are called NAME and sixteen digits. A device that has lost its disk keeps its
@@ -31,8 +31,8 @@ def enroll(name: str, depot: int | None, expires: float, cluster_file: Path, as_
     """
     from fleettune.ops.operator import fleet, session
 
-    token = session.on_cluster(
-        cluster_file, lambda cluster, _, ledger: fleet.invite(cluster, ledger, name, depot, expires)
+    token = session.on_ledger(
+        deployment_file, lambda deployment, _, ledger: fleet.invite(deployment, ledger, name, depot, expires)
     )
     click.echo(
         json.dumps({"name": name, "uses": depot or 1, "expires_in_s": expires, "token": token}) if as_json else token
@@ -41,44 +41,44 @@ def enroll(name: str, depot: int | None, expires: float, cluster_file: Path, as_
 
 @click.command()
 @click.argument("name")
-@cluster_option
-def revoke(name: str, cluster_file: Path) -> None:
+@deployment_option
+def revoke(name: str, deployment_file: Path) -> None:
     """Shut the device NAME out for good, or withdraw a depot's tokens."""
     from fleettune.ops.operator import fleet, session
 
-    click.echo(session.on_cluster(cluster_file, lambda cluster, _, ledger: fleet.revoke(cluster, ledger, name)))
+    click.echo(session.on_ledger(deployment_file, lambda deployment, _, ledger: fleet.revoke(deployment, ledger, name)))
 
 
 @click.command()
 @click.option("--window", type=duration, metavar="TIME", help="The longest that it lasts.  [default: window_s]")
 @_wait_option
-@cluster_option
+@deployment_option
 @json_option
-def open(window: float | None, wait: bool, cluster_file: Path, as_json: bool) -> None:
+def open(window: float | None, wait: bool, deployment_file: Path, as_json: bool) -> None:
     """Open a round now. It closes when every device is done.
 
-    For a round every night, set opens_at in the cluster file instead.
+    For a round every night, set opens_at in the deployment file instead.
     """
     from fleettune.ops.operator import fleet, session
 
-    async def work(cluster: "Cluster", _: object, ledger: "Ledger") -> None:
-        await _follow(ledger, await fleet.open_round(cluster, ledger, window), wait, as_json)
+    async def work(deployment: "Deployment", _: object, ledger: "Ledger") -> None:
+        await _follow(ledger, await fleet.open_round(deployment, ledger, window), wait, as_json)
 
-    session.on_cluster(cluster_file, work)
+    session.on_ledger(deployment_file, work)
 
 
 @click.command()
 @_wait_option
-@cluster_option
+@deployment_option
 @json_option
-def close(wait: bool, cluster_file: Path, as_json: bool) -> None:
+def close(wait: bool, deployment_file: Path, as_json: bool) -> None:
     """Close the round now. Later updates are carried into the next."""
     from fleettune.ops.operator import fleet, session
 
-    async def work(cluster: "Cluster", _: object, ledger: "Ledger") -> None:
+    async def work(deployment: "Deployment", _: object, ledger: "Ledger") -> None:
         await _follow(ledger, await fleet.close_round(ledger), wait, as_json)
 
-    session.on_cluster(cluster_file, work)
+    session.on_ledger(deployment_file, work)
 
 
 async def _follow(ledger: "Ledger", number: int, wait: bool, as_json: bool) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from fleettune.errors import UserError
-from fleettune.ops.operator.options import CLUSTER_FILE, PATH, cluster_option, machine_option
+from fleettune.ops.operator.options import DEPLOYMENT_FILE, PATH, deployment_option, machine_option
 
 _ROLES = ("store", "coordinator", "aggregator", "split")
 
@@ -22,116 +22,120 @@ _ROLES = ("store", "coordinator", "aggregator", "split")
 @click.option("--cores", type=click.IntRange(min=1), help="Of each server machine.  [default: known only for this one]")
 @click.option("--port", default=7400, show_default=True, help="The first of the 400 that a machine may use.")
 @click.option("--model", type=PATH, help="A Hugging Face folder or a GGUF file.  [default: the small model]")
-@click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any cluster file setting.")
+@click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any deployment file setting.")
 def init(
     folder: Path, hosts: tuple[str, ...], cores: int | None, port: int, model: Path | None, assignments: tuple[str, ...]
 ) -> None:
-    """Write a new cluster's file, authority and keys into FOLDER."""
-    from fleettune.ops.operator.founding import found, is_here
+    """Write a new deployment's file, authority and keys into FOLDER."""
+    from fleettune.ops.operator.new_deployment import found, is_here
 
-    cluster = found(folder, hosts, port, model, assignments, cores)
-    click.echo(f"Wrote {folder / CLUSTER_FILE}, for {len(cluster.servers)} servers. Every setting is explained there.")
-    click.echo(f"Keep {cluster.authority} to yourself, with a copy somewhere safe: it cannot be made again.")
-    if not cores and not all(map(is_here, cluster.hosts)):
+    deployment = found(folder, hosts, port, model, assignments, cores)
+    click.echo(
+        f"Wrote {folder / DEPLOYMENT_FILE}, for {len(deployment.servers)} servers. Every setting is explained there."
+    )
+    click.echo(f"Keep {deployment.authority} to yourself, with a copy somewhere safe: it cannot be made again.")
+    if not cores and not all(map(is_here, deployment.hosts)):
         click.echo(
             "Other machines have one split server each: raise `split` to their spare cores and run `fleettune keys`."
         )
-    if len(cluster.hosts) > 1:
-        click.echo(f"Give each machine {CLUSTER_FILE}, the model, and of keys/ only its own folder.")
-    click.echo(f"Next, in that folder{' on each machine' if len(cluster.hosts) > 1 else ''}: fleettune up")
+    if len(deployment.hosts) > 1:
+        click.echo(f"Give each machine {DEPLOYMENT_FILE}, the model, and of keys/ only its own folder.")
+    click.echo(f"Next, in that folder{' on each machine' if len(deployment.hosts) > 1 else ''}: fleettune up")
 
 
 @click.command()
-@cluster_option
-def keys(cluster_file: Path) -> None:
-    """Issue keys for servers that are new in the cluster file."""
-    from fleettune.ops.launch.cluster import Cluster
+@deployment_option
+def keys(deployment_file: Path) -> None:
+    """Issue keys for servers that are new in the deployment file."""
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.launch.keys import issue_keys, lacking_keys
     from fleettune.wire.identity import Authority
 
-    cluster = Cluster.load(cluster_file)
-    issue_keys(cluster, Authority.load(cluster.authority), new := lacking_keys(cluster, cluster.servers.values()))
+    deployment = Deployment.load(deployment_file)
+    issue_keys(
+        deployment, Authority.load(deployment.authority), new := lacking_keys(deployment, deployment.servers.values())
+    )
     for host in dict.fromkeys(server.host for server in new):
-        click.echo(f"Copy {cluster.keys / host} to {host}.")
+        click.echo(f"Copy {deployment.keys / host} to {host}.")
     if not new:
         click.echo("Every server has its keys.")
 
 
 @click.command()
-@cluster_option
+@deployment_option
 @click.confirmation_option(prompt="Every device will need a new token. Is there a backup, and is every server stopped?")
-def rekey(cluster_file: Path) -> None:
+def rekey(deployment_file: Path) -> None:
     """Replace the authority and every server's keys, after a theft.
 
     It is one step of several: see "A server's keys are stolen" in docs/runbook.md.
     """
-    from fleettune.ops.launch.cluster import Cluster
-    from fleettune.ops.operator import founding
+    from fleettune.ops.launch.deployment import Deployment
+    from fleettune.ops.operator import new_deployment
 
-    founding.rekey(cluster := Cluster.load(cluster_file))
-    for host in cluster.hosts:
-        click.echo(f"Copy {cluster.keys / host} to {host}.")
-    click.echo(f"Renew your copy of {cluster.authority}. Then restore the backup, and enroll every device again.")
+    new_deployment.rekey(deployment := Deployment.load(deployment_file))
+    for host in deployment.hosts:
+        click.echo(f"Copy {deployment.keys / host} to {host}.")
+    click.echo(f"Renew your copy of {deployment.authority}. Then restore the backup, and enroll every device again.")
 
 
 @click.command()
-@cluster_option
+@deployment_option
 @machine_option
 @click.option("--only", type=click.Choice(_ROLES), multiple=True, help="Only this role, as the store for a restore.")
-def up(cluster_file: Path, machine: str | None, only: tuple[str, ...]) -> None:
+def up(deployment_file: Path, machine: str | None, only: tuple[str, ...]) -> None:
     """Run this machine's servers, and restart any that ends.
 
     Ctrl-C or SIGTERM lets the legs under way end first.
     """
-    from fleettune.ops.launch.cluster import Cluster
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.operator import session
     from fleettune.ops.operator.machine import Machine
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
-    host = Cluster.load(cluster_file).this_host(machine)
-    session.run(Machine(cluster_file.resolve(), host, only or _ROLES).run())
+    host = Deployment.load(deployment_file).this_host(machine)
+    session.run(Machine(deployment_file.resolve(), host, only or _ROLES).run())
 
 
 @click.command()
-@cluster_option
+@deployment_option
 @machine_option
-def reload(cluster_file: Path, machine: str | None) -> None:
+def reload(deployment_file: Path, machine: str | None) -> None:
     """Start this machine's new servers, and drain those removed.
 
-    It has the running `fleettune up` read the cluster file again. A changed setting needs `fleettune restart`.
+    It has the running `fleettune up` read the deployment file again. A changed setting needs `fleettune restart`.
     """
-    from fleettune.ops.launch.cluster import Cluster
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.operator import machine as servers
     from fleettune.ops.operator import session
 
-    cluster = Cluster.load(cluster_file)
-    session.run(servers.reload(cluster, host := cluster.this_host(machine)))
-    click.echo(f"All {len(cluster.on(host))} servers on {host} are up.")
+    deployment = Deployment.load(deployment_file)
+    session.run(servers.reload(deployment, host := deployment.this_host(machine)))
+    click.echo(f"All {len(deployment.on(host))} servers on {host} are up.")
 
 
 @click.command()
 @click.argument("names", nargs=-1)
-@cluster_option
+@deployment_option
 @machine_option
-def restart(names: tuple[str, ...], cluster_file: Path, machine: str | None) -> None:
+def restart(names: tuple[str, ...], deployment_file: Path, machine: str | None) -> None:
     """Restart this machine's servers one by one, losing no leg.
 
-    NAMES are servers or roles; by default, all. Do one machine at a time. None is stopped unless the cluster file,
+    NAMES are servers or roles; by default, all. Do one machine at a time. None is stopped unless the deployment file,
     the model and the keys suit them all.
     """
-    from fleettune.ops.launch.cluster import Cluster
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.operator import machine as servers
     from fleettune.ops.operator import session
 
-    cluster = Cluster.load(cluster_file)
-    here = cluster.on(cluster.this_host(machine))
+    deployment = Deployment.load(deployment_file)
+    here = deployment.on(deployment.this_host(machine))
     if unknown := set(names) - {name for server in here for name in (server.name, server.role)}:
         raise UserError(f"This machine has no {min(unknown)}: choose from {', '.join(each.name for each in here)}.")
     chosen = [server for server in here if not names or server.name in names or server.role in names]
     try:
-        session.run(servers.check_restart(cluster, chosen))
+        session.run(servers.check_restart(deployment, chosen))
     except UserError as error:
         raise UserError(f"Nothing was restarted. {error}") from None
     for server in chosen:
-        session.run(servers.restart(cluster, server))
+        session.run(servers.restart(deployment, server))
         click.echo(f"{server.name} has been restarted.")

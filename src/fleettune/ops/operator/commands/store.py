@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 import click
 
 from fleettune.errors import UserError
-from fleettune.ops.operator.options import PATH, cluster_option, json_option
+from fleettune.ops.operator.options import PATH, deployment_option, json_option
 
 if TYPE_CHECKING:
     from fleettune.ops.operator.recovery import Contents
@@ -16,13 +16,13 @@ if TYPE_CHECKING:
 
 @click.command()
 @click.argument("folder", type=PATH)
-@cluster_option
+@deployment_option
 @json_option
-def backup(folder: Path, cluster_file: Path, as_json: bool) -> None:
+def backup(folder: Path, deployment_file: Path, as_json: bool) -> None:
     """Copy the ledger and the blobs into a new FOLDER, at any time."""
     from fleettune.ops.operator import recovery, session
 
-    contents = session.on_store(cluster_file, lambda _, store: recovery.back_up(store, folder))
+    contents = session.on_store(deployment_file, lambda _, store: recovery.back_up(store, folder))
     if as_json:
         return click.echo(json.dumps(asdict(contents)))
     click.echo(f"{folder} has everything up to {contents.until}, in round {contents.round}.")
@@ -31,16 +31,18 @@ def backup(folder: Path, cluster_file: Path, as_json: bool) -> None:
 
 @click.command()
 @click.argument("folder", type=PATH)
-@cluster_option
+@deployment_option
 @json_option
-def restore(folder: Path, cluster_file: Path, as_json: bool) -> None:
+def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
     """Put the backup in FOLDER into an empty store.
 
     Stop every server, remove the store nodes' folders, and run `fleettune up --only store` first.
     """
     from fleettune.ops.operator import recovery, session
 
-    contents, epoch = session.on_store(cluster_file, lambda cluster, store: recovery.restore(cluster, store, folder))
+    contents, epoch = session.on_store(
+        deployment_file, lambda deployment, store: recovery.restore(deployment, store, folder)
+    )
     if as_json:
         return click.echo(json.dumps(asdict(contents) | {"epoch": epoch}))
     click.echo(f"Restored round {contents.round}, with {contents.devices} devices. Versions go on in epoch {epoch}.")
@@ -51,35 +53,35 @@ def restore(folder: Path, cluster_file: Path, as_json: bool) -> None:
 
 
 @click.command()
-@cluster_option
-def scrub(cluster_file: Path) -> None:
-    """Read every replica in full, and name those that are damaged."""
+@deployment_option
+def scrub(deployment_file: Path) -> None:
+    """Read every copy in full, and name those that are damaged."""
     from fleettune.ops.operator import session
 
-    if findings := session.on_store(cluster_file, lambda _, store: store.scrub()):
+    if findings := session.on_store(deployment_file, lambda _, store: store.scrub()):
         click.echo("\n".join(findings))
         raise UserError("Stop a damaged node, remove its folder and start it again: one at a time.")
-    click.echo("Every replica is sound.")
+    click.echo("Every copy is sound.")
 
 
 @click.command()
-@cluster_option
+@deployment_option
 @click.confirmation_option(prompt="Records that are in no archive or backup will be gone. Go on?")
-def trim(cluster_file: Path) -> None:
+def trim(deployment_file: Path) -> None:
     """Free the store of the ledger's past records and of dead blobs.
 
     No device, version or saved update is lost. Run `fleettune archive` first, to keep the records for an audit.
     """
     from fleettune.ops.operator import session, trimming
 
-    click.echo(f"The log is trimmed through record {session.on_store(cluster_file, trimming.free_store):,}.")
+    click.echo(f"The log is trimmed through record {session.on_store(deployment_file, trimming.free_store):,}.")
 
 
 @click.command()
 @click.option("--from", "old_release", type=PATH, required=True, help="The old release's virtual environment.")
-@cluster_option
-def upgrade(old_release: Path, cluster_file: Path) -> None:
-    """Move the ledger and the cluster file to this release, between rounds.
+@deployment_option
+def upgrade(old_release: Path, deployment_file: Path) -> None:
+    """Move the ledger and the deployment file to this release, between rounds.
 
     Old servers stop at the record that this writes. If it is interrupted, run it again.
     """
@@ -87,27 +89,29 @@ def upgrade(old_release: Path, cluster_file: Path) -> None:
     from fleettune.ops.operator.old_release import OldRelease
     from fleettune.ops.operator.upgrade import upgrade
 
-    click.echo("\n".join(session.run(upgrade(cluster_file, OldRelease(old_release)))))
-    click.echo(f"Next, on every machine: stop `fleettune up`, copy {cluster_file} there, and start the new release's.")
+    click.echo("\n".join(session.run(upgrade(deployment_file, OldRelease(old_release)))))
+    click.echo(
+        f"Next, on every machine: stop `fleettune up`, copy {deployment_file} there, and start the new release's."
+    )
 
 
 @click.command()
 @click.argument("node")
-@cluster_option
+@deployment_option
 @click.confirmation_option(prompt="If this node's disk has ever gone back in time, updates may be lost. Go on?")
-def vouch(node: str, cluster_file: Path) -> None:
+def vouch(node: str, deployment_file: Path) -> None:
     """Let a store node start although a peer will never return.
 
     Run it on NODE's machine. It is your word that the node's disk has forgotten nothing, and holds for one start.
     """
-    from fleettune.ops.launch.cluster import Cluster
+    from fleettune.ops.launch.deployment import Deployment
     from fleettune.store.gate import vouch_for_disk
 
-    cluster = Cluster.load(cluster_file)
-    here = {server.name: server for server in cluster.of_role("store") if cluster.folder(server).is_dir()}
+    deployment = Deployment.load(deployment_file)
+    here = {server.name: server for server in deployment.of_role("store") if deployment.folder(server).is_dir()}
     if node not in here:
         raise UserError(f"This machine has no disk of {node}: name one of its store nodes ({', '.join(here)}).")
-    vouch_for_disk(cluster.folder(here[node]))
+    vouch_for_disk(deployment.folder(here[node]))
     click.echo(f"{node} may start once without comparing its disk with its peers'.")
 
 

@@ -1,4 +1,4 @@
-"""An enrolment token: all that a new device needs to find the cluster, recognise it, and be let in."""
+"""An enrollment token: all that a new device needs to find the deployment, recognise it, and be let in."""
 
 import base64
 import hashlib
@@ -18,11 +18,15 @@ NAME_DIGITS = 16
 
 
 def write_token(
-    secret: bytes, doors: list[str], coordinators: list[str], servers_ca_pem: bytes, bookmark_key: bytes
+    secret: bytes, join_addresses: list[str], coordinators: list[str], servers_ca_pem: bytes, bookmark_key: bytes
 ) -> str:
     servers_ca = x509.load_pem_x509_certificate(servers_ca_pem).public_bytes(Encoding.DER)
     body = pb.Token(
-        secret=secret, doors=doors, coordinators=coordinators, servers_ca=servers_ca, bookmark_key=bookmark_key
+        secret=secret,
+        join_addresses=join_addresses,
+        coordinators=coordinators,
+        servers_ca=servers_ca,
+        bookmark_key=bookmark_key,
     ).SerializeToString()
     return _PREFIX + base64.urlsafe_b64encode(body + _check_digits(body)).decode().rstrip("=")
 

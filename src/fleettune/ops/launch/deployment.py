@@ -1,4 +1,4 @@
-"""The cluster file: which machines there are, what runs on each, and every setting."""
+"""The deployment file: which machines there are, what runs on each, and every setting."""
 
 import ipaddress
 import socket
@@ -18,14 +18,14 @@ from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import DEFAULT_LIMIT
 from fleettune.ops.launch.reading import read_toml, validated
 from fleettune.split.settings import Settings as SplitSettings
-from fleettune.store.layout import REPLICAS
+from fleettune.store.layout import NODES_PER_GROUP
 
 LOOPBACK = "127.0.0.1"
 
 _FIRST_PORT = {"store": 0, "coordinator": 30, "aggregator": 40, "split": 60}
 """Above a machine's `port`. Each role has its own range, so that adding a server moves no other."""
 _PORTS_EACH = {"store": 3}
-_DOORS_ABOVE, _MONITORS_ABOVE = 160, 200
+_JOIN_PORTS_ABOVE, _MONITORS_ABOVE = 160, 200
 """Above a server's own port."""
 
 SERVER_ROLES = tuple(_FIRST_PORT)
@@ -43,9 +43,9 @@ class Server:
         return f"{self.host}:{self.port}"
 
     @property
-    def door_port(self) -> int:
+    def join_port(self) -> int:
         """A coordinator's, for devices that have a token and no certificate yet."""
-        return self.port + _DOORS_ABOVE
+        return self.port + _JOIN_PORTS_ABOVE
 
     @property
     def monitor_port(self) -> int:
@@ -103,7 +103,7 @@ class StoreSettings(_Section):
     """The disk that each store node may fill."""
 
 
-class Cluster(_Section):
+class Deployment(_Section):
     model: Path = SMALL_MODEL
     """A Hugging Face folder of the Llama family. By default, the small one that ships. Paths are from this file."""
     token_limit: int = Field(default=DEFAULT_LIMIT, ge=2)
@@ -124,15 +124,15 @@ class Cluster(_Section):
     @classmethod
     def load(cls, path: Path) -> Self:
         if not path.exists():
-            raise UserError(f"There is no {path}: name the cluster file with --cluster, or run `fleettune init`.")
+            raise UserError(f"There is no {path}: name the deployment file with --cluster, or run `fleettune init`.")
         return cls.of(read_toml(path), path.parent, str(path))
 
     @classmethod
     def of(cls, settings: dict[str, Any], folder: Path, source: str) -> Self:
         """`source` names the settings in an error, and their paths are relative to `folder`."""
-        cluster = validated(cls, settings, source)
-        paths = {name: (folder / path.expanduser()).resolve() for name, path in cluster if isinstance(path, Path)}
-        return cluster.model_copy(update=paths)
+        deployment = validated(cls, settings, source)
+        paths = {name: (folder / path.expanduser()).resolve() for name, path in deployment if isinstance(path, Path)}
+        return deployment.model_copy(update=paths)
 
     @cached_property
     def servers(self) -> dict[str, Server]:
@@ -145,7 +145,7 @@ class Cluster(_Section):
     @property
     def store_groups(self) -> list[list[Server]]:
         nodes = self.of_role("store")
-        return [nodes[first : first + REPLICAS] for first in range(0, len(nodes), REPLICAS)]
+        return [nodes[first : first + NODES_PER_GROUP] for first in range(0, len(nodes), NODES_PER_GROUP)]
 
     @property
     def store_addresses(self) -> list[list[str]]:
@@ -174,7 +174,7 @@ class Cluster(_Section):
             if host in self.hosts:
                 return host
         raise UserError(
-            f"The cluster file has no host {named or socket.gethostname()!r}: "
+            f"The deployment file has no host {named or socket.gethostname()!r}: "
             f"say which this machine is, as in --machine {self.hosts[0]}."
         )
 
@@ -199,6 +199,6 @@ class Cluster(_Section):
         for role in SERVER_ROLES:
             if not self.of_role(role):
                 raise ValueError(f"no machine runs the role {role}: set {role} to 1 or more under [[machines]]")
-        if (count := len(self.of_role("store"))) % REPLICAS:
-            raise ValueError(f"there are {count} store nodes: give the machines a multiple of {REPLICAS} in all")
+        if (count := len(self.of_role("store"))) % NODES_PER_GROUP:
+            raise ValueError(f"there are {count} store nodes: give the machines a multiple of {NODES_PER_GROUP} in all")
         return self

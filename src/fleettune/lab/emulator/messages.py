@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-CUE_SUBJECT, PROGRESS_SUBJECT = "emulation.cue", "emulation.progress"
+DIRECTIVE_SUBJECT, PROGRESS_SUBJECT = "emulation.directive", "emulation.progress"
 REPEAT_S = 0.5
 
 
@@ -25,21 +25,21 @@ START = Stage(0, Phase.SETTLED)
 GATHERING, OVER = Stage(10**6, Phase.SETTLED), Stage(10**6 + 1, Phase.PREPARING)
 
 
-class Strike(Struct, frozen=True):
+class Injection(Struct, frozen=True):
     fault: int
     """Its place in the workload's list."""
     server: str
 
 
-class Cue(Struct, frozen=True):
-    """From the conducting machine: where the emulation stands, and which of this night's faults are due."""
+class Directive(Struct, frozen=True):
+    """From the controlling machine: where the emulation stands, and which of this night's faults are due."""
 
     stage: Stage = START
-    strikes: tuple[Strike, ...] = ()
+    injections: tuple[Injection, ...] = ()
 
 
 class Fired(Struct, frozen=True):
-    strike: Strike
+    injection: Injection
     t: float
 
 
@@ -64,7 +64,7 @@ class Progress(Struct, frozen=True):
     """Devices whose process has ended, with the reason."""
     usage: Usage
     fired: list[Fired]
-    taken: list[Strike]
+    taken: list[Injection]
     ailing: list[str]
     """Servers that are under a fault."""
     crashes: dict[str, int]

@@ -6,12 +6,12 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from fleettune.errors import UserError
-from fleettune.lab.emulator.crew import Crew
-from fleettune.lab.emulator.cues import Phase, Stage, Strike
 from fleettune.lab.emulator.display import Display
 from fleettune.lab.emulator.faults import schedule
 from fleettune.lab.emulator.faults.store_health import StoreHealth
 from fleettune.lab.emulator.machine import until
+from fleettune.lab.emulator.machine_group import MachineGroup
+from fleettune.lab.emulator.messages import Injection, Phase, Stage
 from fleettune.lab.emulator.results import Results
 from fleettune.lab.emulator.share import Share
 from fleettune.ledger import records
@@ -29,21 +29,21 @@ _LOOK_S = 0.02
 _ENROLL_AT_ONCE = 5000
 
 
-class Conductor:
+class Controller:
     def __init__(
-        self, share: Share, store: Store, ledger: Ledger, crew: Crew, health: StoreHealth, display: Display
+        self, share: Share, store: Store, ledger: Ledger, machines: MachineGroup, health: StoreHealth, display: Display
     ) -> None:
         self._share = share
         self._workload = share.workload
         self._store = store
         self._ledger = ledger
-        self._crew = crew
+        self._machines = machines
         self._health = health
         self._display = display
         self._rosters: list[Roster] = []
 
-    async def conduct(self, results: Results) -> None:
-        """Goes on from where the ledger stands, so the conducting machine too may be restarted."""
+    async def run(self, results: Results) -> None:
+        """Goes on from where the ledger stands, so the controlling machine too may be restarted."""
         state, names = self._ledger.state, [device.id for device in self._workload.devices]
         self._rosters = [await Roster.of(self._store, role) for role in ("coordinator", "aggregator", "split")]
         for first in range(0, len(names), _ENROLL_AT_ONCE):
@@ -52,27 +52,27 @@ class Conductor:
         await self._wait_for_machines()
         for night in range(results.nights_recorded + 1, self._workload.nights + 1):
             await self._night(night)
-            await results.record(night, self._store, state, self._crew)
+            await results.record(night, self._store, state, self._machines)
         if any(cluster.pending for cluster in state.clusters.values()) or state.round.open:
             await self._merge_what_was_carried(self._workload.nights + 1)
 
     async def _night(self, night: int) -> None:
         state, workload = self._ledger.state, self._workload
-        await self._crew.tell(strikes=())
-        await self._crew.bring_to(Stage(night, Phase.PREPARING))
+        await self._machines.tell(injections=())
+        await self._machines.bring_to(Stage(night, Phase.PREPARING))
         await self._wait_for_servers()
         opening = records.OpenRound(night, workload.window_s, workload.last_join_s + _JOINING_MARGIN_S)
         await self._insist(opening, lambda: state.round.number >= night)
-        taken = (strike for machine in self._crew.present() for strike in machine.taken)
-        before_a_restart = tuple(strike for strike in taken if workload.faults[strike.fault].night == night)
-        await self._crew.tell(stage=Stage(night, Phase.OPEN), strikes=before_a_restart)
-        async with running(self._call_faults(night), self._display.follow(night, self._ledger, self._crew)):
+        taken = (injection for machine in self._machines.present() for injection in machine.taken)
+        before_a_restart = tuple(injection for injection in taken if workload.faults[injection.fault].night == night)
+        await self._machines.tell(stage=Stage(night, Phase.OPEN), injections=before_a_restart)
+        async with running(self._call_faults(night), self._display.follow(night, self._ledger, self._machines)):
             await self._wait_for(lambda: not state.round.open, workload.window_s, "has not closed", "coordinator")
-            await self._crew.tell(stage=Stage(night, Phase.CLOSED))
+            await self._machines.tell(stage=Stage(night, Phase.CLOSED))
             await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
-            measure_s = self._share.cluster.coordinator.measure_s
+            measure_s = self._share.deployment.coordinator.measure_s
             await self._wait_for(lambda: state.reviewed, measure_s, "has not been reviewed", "coordinator")
-        await self._crew.bring_to(Stage(night, Phase.SETTLED))
+        await self._machines.bring_to(Stage(night, Phase.SETTLED))
 
     async def _merge_what_was_carried(self, number: int) -> None:
         state = self._ledger.state
@@ -81,18 +81,22 @@ class Conductor:
         await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
 
     async def _call_faults(self, night: int) -> None:
-        faults, crew = self._workload.faults, self._crew
-        while schedule.due(faults, night, 1.0, crew.cue.strikes):
-            totals = crew.totals(night)
-            for index in schedule.due(faults, night, totals["trained"] / max(1, totals["examples"]), crew.cue.strikes):
-                fault, ailing = faults[index], crew.ailing()
+        faults, machines = self._workload.faults, self._machines
+        while schedule.due(faults, night, 1.0, machines.directive.injections):
+            totals = machines.totals(night)
+            for index in schedule.due(
+                faults, night, totals["trained"] / max(1, totals["examples"]), machines.directive.injections
+            ):
+                fault, ailing = faults[index], machines.ailing()
                 if fault.role != "store":
                     load = schedule.load_by_server(self._ledger.state)
                 else:
                     load, lagging = await self._health.ask()
                     ailing |= lagging if fault.alone else set()
-                if names := schedule.victims(fault, self._share.cluster, load, ailing):
-                    await crew.tell(strikes=(*crew.cue.strikes, *(Strike(index, name) for name in names)))
+                if names := schedule.victims(fault, self._share.deployment, load, ailing):
+                    await machines.tell(
+                        injections=(*machines.directive.injections, *(Injection(index, name) for name in names))
+                    )
                     self._display.say_fault(fault, names)
             await asyncio.sleep(5 * _LOOK_S)
 
@@ -100,7 +104,7 @@ class Conductor:
         """For all of them before the first night. Later, one that does not answer soon may be gone for good."""
 
         def missing() -> list[str]:
-            return sorted({*self._share.cluster.hosts} - {machine.host for machine in self._crew.present()})
+            return sorted({*self._share.deployment.hosts} - {machine.host for machine in self._machines.present()})
 
         while not await until(lambda: not missing(), _ROLL_CALL_S) and self._ledger.state.round.number == 0:
             self._display.say(f"Waiting for the same command on {textwrap.shorten(', '.join(missing()), 80)}")
@@ -108,18 +112,18 @@ class Conductor:
     async def _wait_for_servers(self) -> None:
         def missing() -> set[str]:
             heard = {member.name for roster in self._rosters for member in roster.serving()}
-            wanted = {server.name for server in self._share.cluster.servers.values() if server.role != "store"}
-            return wanted - heard - self._crew.ailing()
+            wanted = {server.name for server in self._share.deployment.servers.values() if server.role != "store"}
+            return wanted - heard - self._machines.ailing()
 
         if not await until(lambda: not missing(), _STARTING_S):
             name = min(missing())
-            raise UserError(f"{name} has not come up: see its log, in {self._share.cluster.data / name}.")
+            raise UserError(f"{name} has not come up: see its log, in {self._share.deployment.data / name}.")
 
     async def _wait_for(self, condition: Callable[[], bool], due_s: float, trouble: str, role: str) -> None:
         if not await until(condition, due_s + _OVERDUE_S):
             raise UserError(
                 f"Round {self._ledger.state.round.number} {trouble}, {_OVERDUE_S:.0f} s after its time: leave one "
-                f"{role} and two store nodes alive, or see the logs in {self._share.cluster.data}."
+                f"{role} and two store nodes alive, or see the logs in {self._share.deployment.data}."
             )
 
     async def _insist(self, record: records.AnyRecord, has_landed: Callable[[], bool]) -> None:
@@ -131,5 +135,5 @@ class Conductor:
         except TimeoutError:
             raise UserError(
                 f"The store has taken no write for {_OVERDUE_S:.0f} s: leave two of its nodes alive, "
-                f"or see the logs in {self._share.cluster.data}."
+                f"or see the logs in {self._share.deployment.data}."
             ) from None

@@ -1,4 +1,4 @@
-"""A machine's histories and logs, sent to the conducting machine through the store as they grow.
+"""A machine's histories and logs, sent to the controlling machine through the store as they grow.
 
 So a machine that is destroyed takes only its last seconds with it.
 """
@@ -17,7 +17,7 @@ from fleettune.ops.launch.logs import LOG_FILE
 from fleettune.store.client import Store
 from fleettune.store.labels import Label
 
-_KIND = "parcel"
+_KIND = "logs"
 
 
 class Piece(msgspec.Struct, array_like=True):
@@ -30,20 +30,20 @@ class Shipper:
     def __init__(self, store: Store, share: Share) -> None:
         self._store = store
         self._share = share
-        self._kind = f"{_KIND}-{share.cluster.hosts.index(share.host)}"
+        self._kind = f"{_KIND}-{share.deployment.hosts.index(share.host)}"
         self._shipped: dict[str, int] = {}
 
     async def ship(self) -> None:
         pieces = await asyncio.to_thread(lambda: list(self._pieces()))
         if pieces:
-            parcel = await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(pieces), 3)
-            await self._store.blobs.put(str(Label(self._kind, time.time_ns())), parcel)
+            batch = await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(pieces), 3)
+            await self._store.blobs.put(str(Label(self._kind, time.time_ns())), batch)
             self._shipped |= {piece.path: piece.offset + len(piece.lines) for piece in pieces}
 
     def _pieces(self) -> Iterator[Piece]:
         share = self._share
         histories = [share.device_folder(device) / "history.jsonl" for device in share.devices]
-        logs = [share.cluster.folder(server) / LOG_FILE for server in share.cluster.on(share.host)]
+        logs = [share.deployment.folder(server) / LOG_FILE for server in share.deployment.on(share.host)]
         for path in filter(Path.exists, [*histories, *logs, share.log]):
             name = str(path.relative_to(share.run))
             with path.open("rb") as file:
@@ -63,11 +63,11 @@ async def gather(store: Store, run: Path) -> None:
         await asyncio.to_thread(unpack, await asyncio.gather(*map(store.blobs.get, keys)), run)
 
 
-def unpack(parcels: Iterable[bytes], run: Path) -> None:
+def unpack(batches: Iterable[bytes], run: Path) -> None:
     """A machine that restarts ships each file from its start, which may by then be shorter or another: keep both."""
     files: dict[str, bytearray] = defaultdict(bytearray)
-    for parcel in parcels:
-        for piece in msgspec.msgpack.decode(zlib.decompress(parcel), type=list[Piece]):
+    for batch in batches:
+        for piece in msgspec.msgpack.decode(zlib.decompress(batch), type=list[Piece]):
             held = files[piece.path]
             if piece.path.endswith(".json"):
                 held[:] = piece.lines

@@ -17,7 +17,7 @@ FEW_LEGS = 4
 T = TypeVar("T")
 
 
-class Worker:
+class ComputeThread:
     def __init__(self, legs: Callable[[], int]) -> None:
         self._legs = legs
         self.busy_s = 0.0

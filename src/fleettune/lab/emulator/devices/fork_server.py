@@ -14,8 +14,8 @@ from fleettune.device.fingerprint import fingerprint
 from fleettune.device.gradient import Sketcher
 from fleettune.device.inventory import Inventory
 from fleettune.device.sources import Source
-from fleettune.lab.emulator.devices.board import OVER_CAP_CODE, RESTART_CODE, Board
-from fleettune.lab.emulator.devices.life import Life
+from fleettune.lab.emulator.devices.process import DeviceProcess
+from fleettune.lab.emulator.devices.status_table import OVER_CAP_CODE, RESTART_CODE, StatusTable
 from fleettune.lab.emulator.disks import replace_disk
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.share import Share
@@ -31,24 +31,24 @@ _HEAP_BYTES = 2 << 20
 """The part of the fixed cost that cannot be measured beforehand: connections and their buffers."""
 
 
-def raise_devices(share: Share, board: Board, tap: int | None) -> None:
-    cluster, authority = share.cluster, Authority.load(share.cluster.authority)
+def fork_devices(share: Share, status_table: StatusTable, tap: int | None) -> None:
+    deployment, authority = share.deployment, Authority.load(share.deployment.authority)
     credentials = [authority.issue("device", spec.id) for spec in share.devices]
-    _shared = encoder(cluster.model, cluster.token_limit)  # while this holds it, no device loads its own
-    _warm(BaseModel(cluster.model), cluster.token_limit)
+    _shared = encoder(deployment.model, deployment.token_limit)  # while this holds it, no device loads its own
+    _warm(BaseModel(deployment.model), deployment.token_limit)
     gc.collect()
     fixed_bytes = status_bytes(os.getpid(), "VmData") + _HEAP_BYTES
     # The weights that every device needs are shared too, but come out of its own allowance.
-    _warm(base := BaseModel(cluster.model), cluster.token_limit)
-    scale = bytes_per_mb(base.config, cluster.recipe, cluster.token_limit)
-    coordinators = [server.address for server in cluster.of_role("coordinator")]
-    life = Life(share, board, base, coordinators, fixed_bytes, scale, tap)
+    _warm(base := BaseModel(deployment.model), deployment.token_limit)
+    scale = bytes_per_mb(base.config, deployment.recipe, deployment.token_limit)
+    coordinators = [server.address for server in deployment.of_role("coordinator")]
+    life = DeviceProcess(share, status_table, base, coordinators, fixed_bytes, scale, tap)
     gc.freeze()
 
     living: dict[int, int] = {}
 
     def start(index: int) -> None:
-        pid = board.rows["pid"][index] = _fork(partial(life.live, index, credentials[index]))
+        pid = status_table.rows["pid"][index] = _fork(partial(life.live, index, credentials[index]))
         living[pid] = index
 
     for index in range(len(share.devices)):
@@ -56,7 +56,7 @@ def raise_devices(share: Share, board: Board, tap: int | None) -> None:
     while living:
         pid, status = os.wait()
         index, code = living.pop(pid), os.waitstatus_to_exitcode(status)
-        spec, row = share.devices[index], board.rows[index]
+        spec, row = share.devices[index], status_table.rows[index]
         row["pid"] = 0
         if code != RESTART_CODE:
             row["exit_code"] = code
@@ -95,4 +95,4 @@ def _warm(base: BaseModel, token_limit: int) -> None:
 
 
 if __name__ == "__main__":
-    raise_devices(Share.from_arguments(*sys.argv[1:4]), Board(json.loads(sys.argv[4])), json.loads(sys.argv[5]))
+    fork_devices(Share.from_arguments(*sys.argv[1:4]), StatusTable(json.loads(sys.argv[4])), json.loads(sys.argv[5]))

@@ -9,10 +9,10 @@ from pathlib import Path
 from fleettune.device.limits import Limits
 from fleettune.device.program import Device
 from fleettune.device.sources import Source, jsonl_source
-from fleettune.lab.emulator.cues import Phase
 from fleettune.lab.emulator.devices import behaviours, links, tap
-from fleettune.lab.emulator.devices.board import Board
+from fleettune.lab.emulator.devices.status_table import StatusTable
 from fleettune.lab.emulator.disks import copy_disk
+from fleettune.lab.emulator.messages import Phase
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.share import Share
 from fleettune.lab.workloads.poisons import POISONS
@@ -28,11 +28,11 @@ _LEAST_ROOM = 6 << 20
 
 
 @dataclass(frozen=True)
-class Life:
+class DeviceProcess:
     """What all of a machine's devices have in common."""
 
     share: Share
-    board: Board
+    status_table: StatusTable
     base: BaseModel
     coordinators: list[str]
     fixed_bytes: int
@@ -43,7 +43,7 @@ class Life:
         return self.share.scratch / "devices" / spec.id
 
     def live(self, index: int, credentials: Credentials) -> None:
-        spec, row = self.share.devices[index], self.board.rows[index]
+        spec, row = self.share.devices[index], self.status_table.rows[index]
         memory_bytes = int(spec.memory_mb * self.bytes_per_mb)
         files = self.share.workload.data_folder(spec).glob("*.jsonl")
         example_bytes = _HELD_PER_BYTE * max((path.stat().st_size for path in files), default=0)
@@ -59,7 +59,7 @@ class Life:
         def sources(night: int) -> list[Source]:
             return [_of_night(jsonl_source(data(night)), night)] if data(night).is_file() else []
 
-        setting = links.Setting(spec, self.share.device_folder(spec), self.board, row)
+        setting = links.Setting(spec, self.share.device_folder(spec), self.status_table, row)
         setting.folder.mkdir(parents=True, exist_ok=True)
         (setting.folder / "history.jsonl").touch()
         restarted_on = int(row["ready"])

@@ -1,4 +1,4 @@
-"""A new cluster's folder: its file, its authorities, and the keys of its servers and its operator."""
+"""A new deployment's folder: its file, its authorities, and the keys of its servers and its operator."""
 
 import os
 import socket
@@ -10,12 +10,12 @@ from typing import Any
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, check_whole
 from fleettune.model.gguf import as_folder
-from fleettune.ops.launch.cluster import LOOPBACK, Cluster
+from fleettune.ops.launch.deployment import LOOPBACK, Deployment
 from fleettune.ops.launch.keys import issue_keys
 from fleettune.ops.launch.reading import override
 from fleettune.ops.launch.writing import as_toml
-from fleettune.ops.operator.options import CLUSTER_FILE
-from fleettune.store.layout import REPLICAS
+from fleettune.ops.operator.options import DEPLOYMENT_FILE
+from fleettune.store.layout import NODES_PER_GROUP
 from fleettune.wire.identity import Authority
 
 
@@ -26,28 +26,28 @@ def found(
     model: Path | None,
     assignments: Sequence[str],
     cores: int | None = None,
-) -> Cluster:
+) -> Deployment:
     """Everything is checked before anything is written."""
-    if (file := folder / CLUSTER_FILE).exists():
+    if (file := folder / DEPLOYMENT_FILE).exists():
         raise UserError(f"{file} exists already: edit it, or name another folder.")
     settings: dict[str, Any] = {"machines": machines(hosts or [LOOPBACK], port, cores)}
     if model:
         settings["model"] = str(as_folder(model, folder / "model").resolve())
     override(settings, assignments)
-    cluster = Cluster.of(settings, folder, "The options")
-    check_whole(cluster.model)
+    deployment = Deployment.of(settings, folder, "The options")
+    check_whole(deployment.model)
     try:
-        _equip(cluster, Authority.create(cluster.authority))
-        file.write_text(as_toml(_portable(cluster, folder.resolve())))
+        _equip(deployment, Authority.create(deployment.authority))
+        file.write_text(as_toml(_portable(deployment, folder.resolve())))
     except OSError as error:
         raise UserError(f"Cannot write in {folder} ({error.strerror}): name a folder that you may write to.") from None
-    return cluster
+    return deployment
 
 
-def rekey(cluster: Cluster) -> None:
-    if not cluster.authority.is_dir():
-        raise UserError(f"There is no {cluster.authority}: run this where you ran `fleettune init`.")
-    _equip(cluster, Authority.replace(cluster.authority))
+def rekey(deployment: Deployment) -> None:
+    if not deployment.authority.is_dir():
+        raise UserError(f"There is no {deployment.authority}: run this where you ran `fleettune init`.")
+    _equip(deployment, Authority.replace(deployment.authority))
 
 
 def machines(hosts: Sequence[str], port: int, cores: int | None) -> list[dict[str, Any]]:
@@ -56,8 +56,8 @@ def machines(hosts: Sequence[str], port: int, cores: int | None) -> list[dict[st
     def split(host: str) -> int:
         return min(max(1, (cores or (len(os.sched_getaffinity(0)) if is_here(host) else 1)) - 1), 128)
 
-    first, others = hosts[:REPLICAS], hosts[REPLICAS:]
-    stores = [len(range(index, REPLICAS, len(first))) for index in range(len(first))]
+    first, others = hosts[:NODES_PER_GROUP], hosts[NODES_PER_GROUP:]
+    stores = [len(range(index, NODES_PER_GROUP, len(first))) for index in range(len(first))]
     tables: list[dict[str, Any]] = [
         {"hosts": [host], "store": store, "coordinator": 1, "aggregator": 1}
         for host, store in zip(first, stores, strict=True)
@@ -70,14 +70,14 @@ def is_here(host: str) -> bool:
     return host in (LOOPBACK, "localhost", socket.gethostname(), socket.getfqdn())
 
 
-def _equip(cluster: Cluster, authority: Authority) -> None:
-    authority.issue("operator", "operator").save(cluster.operator_keys)
-    issue_keys(cluster, authority, cluster.servers.values())
+def _equip(deployment: Deployment, authority: Authority) -> None:
+    authority.issue("operator", "operator").save(deployment.operator_keys)
+    issue_keys(deployment, authority, deployment.servers.values())
 
 
-def _portable(cluster: Cluster, folder: Path) -> Cluster:
+def _portable(deployment: Deployment, folder: Path) -> Deployment:
     """Paths inside the folder become relative, so that the file can be copied to other machines."""
-    inside = {name: path for name, path in cluster if isinstance(path, Path) and path.is_relative_to(folder)}
-    return cluster.model_copy(
+    inside = {name: path for name, path in deployment if isinstance(path, Path) and path.is_relative_to(folder)}
+    return deployment.model_copy(
         update={name: path.relative_to(folder) for name, path in inside.items() if path != SMALL_MODEL}
     )

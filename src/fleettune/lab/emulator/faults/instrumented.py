@@ -1,5 +1,4 @@
-"""Runs a server of the cluster file rigged for faults: it can stop at a named point, its clock can be set wrong and
-its disk slowed.
+"""Runs a server with hooks for faults: it can stop at a named point, and have a wrong clock or a slow disk.
 
 The server's code is unchanged. The points are the moments just before and after its calls to the store and the merge.
 """
@@ -28,7 +27,7 @@ _SWITCHES = np.dtype([("point", "S16"), ("skew_s", np.float64), ("sync_s", np.fl
 _AROUND_PROPOSAL: dict[type, tuple[str | None, str | None]] = {
     records.Update: (None, "acknowledging"),
     records.Publish: ("publishing", "published"),
-    records.Seating: ("seating", "seated"),
+    records.Assignment: ("assigning", "assigned"),
     records.Regroup: (None, "regrouped"),
     records.CloseRound: ("closing", "closed"),
 }
@@ -74,6 +73,6 @@ def _rig(switch: np.void) -> None:
 
 
 if __name__ == "__main__":
-    cluster_file, name, wiring, switch_file = sys.argv[1:]
+    deployment_file, name, wiring, switch_file = sys.argv[1:]
     _rig(switches(Path(switch_file)))
-    serve(Path(cluster_file), name, Wiring(**json.loads(wiring)))
+    serve(Path(deployment_file), name, Wiring(**json.loads(wiring)))

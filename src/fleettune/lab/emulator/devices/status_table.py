@@ -8,7 +8,7 @@ from typing import Self
 
 import numpy as np
 
-from fleettune.lab.emulator.cues import Phase, Stage
+from fleettune.lab.emulator.messages import Phase, Stage
 
 OVER_CAP_CODE, RESTART_CODE = 12, 75
 
@@ -16,7 +16,7 @@ _ROW = np.dtype([(name, np.int64) for name in ("pid", "exit_code", "ready", "fin
 """`ready` and `finished` are nights. `exit_code` stays zero for as long as the device lives or will restart."""
 
 
-class Board:
+class StatusTable:
     def __init__(self, descriptors: Sequence[int]) -> None:
         self.descriptors = descriptors
         table, *self._signals = descriptors

@@ -1,4 +1,4 @@
-"""Both ends of the conversation between the conducting machine and the others, over the store's bus."""
+"""Both ends of the conversation between the controlling machine and the others, over the store's bus."""
 
 import asyncio
 import time
@@ -9,20 +9,20 @@ from typing import NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from fleettune.lab.emulator.cues import (
-    CUE_SUBJECT,
+from fleettune.lab.emulator.log_shipping import Shipper
+from fleettune.lab.emulator.machine import Machine, until
+from fleettune.lab.emulator.messages import (
+    DIRECTIVE_SUBJECT,
     GATHERING,
     OVER,
     PROGRESS_SUBJECT,
     REPEAT_S,
     START,
-    Cue,
+    Directive,
     Phase,
     Progress,
     Stage,
 )
-from fleettune.lab.emulator.machine import Machine, until
-from fleettune.lab.emulator.parcels import Shipper
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
 
@@ -32,11 +32,11 @@ _SHIP_S = 10.0
 _LINGER_S = 3.0
 
 
-class Crew:
-    """All the machines, as the conductor knows them. Its own needs no store to be heard."""
+class MachineGroup:
+    """All the machines, as the controller knows them. Its own needs no store to be heard."""
 
     def __init__(self, store: Store, own: Machine) -> None:
-        self.cue = Cue()
+        self.directive = Directive()
         self._store = store
         self._own = own
         self._latest: dict[str, tuple[float, Progress]] = {}
@@ -50,10 +50,10 @@ class Crew:
             await asyncio.sleep(REPEAT_S)
 
     async def tell(self, **changes: object) -> None:
-        self.cue = replace(self.cue, **changes)
-        if len(self._own.share.cluster.hosts) > 1:
-            await self._store.bus.publish(CUE_SUBJECT, msgspec.msgpack.encode(self.cue))
-        self._own.obey(self.cue)
+        self.directive = replace(self.directive, **changes)
+        if len(self._own.share.deployment.hosts) > 1:
+            await self._store.bus.publish(DIRECTIVE_SUBJECT, msgspec.msgpack.encode(self.directive))
+        self._own.obey(self.directive)
 
     async def bring_to(self, stage: Stage) -> None:
         """Returns once every machine that can still be heard has done its part for that stage."""
@@ -78,12 +78,12 @@ class Crew:
     def ailing(self) -> set[str]:
         """Servers that are under a fault or about to be, or whose machine is lost."""
         present = self.present()
-        taken = {strike for machine in present for strike in machine.taken}
+        taken = {injection for machine in present for injection in machine.taken}
         hosts = {machine.host for machine in present}
         return {
             *(name for machine in present for name in machine.ailing),
-            *(strike.server for strike in self.cue.strikes if strike not in taken),
-            *(server.name for server in self._own.share.cluster.servers.values() if server.host not in hosts),
+            *(injection.server for injection in self.directive.injections if injection not in taken),
+            *(server.name for server in self._own.share.deployment.servers.values() if server.host not in hosts),
         }
 
     def totals(self, night: int) -> Counter[str]:
@@ -97,8 +97,8 @@ class Crew:
 
 
 async def follow(store: Store, machine: Machine) -> None:
-    """Returns when the conductor has dismissed the machines, or has fallen silent after it gathered their files."""
-    shipper, decode = Shipper(store, machine.share), msgspec.msgpack.Decoder(Cue).decode
+    """Returns when the controller has dismissed the machines, or has fallen silent after it gathered their files."""
+    shipper, decode = Shipper(store, machine.share), msgspec.msgpack.Decoder(Directive).decode
     heard_at, shipped = time.monotonic(), START
 
     def hear(data: bytes) -> None:
@@ -115,7 +115,7 @@ async def follow(store: Store, machine: Machine) -> None:
             await store.bus.publish(PROGRESS_SUBJECT, msgspec.msgpack.encode(progress))
             await asyncio.sleep(REPEAT_S)
 
-    await store.bus.subscribe(CUE_SUBJECT, hear)
+    await store.bus.subscribe(DIRECTIVE_SUBJECT, hear)
     async with asyncio.TaskGroup() as tasks:
         reporter = tasks.create_task(report())
         while shipped < GATHERING and machine.stage < OVER:
