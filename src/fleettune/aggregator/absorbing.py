@@ -1,4 +1,4 @@
-"""Gives a cluster what another had learnt, once that has joined it."""
+"""After a union, merges the ended cluster's adapter into that of the cluster which it joined."""
 
 import asyncio
 import logging
@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 
 
 def weighted_mean(own: Adapter, other: Adapter, share: float) -> tuple[Adapter, float]:
-    """Of the products, at the same rank; and the share of its norm that did not fit."""
+    """The weighted mean of the adapters' products at the same rank, and the share of its norm that was truncated."""
     mean: Adapter = {}
     energy = kept_energy = 0.0
     for key, factors in own.items():

@@ -8,7 +8,7 @@ from fleettune.model.adapter import Adapter, Factors
 
 SLACK = 1.5
 MOST_STEPS = 32
-"""A longer leg gets no more room, so that a device gains nothing by padding one."""
+"""The bound stops growing at this many steps, so that a device gains nothing by padding a leg."""
 
 
 def clipping(change: Adapter, version: Adapter, rate: float, steps: int) -> float:

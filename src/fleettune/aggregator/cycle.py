@@ -9,7 +9,7 @@ LEAST_GRACE_S = 0.3
 
 
 def choose_owners(state: State, aggregators: Sequence[str]) -> dict[str, str]:
-    """Each cluster's rightful owner: the one that it has while that lives, otherwise the one with the fewest."""
+    """Each cluster's owner: its present one while that is alive, otherwise the aggregator with the fewest clusters."""
     clusters = {name: cluster for name, cluster in state.clusters.items() if cluster.pending or not cluster.ended}
     owners = {
         name: cluster.owner for name, cluster in clusters.items() if cluster.owner and cluster.owner in aggregators

@@ -31,7 +31,7 @@ MAX_WAITING = 96
 READERS_A_SLOT = 8
 """Uploads are read apart from the slots, so that slow or silent ones do not hold up those that have arrived."""
 DEPOT_SHARE = 0.75
-"""Of the readers, and of the places that other depots leave. One leaked token must not shut the whole fleet out."""
+"""The most that one depot may take of the readers and free places, so that a leaked token cannot shut the fleet out."""
 
 
 class Intake:
@@ -50,7 +50,8 @@ class Intake:
 
     @contextmanager
     def giving_way(self, unsummed: int) -> Iterator[None]:
-        """Only a cluster's owner can sum its updates, and any aggregator can take one in. So the sums come first."""
+        """Intake yields to merging: only a cluster's owner can sum its updates, while any aggregator can take one
+        in."""
         self._unsummed += unsummed
         try:
             yield
@@ -121,7 +122,8 @@ class Intake:
 
 
 async def _to_the_end(deciding: Awaitable[Answer]) -> Answer:
-    """Even if the device hangs up, or it could have half after half stored for a leg that is never answered."""
+    """Finishes even if the device hangs up. Otherwise it could store any number of blobs for a leg that is never
+    answered."""
     task = asyncio.ensure_future(deciding)
     try:
         return await asyncio.shield(task)

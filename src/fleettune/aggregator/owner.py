@@ -88,7 +88,7 @@ class Owner:
                 await ledger.changed(sequence, 0.05 if cycle.summed else 1.0)
 
     def _judge(self, cycle: Cycle) -> str | None:
-        """It reads every leg, so it gets a twentieth of the time at most."""
+        """Decides whether the cycle is over. That reads every leg, so it gets a twentieth of the time at most."""
         if (now := self._ledger.now()) < self._judge_again_at:
             return None
         why = end_of_cycle(self._ledger.state, self._name, cycle.summed.values(), now)

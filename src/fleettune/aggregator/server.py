@@ -90,7 +90,7 @@ async def _sweep_if_first(context: Context, ledger: Ledger, peers: Roster) -> No
 
 
 async def _compact_if_first(context: Context, ledger: Ledger, peers: Roster, settings: Settings) -> NoReturn:
-    """Apart from the sweep, which must not wait for a large snapshot."""
+    """Runs separately from the sweep, which must not wait for a large snapshot."""
     while True:
         await asyncio.sleep(SWEEP_EVERY_S)
         if _is_first(context, peers):

@@ -13,7 +13,7 @@ RECENT = 16
 
 
 def garbage(state: State, keys: Iterable[str]) -> list[str]:
-    """Safe on a state that lags: it spares whatever is newer than it, and nothing that is dead ever comes back."""
+    """The blobs to delete. Safe on a state that lags: newer blobs are spared, and garbage never becomes live again."""
     live_legs = {*state.legs, *(leg for cluster in state.clusters.values() for leg in cluster.pending)}
     live_keys = {leg.version.weights for leg in state.legs.values()}
     for cluster in state.clusters.values():

@@ -12,6 +12,8 @@ REPORT_EVERY_S = 2.0
 
 
 class BacklogReporter:
+    """Proposes a `BacklogReport` when a device first calls in a round, and when what it has to train changes."""
+
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._limiter = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
@@ -23,7 +25,8 @@ class BacklogReporter:
     async def record(
         self, name: str, request: pb.CheckInRequest, cluster: str | None, excuse: Reason | None = None
     ) -> bool:
-        """False if the device has had too much news. An error would only send it straight to the next coordinator."""
+        """False if the device is over its rate limit. Raising an error would only make it retry at the next
+        coordinator."""
         if not self.may_cause_record(name):
             return False
         lines = _line_counts(self._ledger.state.devices[name], request)
@@ -68,7 +71,7 @@ def has_new_counts(device: Device, request: pb.CheckInRequest) -> bool:
 
 
 def _line_counts(device: Device, request: pb.CheckInRequest) -> LineCounts:
-    """The most that it has said in this round: after a restart it no longer counts the lines that it has passed."""
+    """The highest counts reported in this round, since a restarted device omits lines that it has already passed."""
     said = device.backlog_report.lines if device.backlog_report else LineCounts()
     most = {name: max(getattr(said, name), getattr(request.lines, name)) for name in LineCounts.__struct_fields__}
     return LineCounts(**most | {"unsure": request.lines.unsure})

@@ -1,4 +1,8 @@
-"""Cuts a group of fingerprints in two, again and again, while the sides differ by more than noise can explain."""
+"""Splits a group of fingerprints in two, recursively, while the sides differ by more than noise can explain.
+
+A fingerprint's *form* says what the examples look like, and its *pairing* which prompts get which answers. *Twins* are
+tasks of the same form and different pairings.
+"""
 
 import math
 from collections.abc import Iterator
@@ -10,21 +14,22 @@ import numpy as np
 from fleettune.wire.fingerprint import FORM, PAIRING, PROMPTS, SAME_FORM, Points, principal_axes, squared_distances
 
 FAR_FORM = 0.18
-"""Large groups are parted beyond `SAME_FORM`. Small ones, which may each be a depot, only this far apart."""
+"""Large groups are split beyond `SAME_FORM`. Small ones may be depots of one task, so they must be this far apart."""
 OTHER_PAIRING = 0.055
-"""Twins lie 0.08 or more apart in pairing. In a large fleet, depots up to 0.04 apart are beyond luck too."""
+"""The least distance in pairing between twins. Measured: 0.08 or more for twins, up to 0.04 for depots of one task."""
 LEAST_PAIRING = 0.035
-"""A weaker pairing is opposed to another by chance."""
+"""A pairing weaker than this may point away from another by chance."""
 OTHER_PROMPTS = 0.09
-"""Groups whose prompts are this far apart are bound to pair them otherwise, and are no twins."""
+"""Groups whose prompts differ this much always differ in pairing too, so that does not make them twins."""
 SAMPLING = 1.0
 """The variance of one example's vector within its task, over all of a part's values."""
 HABITS = 0.003
 """How far each value strays from one device to the next, however many examples they have."""
 PAIRING_MARGIN = 0.9
-"""Of a bound on the evidence that a search finds in noise. The form's cuts must pass all of it."""
+"""A cut by pairing must pass this share of the most evidence that noise could give. A cut by form must pass all of
+it."""
 MOST_DISPERSION = 2.0
-"""Twins are two tight groups. A cloud of depots that each pair names of their own is wider."""
+"""Twins form two tight groups. Depots that differ only in their own names form one wider cloud, which is not split."""
 FEWEST_TWINS = 4
 AXES, SEEDS, REFINEMENTS = 3, 4, 6
 
@@ -79,7 +84,7 @@ class _Bisection(NamedTuple):
         )
 
     def distance(self, part: slice) -> float:
-        """Less what noise adds to it, and what the search makes of that noise."""
+        """The distance between the sides, corrected for noise and for having picked the best of many cuts."""
         excess = self.evidence(part) - _width(part) - self._search() / 2
         return math.sqrt(max(excess, 0) * self._variance(part))
 

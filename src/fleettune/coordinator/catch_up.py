@@ -16,6 +16,8 @@ TICK_GATHER_S = 0.05
 
 
 class LedgerCatchUp:
+    """Reads the ledger to its end before a device is told that it is unknown, or given an old position."""
+
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._next_tick: asyncio.Task[bool] | None = None
@@ -41,7 +43,7 @@ class LedgerCatchUp:
         )
 
     async def _catch_up_if(self, name: str, lagging: Callable[[], bool]) -> None:
-        """Devices share the next tick, and each may ask for few, so that they cannot fill the ledger with them."""
+        """Catching up costs a `Tick` record, so waiting devices share one, and each device is rate-limited."""
         if lagging():
             await self._ledger.changed(self._ledger.state.sequence, TICK_GATHER_S)
         if lagging():

@@ -14,6 +14,8 @@ FEWEST_USUAL = 100
 
 @dataclass(frozen=True)
 class FleetCensus:
+    """A periodic count of the fleet's devices and of each cluster's examples in this round."""
+
     round: int = 0
     enrolled: int = 0
     reported: int = 0
@@ -21,7 +23,7 @@ class FleetCensus:
     examples: dict[str, float] = field(default_factory=dict)
     """Each cluster's examples in this round, trained or not."""
     outage: str | None = None
-    """Why, if no device were heard from now on, that would be an outage and not the end of the night."""
+    """Set if silence from now on should be taken for an outage, not for the end of the night. It gives the reason."""
     sizes: Counter[str | None] = field(default_factory=Counter)
     """Each cluster's devices that have called in this round."""
 

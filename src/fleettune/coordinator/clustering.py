@@ -1,8 +1,7 @@
-"""Which centres there should be, and where a device goes that cannot choose. Pure functions of fingerprints.
+"""Decides the clusters' centres, and the cluster of a device that cannot choose its own. Pure functions.
 
-A centre is the mean fingerprint of a group of devices. A new one founds a cluster, and `usefulness.py` finds out
-whether that was worth it, so a cluster may come to have several.
-One whose devices are away is kept for their return.
+A centre is the mean fingerprint of a group of devices. A new centre starts a new cluster. If `usefulness.py` later
+unites two clusters, the result has the centres of both. A centre whose devices are absent is kept for their return.
 """
 
 import math
@@ -29,19 +28,21 @@ from fleettune.wire.fingerprint import (
 )
 
 Centres = Mapping[str, Sequence[bytes]]
-"""Those of each cluster."""
+"""Each cluster's centres."""
 
 MOST_CENTRES = 48
 SAMPLE = 5000
 """Devices that one regrouping looks at."""
 STILL = 0.05
-"""How far a centre may be out of date."""
+"""A centre that has moved less than this is not written to the ledger again."""
 LOYALTY = 20
 """How many times likelier a device is to be in its last cluster than that cluster's size alone would make it."""
 
 
 @dataclass(frozen=True)
 class Regrouping:
+    """A proposed change to the clusters: the centres that are kept, and the new clusters."""
+
     kept: dict[str, list[bytes]]
     founded: list[NewCluster]
 
@@ -50,7 +51,7 @@ class Regrouping:
 class _Centre:
     mean_D: np.ndarray
     cluster: str | None
-    """If it is new, the one that it parts from."""
+    """The cluster that it belongs to; for a new centre, the cluster that it splits from."""
     is_new: bool = False
 
 
@@ -129,7 +130,7 @@ def _part_by_form(centre: _Centre, members: Points, fewest: int) -> list[_Centre
 
 
 def _part_twins(centre: _Centre, members: Points) -> list[_Centre]:
-    """Twins keep one form."""
+    """Splits by pairing. Both sides keep the same form."""
     if len(sides := twins(members)) == 1:
         return []
     means = (np.hstack([centre.mean_D[: PAIRING.start], mean_of(side, PAIRING)]) for side in sides)
@@ -149,7 +150,7 @@ def _without_blends(centres: list[_Centre], fleet: Points, fewest: int) -> list[
 
 
 def _are_blends(members: Points, centres: list[np.ndarray]) -> bool:
-    """Near the line between two centres lie the devices that went from one's work to the other's."""
+    """Devices that drifted from one task to another lie between those two centres, and are not a third task."""
     if len(centres) < 2:
         return False
     starts_LD, ends_LD = np.array(list(combinations(centres, 2)))[..., FORM].swapaxes(0, 1)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from fleettune.model.recipe import Recipe
 
 NIGHT_STEPS = 128
-"""A night learns little unless this many steps follow one another."""
+"""A night needs about this many sequential steps to learn well, which limits how many legs may run at once."""
 WINDOW_SHARE = 0.75
 """A cluster may always have the legs to finish in this share of the window."""
 CYCLE_STEPS = 2
@@ -18,20 +18,20 @@ CYCLE_PASSES = 16
 """Storing an update and adopting a version take a server about as long as one device's passes."""
 SHORTEST_CYCLE_S = 1.0
 LANES_STORED = 1.5
-"""In a cycle, on average, for each server and cluster."""
+"""The replica updates that one server stores for one cluster in a cycle, on average."""
 MOST_LEGS_PER_S = 200
-"""In the whole fleet: each costs the ledger two records, and an aggregator a call and a sum."""
+"""A limit for the whole fleet: each leg costs two ledger records, and an aggregator a call and a sum."""
 FINISHING_ROOM = 1.5
 
 
 class StoreTraffic(NamedTuple):
-    """In the whole fleet, at this moment."""
+    """What the legs and replicas now running would write to the store, and the rate that is allowed."""
 
     legs: int
     leg_bytes: int
-    """Of an update from every leg."""
+    """The total size of one update from every leg."""
     replica_bytes: int
-    """Of an update from every server, for each cluster that it serves."""
+    """The total size of one update from every server, for each cluster that it serves."""
     store_mb_s: float
 
     def store_s(self, size: float) -> float:
@@ -59,7 +59,7 @@ def usual_leg_s(step_s: float, cycle_s: float, recipe: Recipe, traffic: StoreTra
 
 
 def leg_s(step_s: float, steps_left: float, cycle_s: float, recipe: Recipe, traffic: StoreTraffic) -> float:
-    """Legs differ in length, so that they do not end together. One that can nearly finish its device gets the time."""
+    """A leg's length, varied so that legs do not end together. It is extended if that lets the device finish."""
     length_s = usual_leg_s(step_s, cycle_s, recipe, traffic) * random.uniform(0.75, 1.25)
     finishing_s = steps_left * step_s
     return max(length_s, FINISHING_ROOM * finishing_s) if finishing_s <= 1.25 * length_s else length_s

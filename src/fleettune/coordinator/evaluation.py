@@ -1,4 +1,4 @@
-"""Tickets for forward passes under fixed versions. They take no slot and no record, since they move nothing."""
+"""Issues tickets for forward passes under fixed versions. These train nothing, so they need no slot and no record."""
 
 import random
 from collections.abc import Sequence

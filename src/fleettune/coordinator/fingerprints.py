@@ -28,7 +28,7 @@ class FingerprintCache:
         self._unshared[device] = fingerprint
 
     def of_enrolled(self, state: State) -> dict[str, bytes]:
-        """Forgets the others."""
+        """The fingerprints of enrolled devices. Any others are dropped."""
         self._latest = {
             name: fingerprint
             for name, fingerprint in self._latest.items()
@@ -37,7 +37,7 @@ class FingerprintCache:
         return dict(self._latest)
 
     async def share(self, bus: Bus) -> NoReturn:
-        """With the other coordinators, since any of them may come to lead."""
+        """Exchanges fingerprints with the other coordinators, since any of them may become the leader."""
         await bus.subscribe(SUBJECT, lambda data: self._keep(_decode(data)))
         while True:
             await asyncio.sleep(SHARE_EVERY_S)

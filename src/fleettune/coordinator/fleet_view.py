@@ -21,7 +21,7 @@ FEWEST_VOTES, MOST_VOTES = 3, 512
 
 
 def usual_paces(votes: Iterable[tuple[str, DevicePace]]) -> dict[str, DevicePace]:
-    """Medians, for each kind that has so many votes that no one device can set them."""
+    """The median pace of each kind of device that has enough reports for no single device to decide it."""
     by_kind = defaultdict(list)
     for kind, pace in votes:
         by_kind[kind].append(pace)
@@ -61,7 +61,7 @@ class FleetView:
             await asyncio.sleep(max(0.1, 20 * (time.perf_counter() - started)))
 
     def note_pace(self, device: str, request: pb.CheckInRequest) -> None:
-        """Each of the latest callers has one vote, however often it calls."""
+        """Keeps one report for each recent caller, however often it calls."""
         if request.pace.flops_per_s:
             self._paces.pop(device, None)
             self._paces[device] = request.kind, self.pace_of(request)

@@ -30,11 +30,12 @@ class Forecaster:
         return Candidate(name, self.cluster_of(name, request), request.avoid, work_s, forecast)
 
     def usual_forecast(self, request: pb.CheckInRequest, kind: str) -> LegForecast:
-        """For this device, if it had that kind's pace."""
+        """This device's forecast at the usual pace of that kind."""
         return self._forecast(request, request.layers, self._view.usual_pace(kind))
 
     def cut_to_fetch_for(self, request: pb.CheckInRequest) -> int:
-        """A device downloads more layers before it takes a slot, and only once a leg has shown that it is fit to."""
+        """The cut that the device should download layers for before it takes a slot. It deepens only after a measured
+        leg."""
         may_fetch = request.layers and request.pace.flops_per_s and not request.has_byte_cap
         return self._forecast(request, 0).plan.cut if may_fetch else 0
 
@@ -44,7 +45,7 @@ class Forecaster:
         return clustering.cluster_for(request, state.centres, sizes, last) or UNCLUSTERED
 
     def retry_after_s(self, request: pb.CheckInRequest, peak_legs: int) -> float:
-        """For a device that finds the wait queue full."""
+        """How long a device that finds the wait queue full should wait before it calls again."""
         view, state, backlog = self._view, self._ledger.state, request.backlog
         # Not just the legs assigned so far: in a night's first seconds that would send thousands away for minutes.
         usual = self._forecast(request, request.layers, view.usual_pace(ANY_KIND))

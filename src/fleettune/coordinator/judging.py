@@ -13,14 +13,14 @@ from fleettune.ledger.state import Cluster, Measuring, State
 LEAST_RISE = 0.01
 STANDARD_ERRORS = 2
 OUTLYING = 0.02
-"""This share of the rises at each end is drawn in, so that a few lying devices cannot decide."""
+"""This share of the loss differences at each end is clipped (winsorized), so that a few lying devices cannot decide."""
 LEAST_WAIT_S = 30.0
 SLOWEST_TIMES = 12
 MOST_KINDS = 8
 
 
 def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
-    """By more than the choice of examples would explain. Both are losses on the same examples."""
+    """Whether the new loss is higher by more than sampling error. Both are losses on the same examples."""
     if not len(rise_E := new_E - old_E):
         return False
     rise_E = rise_E.clip(
@@ -32,7 +32,8 @@ def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
 
 
 def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_s: float) -> bool:
-    """Once half have reported, the rest get the time that the slowest would need. Until then it may be an outage."""
+    """Waits for half of the devices, since fewer may mean an outage. Then the rest get the time that the slowest
+    needs."""
     if not measuring.awaited or now >= began_at + longest_s:
         return True
     half = (len(measuring.awaited) + len(measuring.reports) - 1) // 2
@@ -42,7 +43,8 @@ def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_
 
 
 def history(state: State, name: str) -> list[Review]:
-    """A new cluster's goes on from its parent's, or wrong labels could escape by founding a cluster of their own."""
+    """A cluster's reviews, continuing its parent's. Otherwise wrong labels could avoid review by forming a new
+    cluster."""
     cluster = state.clusters[name]
     first = cluster.reviews[0].round if cluster.reviews else state.round.number
     before = [each for each in history(state, cluster.parent) if each.round < first] if cluster.parent else []

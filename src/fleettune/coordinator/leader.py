@@ -1,6 +1,6 @@
-"""The duties of the first coordinator alive: the round's clock here, and the clusters in `regrouping.py`.
+"""The leader is the first live coordinator. It opens and closes rounds here, and regroups in `regrouping.py`.
 
-Two that both believe they lead do no harm, since the ledger takes only the first of their proposals.
+Two coordinators that both believe they lead do no harm, since the ledger accepts only the first of their proposals.
 """
 
 import asyncio
@@ -19,10 +19,12 @@ from fleettune.store.errors import StoreUnavailable
 log = logging.getLogger(__name__)
 
 QUIET_TICK_S = 15.0
-"""A quiet ledger is told the time this often, so that whoever starts next has it without the store's wall clock."""
+"""An idle ledger gets a `Tick` this often, so that a starting server learns the time without the store's wall clock."""
 
 
 class Leader:
+    """Opens and closes rounds, and keeps the ledger's clock going, while this coordinator is the leader."""
+
     def __init__(self, name: str, view: FleetView, settings: Settings) -> None:
         self._name = name
         self._view = view
@@ -52,7 +54,7 @@ class Leader:
         return [member.name for member in self._view.coordinators.serving()[:1]] == [self._name]
 
     def _busy_until(self, now: float) -> float:
-        """A device is not unheard while it waits, nor while a missing server or store may be what keeps it away."""
+        """Silence does not count while a device waits for a slot, or while a missing server or store may explain it."""
         view = self._view
         coordinators = view.coordinators.alive()
         if not (coordinators and view.servers and view.aggregators.serving()):

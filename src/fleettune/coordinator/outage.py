@@ -13,7 +13,7 @@ FEW_SHARE = 0.2
 
 
 def outage(state: State) -> str | None:
-    """Supposes that every unfinished device is silent, and says what makes that look like an outage."""
+    """Assumes that every unfinished device is silent. Returns why that would look like an outage, if it would."""
     fleet = [name for name, device in state.devices.items() if not device.revoked]
     missing = {name for name in fleet if not state.devices[name].done}
     if len(missing) > max(FEW_SHARE * len(fleet), min(FEW, len(fleet) / 2)):

@@ -1,6 +1,7 @@
-"""Who gets a slot now, and where: the fewest legs that keep the servers busy, each cluster on the fewest servers.
+"""Decides which waiting devices get a slot, and on which split server. Pure functions.
 
-The slots in use are read from the ledger, so all coordinators see the same ones without talking to each other.
+It starts the fewest legs that keep the servers busy, and keeps each cluster on the fewest servers. The slots in use are
+read from the ledger, so all coordinators see the same ones without talking to each other.
 """
 
 import random
@@ -22,26 +23,30 @@ IDLE_SHARE = 0.5
 LIGHT_SLOTS = 0.75
 """The share of a server's slots that may go to legs too slow to keep it busy, while quicker ones wait."""
 COURTESY = 0.2
-"""The share of a server's load that only one coordinator fills."""
+"""This share of a server's load is reserved for one coordinator, so that coordinators do not race for it."""
 LONGEST_AWAY_S = 240
 MOST_HASTE = 8
 
 
 class Candidate(NamedTuple):
+    """A waiting device, as the scheduling decision sees it."""
+
     device: str
     cluster: str
     avoid: str
     work_s: float
-    """How long it would take to finish alone: the more, the less slack."""
+    """How long the device needs to finish on an idle server. Devices that need longest go first."""
     forecast: Callable[[], LegForecast]
 
 
 class Placement(NamedTuple):
+    """The decision to give one candidate a slot on one server."""
+
     candidate: Candidate
     forecast: LegForecast
     server: Member
     step_s: float
-    """Beside the others on its replica."""
+    """Its step time when it shares a replica with the other legs there."""
     is_slow: bool
 
 
@@ -114,7 +119,8 @@ class FleetLoad:
         return Concurrency(sum(loads) ** 2 / squares if squares else 1.0, max(self.all_legs[cluster], 1))
 
     def leave_to_peers(self, name: str, peers: Collection[str], load: float) -> None:
-        """Deals the servers out among the coordinators. Otherwise all propose for each vacancy, and one succeeds."""
+        """Divides the servers among the coordinators. Otherwise all would propose for each free slot, and only one
+        succeed."""
         for server, coordinator in zip(self.servers.values(), cycle(sorted({name, *peers})), strict=False):
             if coordinator != name:
                 server.reserve(COURTESY * load)
@@ -128,10 +134,10 @@ class ClusterDemand(NamedTuple):
     """What one cluster asks of the servers."""
 
     queue: Sequence[Candidate]
-    """The one with the least slack first."""
+    """Waiting devices, the one with the most work left first."""
     most_legs: int
     usual_step_s: float
-    """A quicker device is held to this, by those that it shares a replica with."""
+    """The typical step time. A quicker device is slowed to it by the others on its replica."""
 
 
 def homes(servers: Sequence[str], examples: Mapping[str, float]) -> dict[str, set[str]]:
@@ -194,7 +200,7 @@ def choose(
 
 
 def longest_away_s(unassigned: int, slots_per_s: float, left_s: float, size: float) -> float:
-    """Those who are sent away return twice as fast as slots come free.
+    """The longest retry delay. Devices that are told to retry return twice as fast as slots come free.
 
     One with `size` times the usual examples returns that much sooner, or the night would end waiting for it.
     """

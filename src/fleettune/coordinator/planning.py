@@ -25,7 +25,7 @@ LONGEST_STEP_S = 240.0
 SLOW_TIMES = 3
 """A device whose step takes this many times as long as the usual one's is slow."""
 SKIPS = 7
-"""On the light plan. A device's one layer adds little to what the server half learns from the same examples."""
+"""On the light plan, the steps that skip the device's own layer after each that trains it. That layer adds little."""
 SLOW_BATCHES = 4
 """How many batches a slow device joins into one step, to save round trips, if they fit the same memory."""
 LIGHT_ABOVE_KB = 200.0
@@ -44,24 +44,28 @@ class DevicePace(NamedTuple):
 
 
 class LegForecast(NamedTuple):
+    """A plan, and how long its steps are expected to take on the device and on the server."""
+
     plan: Plan
     step_s: float
-    """On a server with nothing else to do."""
+    """The time of one step on an idle server."""
     server_s: float
     """The server's part of that."""
     steps: float
-    """To finish all that the device has."""
+    """The steps needed for all of the device's examples."""
     turnaround_s: float
     """From a prediction's leaving the server to its gradient's arrival."""
 
     @property
     def shared_step_s(self) -> float:
-        """With the wait for a replica's next step to open."""
+        """The step time, including the wait for a replica's next step to open."""
         return self.step_s + self.turnaround_s
 
 
 @dataclass(frozen=True)
 class Planner:
+    """Picks the largest plan that fits a device's memory and can finish in the time left."""
+
     config: ModelConfig
     recipe: Recipe
     token_limit: int
@@ -113,7 +117,8 @@ class Planner:
         return least
 
     def fitted_to(self, backlog: pb.Backlog) -> "Planner":
-        """A high token limit costs no memory on a device whose examples are short."""
+        """A planner whose token limit is the device's longest example, so that a high limit costs short examples no
+        memory."""
         longest = max(DEFAULT_LIMIT, -(-backlog.longest // LIMIT_STEP) * LIMIT_STEP)
         return self if longest >= self.token_limit else replace(self, token_limit=longest)
 
@@ -122,7 +127,8 @@ class Planner:
         return _limit_within(self, memory_bytes)
 
     def ladder(self) -> list[PlanSize]:
-        """From half the model at rank 16 down to one layer at rank 4, and then ever smaller batches."""
+        """The plan sizes to try, largest first: half the model at rank 16, down to one layer at rank 4, then smaller
+        batches."""
         layers, batch = self.config.layers, self.recipe.batch
         deeper = [
             PlanSize(cut, 8 if cut <= max(2, layers // 3) else MOST_DEVICE_RANK, batch)

@@ -1,4 +1,4 @@
-"""The morning's work: has devices measure each cluster's last version, and records whether it is released."""
+"""After a round closes, has devices measure each cluster's last version, and records whether it is released."""
 
 import asyncio
 import logging

@@ -1,4 +1,4 @@
-"""The round's clock, as decisions: when to open a round, when to close it, and when to look for the first clusters."""
+"""Pure decisions on timing: when to open a round, when to close it, and when to form the first clusters."""
 
 import datetime
 

@@ -28,7 +28,7 @@ from fleettune.wire.tensors import update_codec
 
 AT_ONCE = 128
 MANY_LEGS = 256
-"""With more, coordinators would mostly propose for the same vacancies, so each is given its own servers."""
+"""Above this many legs, each coordinator schedules on its own servers, or they would race for the same free slots."""
 FIRST_LEG_S = 1.0
 """Until some device has measured its pace, a leg's length is a guess, and probably far too short."""
 LEAST_PATIENCE_S = 15.0
@@ -116,7 +116,8 @@ class Scheduler:
         return ClusterDemand(queue, max(cycles.most_legs(census.examples.get(name, 0), self._recipe), in_time), step_s)
 
     def _usual(self, device: str) -> LegForecast:
-        """For this device's examples at the fleet's usual pace, so that no one device can stretch a cycle."""
+        """The forecast for this device's examples at the fleet's usual pace, so that no one device can stretch a
+        cycle."""
         return self._forecaster.usual_forecast(self._queue.devices[device].request, ANY_KIND)
 
     def _examples(self, name: str) -> float:
@@ -228,6 +229,7 @@ class Scheduler:
 
 
 def _patience_s(request: pb.CheckInRequest, step_s: float) -> float:
-    """Only a finished leg measures a pace. So a device whose first leg failed may be far slower than was guessed."""
+    """How long a server waits for a silent device. One with no finished leg has no measured pace, and may be far
+    slower."""
     steps = 40 if request.avoid and not request.pace.flops_per_s else 10
     return min(max(LEAST_PATIENCE_S, steps * step_s), 600)

@@ -1,4 +1,4 @@
-"""How much slower than its kind a device that has never trained may turn out to be, judging by those that have."""
+"""Estimates how much slower than its kind a new device may be, from the devices that have measured their pace."""
 
 from heapq import nlargest
 
@@ -20,6 +20,7 @@ class SlowdownEstimator:
 
     @property
     def worst(self) -> float:
-        """Feared without cause, it would put every newcomer before the largest devices, and leave those till last."""
+        """The slowdown to assume for a new device. Too high a guess would put all new devices ahead of the largest
+        ones."""
         worst = nlargest(1 + len(self._latest) // ONE_IN, self._latest.values())
         return min(max(worst[-1], 1.0), MOST) if worst else 1.0

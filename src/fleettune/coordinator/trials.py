@@ -37,7 +37,7 @@ DRAWN = 100
 """About how many of a cluster's devices may be asked in a night."""
 PATIENCE_S = 10.0
 GROWTH = 1.5
-"""Findings are made again once the smaller cluster has learnt so many times as much; hopeless ones, half as often."""
+"""Trials are repeated once the smaller cluster has learnt this many times as much; hopeless ones half as often."""
 JUDGE_EVERY_S = 0.2
 
 
@@ -59,7 +59,7 @@ class UnionTrials:
     def __init__(self, context: Context, view: FleetView) -> None:
         self._context, self._view, self._ledger = context, view, view.ledger
         self._standings: dict[str, ClusterProgress] = {}
-        """Of the clusters that are ready to be tried."""
+        """The progress of each cluster that is ready for trials."""
         self._distances: dict[tuple[str, str], float] = {}
         self._evidence: dict[tuple[str, str], TrialResults] = {}
         self._asked: dict[str, _TrialRequest] = {}
@@ -147,7 +147,7 @@ class UnionTrials:
         return Union(smaller, larger, one.learnt / united.learnt, why)
 
     def _is_drawn(self, device: str, cluster: str) -> bool:
-        """By lot, so that a few devices which call often cannot make a quorum."""
+        """Devices are chosen at random, so that a few which call often cannot make a quorum."""
         state = self._ledger.state
         members = len(state.devices) * self._standings[cluster].examples / max(self._fleet_examples, 1)
         return random.Random(f"{device} {state.round.opened_at}").random() * members < DRAWN
@@ -165,7 +165,7 @@ def _findings(rivals: list[str], losses: Sequence[float]) -> dict[str, TrialResu
 
 
 def _standings(state: State) -> dict[str, ClusterProgress]:
-    """Of the clusters that are ready to be tried. An earlier night counts as much as tonight."""
+    """The progress of each cluster that is ready for trials. An earlier night counts as much as tonight."""
     in_flight: Counter[str] = Counter()
     for leg in state.legs.values():
         in_flight[leg.assignment.cluster] += leg.stored_examples
@@ -184,7 +184,7 @@ def _standings(state: State) -> dict[str, ClusterProgress]:
 
 
 def _distances(state: State) -> dict[tuple[str, str], float]:
-    """In form, between the nearest centres of each two clusters."""
+    """For each two clusters, the distance in form between their nearest centres."""
     forms = {name: decode_centres(own)[:, FORM] for name, own in state.centres.items() if own}
     squares = {(one, other): squared_distances(forms[one], forms[other]) for one, other in permutations(forms, 2)}
     return {pair: float(np.sqrt(np.abs(squares_CC.min()))) for pair, squares_CC in squares.items()}

@@ -14,11 +14,12 @@ TRANSFER, TRANSFER_IF_YOUNG, TRANSFER_ONE_WAY = 0.62, 0.77, 0.85
 """The least geometric mean of the two directions, or the least of one if the other is not known."""
 PROMISING = 0.5
 EXCESS = 1 / 12
-"""The share of their own loss that is allowed, beside the allowance of a small cluster."""
+"""The excess that is allowed, as a share of the devices' own loss. A small cluster gets `allowance` on top."""
 PLENTY = 5000
 MISLEADS, LEAST_GAIN, READING_SLACK = -0.3, 0.5, 2.0
 READY, GROWN, MATURE = 250, 500, 1000
-"""The ages at which a cluster is tried (unless it has few examples), is no longer young, and is believed alone."""
+"""The ages at which a cluster is first tried (unless it is small), stops being young, and is trusted in one
+direction."""
 
 
 class TrialLosses(NamedTuple):
@@ -34,9 +35,11 @@ class TrialLosses(NamedTuple):
 
 
 class TrialResult(NamedTuple):
+    """How another cluster's adapter compares with a device's own, on that device's examples."""
+
     transfer: float
     excess: float
-    """Beyond the share that `EXCESS` allows."""
+    """The loss above the device's own adapter's, less the share that `EXCESS` allows."""
     reading: float
     own_reading: float
 
@@ -84,16 +87,13 @@ class TrialResults(NamedTuple):
 
 
 def allowance(one: ClusterProgress, other: ClusterProgress, fleet_examples: float) -> float:
-    """The excess to put up with. The smaller a cluster's share of the fleet, the more it stands to gain by a union.
-
-    One with plenty of examples of its own stands only to lose room in the adapter.
-    """
+    """The extra excess that is accepted. The smaller a cluster's share of the fleet, the more it gains by a union."""
     smaller = max(min(one.examples, other.examples), 1)
     return math.log(max(fleet_examples / smaller, 1)) * min(1.0, PLENTY / smaller)
 
 
 def why_unite(evidence: Sequence[TrialResults], fleet_examples: float, are_twins: bool) -> str | None:
-    """From one or both directions. A union cannot be undone, so doubt keeps clusters apart."""
+    """The reason to unite, if the results in one or both directions give one. A union is final, so doubt means no."""
     if not (heard := [each for each in evidence if len(each.findings) >= each.own.quorum]):
         return None
     typical, ages = [each.typical for each in heard], [each.own.age for each in heard]

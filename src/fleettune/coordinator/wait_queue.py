@@ -1,4 +1,4 @@
-"""The check-ins that one coordinator is holding. It is bounded: the rest of a flood waits on its own devices."""
+"""The check-ins that one coordinator holds open until a slot is free. It is bounded: other devices retry later."""
 
 import asyncio
 from bisect import insort
@@ -19,7 +19,7 @@ class WaitingDevice:
     """None sends the device away, to call again later."""
 
     def reconsider(self, candidate: Candidate) -> None:
-        """Only while it is in no queue."""
+        """Call only while the device is in no queue, since this changes its place in the order."""
         self.candidate = candidate
 
     def answer(self, reply: pb.CheckInReply | None) -> None:
@@ -31,14 +31,14 @@ class WaitQueue:
     def __init__(self) -> None:
         self.devices: dict[str, WaitingDevice] = {}
         self.queues: dict[str, list[Candidate]] = {}
-        """For each cluster that has any: least slack first."""
+        """Each cluster's waiting devices, the one with the most work left first."""
         self.peak_legs = 0
         """The most legs at once tonight."""
         self._entered = asyncio.Event()
 
     @property
     def capacity(self) -> int:
-        """For each cluster: enough to fill the slots that come free before those who were sent away return."""
+        """The longest queue for one cluster: enough to fill the slots that come free before other devices retry."""
         return max(LEAST_CAPACITY, self.peak_legs // 40)
 
     def note_legs(self, legs: int) -> None:
@@ -53,7 +53,7 @@ class WaitQueue:
             await self._entered.wait()
 
     def enter(self, waiting: WaitingDevice) -> None:
-        """If the cluster's queue is full, the device with the most slack is sent away."""
+        """If the cluster's queue is full, the device with the least work left is told to retry later."""
         candidate = waiting.candidate
         if earlier := self.devices.get(candidate.device):
             self.leave(earlier)

@@ -55,7 +55,7 @@ class Backlog:
 
     @property
     def is_spent(self) -> bool:
-        """More is queued, but all that was held has been trained."""
+        """Whether the examples in memory are all trained, while more are queued on disk."""
         return self.first + len(self.examples) <= self._inventory.position < self.total
 
     def summary(self) -> pb.Backlog:

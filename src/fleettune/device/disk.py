@@ -72,7 +72,7 @@ class Disk:
         self.inventory.advance(position)
 
     def _load_inventory(self) -> Inventory:
-        """A damaged one is as good as none: the bookmark stands in for it."""
+        """A damaged inventory is treated as missing, and is rebuilt from the bookmark."""
         stored = self._inventory.read_bytes() if self._inventory.exists() else b""
         end = 40 + int.from_bytes(stored[:8])
         if hashlib.sha256(stored[40:end]).digest() != stored[8:40]:

@@ -1,4 +1,4 @@
-"""Forward passes through a split server under fixed versions, which give a device its losses and move nothing."""
+"""Measures a device's losses under fixed versions, by forward passes through a split server. Nothing is trained."""
 
 from collections.abc import Iterator, Sequence
 

@@ -1,7 +1,7 @@
-"""What a device tells of its work: a fingerprint with noise in it, and which cluster its next examples belong in.
+"""Makes a device's noised fingerprint, and chooses the cluster for its next examples.
 
-Noise that is drawn afresh for the same examples can be averaged away. So an example enters one fingerprint only, and
-that is written to disk before it is sent, and sent again unchanged.
+Noise that is drawn afresh for the same examples can be averaged away. So an example enters one fingerprint only, which
+is written to disk before it is sent, and is sent again unchanged.
 """
 
 import zlib
@@ -32,7 +32,7 @@ def fingerprint(sketcher: Sketcher, examples: Sequence[Tokens]) -> bytes:
 
 
 def upcoming(examples: Examples, first: int) -> list[Tokens]:
-    """Near the end, the last ones."""
+    """The next examples to be trained or, near the end of the queue, the last ones."""
     return _from(examples, max(0, min(first, len(examples) - WINDOW)), WINDOW)
 
 
@@ -56,7 +56,7 @@ class Fingerprints:
                 request.cluster = choose(self._sketcher, upcoming(examples, first), self.centres)
 
     def _latest(self, examples: Examples, first: int) -> bytes:
-        """A new one once the next example is in none."""
+        """The current fingerprint. A new one is made once the next example is not covered by any."""
         stored = self._path.read_bytes() if self._path.exists() else b""
         if len(stored) < wire.SIZE or (len(stored) - wire.SIZE) % 4:
             stored = b""

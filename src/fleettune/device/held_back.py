@@ -46,7 +46,7 @@ class HeldBack:
             self._replace([*self.nights, Night(night, position, plain)])
 
     def drop_unconfirmed(self, position: int) -> None:
-        """As the inventory does, which takes their lines for new again."""
+        """Drops examples whose holding back no update has confirmed. The inventory treats their lines as new again."""
         self._replace([night for night in self.nights if night.position < position])
 
     def keep_for(self, tonight: int, cluster: str, trusted: Mapping[int, str]) -> None:

@@ -55,7 +55,7 @@ class Inventory:
         lines["status"][row], lines["position"][row] = Status.HELD_BACK, self.position
 
     def is_next(self, position: int, examples: int) -> bool:
-        """Whether an update can be of the front of this queue. One that outlived its inventory is not."""
+        """Whether an update covers the front of this queue. One from before the inventory was lost does not."""
         return position == self.position and examples <= self.count(Status.QUEUED)
 
     def advance(self, position: int) -> None:

@@ -19,7 +19,7 @@ TIMEOUT_S = 10.0
 
 
 def join(token: pb.Token, folder: Path) -> Credentials:
-    """The key is on disk before it is shown, so a try that is cut short uses up nothing that the next cannot."""
+    """The key is saved before it is sent, so an interrupted attempt can be repeated without using up the token."""
     key, servers_ca = own_key(folder), servers_ca_pem(token)
     public_key = key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
     link = GrpcLink(Credentials("", "device", b"", b"", servers_ca, b""))

@@ -105,7 +105,7 @@ class Leg:
         self._bytes += size
 
     def close(self, half: DeviceHalf) -> pb.HandInRequest:
-        """The server answers at the end of the cycle, when it has stored what this leg did to its half."""
+        """The server answers at the end of the cycle, once it has stored this leg's steps on the server half."""
         started = time.monotonic()
         reply = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp), STORE_PATIENCE_S + 3 * self.ticket.cycle_s)
         self._round_trip_s = time.monotonic() - started - reply.server_s

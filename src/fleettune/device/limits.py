@@ -72,7 +72,7 @@ class Limits:
         self._round, self._uncounted = round, self.traffic.up + self.traffic.down - spent
 
     def affords(self, size: int) -> bool:
-        """With enough left to tell a coordinator that it has stopped."""
+        """Whether the cap allows these bytes, with enough left to tell a coordinator that the device has stopped."""
         needed = self.spending[1] + _FRAMING * size + _SMALL_CALLS_BYTES
         return self.bytes_a_night is None or needed <= self.bytes_a_night
 

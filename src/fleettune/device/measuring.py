@@ -1,4 +1,4 @@
-"""A device's part in the morning: if it is drawn, it waits for the night's last version and reports its losses."""
+"""If a device is chosen to measure, it waits for the night's last version and reports its losses under it."""
 
 import logging
 from statistics import fmean

@@ -39,7 +39,7 @@ class Servers:
         return self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
 
     def say_stopped(self, request: pb.CheckInRequest) -> None:
-        """Only for the operator's sake, so it is tried once."""
+        """Tells a coordinator why the device has stopped. That is only shown to the operator, so it is tried once."""
         with suppress(Refused, TryAgain):
             self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
 

@@ -160,4 +160,4 @@ class Trainer:
 
 
 class _Setback(UserError):
-    """A trouble that may pass by itself."""
+    """An error that may clear by itself, so the night is tried again."""

@@ -37,6 +37,6 @@ def try_adapters(
 
 
 def _mismatch(asking: Tokens, answering: Tokens) -> Tokens:
-    """One's prompt with the other's answer, and no longer than the longer of them."""
+    """One example's prompt with the other's answer, no longer than the longer of the two."""
     ids = np.concatenate([asking[0][: -asking[1]], answering[0][-answering[1] :]])
     return ids[-max(len(asking[0]), len(answering[0])) :], *answering[1:]  # type: ignore[return-value]

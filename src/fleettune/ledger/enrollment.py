@@ -1,4 +1,4 @@
-"""The rules for tokens, and for the devices that join with them. Each says why not, or None."""
+"""The rules for tokens, and for the devices that join with them. Each returns a reason to reject, or None."""
 
 from fleettune.ledger.records import Invite, Join, Withdraw
 from fleettune.ledger.state import Device, Invitation, State

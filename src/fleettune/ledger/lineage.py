@@ -15,7 +15,8 @@ from fleettune.wire.refusals import Reason
 
 
 def roll_back(state: State, record: Rollback) -> str | None:
-    """Says why not, or None. A cluster that has ended can be rolled back too, for the sake of those founded from it."""
+    """Returns a reason to reject, or None. An ended cluster can be rolled back too, which reaches those split from
+    it."""
     if (cluster := state.clusters.get(record.cluster)) is None:
         return "there is no such cluster"
     if (target := next((each for each in cluster.versions if each.number == record.version), None)) is None:

@@ -112,12 +112,12 @@ class Regroup(Record, frozen=True):
 
 
 class Union(Record, frozen=True):
-    """Ends a cluster, since its heir's adapter serves its devices nearly as well."""
+    """Ends a cluster and moves its devices to another, its *heir*, whose adapter serves them nearly as well."""
 
     cluster: str
     heir: str
     share: float
-    """Of its head in the mean of the two."""
+    """The ended cluster's weight in the mean of the two heads."""
     why: str
 
 
@@ -148,10 +148,10 @@ class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Concurrency(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """How many share a cluster's work, which is what their updates are averaged over."""
+    """How many replicas and legs work on a cluster at once. Their updates are averaged over these numbers."""
 
     replicas: float = 1.0
-    """As equally busy servers. One that has only a few of the legs counts for little."""
+    """An effective count: a server that has only a few of the legs counts for less than one."""
     legs: float = 1.0
 
     def at_least(self, other: "Concurrency") -> "Concurrency":
@@ -183,13 +183,13 @@ class Assignment(Record, frozen=True):
     seen: int
     """The last sequence that the coordinator had read when it chose the server."""
     examples: float = 0.0
-    """The cluster's, in this round, trained or not."""
+    """The cluster's examples in this round, trained or not."""
     rate: float = 0.0
     concurrency: Concurrency = Concurrency()
     gave_up: bool = False
     """The device has left its last leg unfinished, although that leg's server is still running."""
     is_slow: bool = False
-    """Beside the fleet's usual device."""
+    """Compared with the fleet's usual device."""
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -276,7 +276,7 @@ class Publish(Record, frozen=True):
 
 
 class Republish(Record, frozen=True):
-    """Gives a cluster's head a new number: for a device that has been further elsewhere."""
+    """Gives a cluster's head a new number, for a device that has already trained on a higher one in another cluster."""
 
     cluster: str
     version: int

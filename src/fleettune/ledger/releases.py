@@ -1,4 +1,4 @@
-"""The rules for the morning: a night's last version is measured, and then released or held. Each says why not, or None.
+"""The rules by which a night's last version is measured, and then released or held. Each returns a reason, or None.
 
 The verdict itself is a coordinator's (`coordinator/judging.py`). These rules see that it is about the right weights,
 that it is given once, and that no night builds on a held version.
@@ -24,7 +24,7 @@ def is_drawn(night: int, device: str, cluster_size: float) -> bool:
 
 
 def begin_measuring(state: State) -> None:
-    """As a round closes. A device that went silent in it is not waited for."""
+    """Called as a round closes. A device that went silent in it is not waited for."""
     night, ran_out = state.round.number, state.time >= state.round.last_call
     sizes = Counter(device.cluster for device in state.devices.values() if device.backlog_report)
     drawn = defaultdict(list)
@@ -38,7 +38,7 @@ def begin_measuring(state: State) -> None:
 
 
 def set_held_aside(state: State) -> None:
-    """As a round opens."""
+    """Called as a round opens, so that the night does not build on a held version."""
     for name, cluster in state.clusters.items():
         cluster.measuring = None
         review = next(reversed(cluster.reviews), None)

@@ -1,7 +1,7 @@
-"""What the ledger adds up to. Only `rules.apply` changes it.
+"""The state that the log's records add up to. Only `rules.apply` changes it.
 
-What there is one of for each device or leg, here and in the records, is hidden from the garbage collector. None is in a
-cycle, and walking them took most of a reader's time.
+Structs that exist once for each device or leg, here and in the records, have `gc=False`. None is in a reference cycle,
+and the garbage collector's walks over them took most of a reader's time.
 """
 
 from msgspec import Struct, field
@@ -53,7 +53,7 @@ class Round(Struct):
 
     @property
     def last_call(self) -> float:
-        """No leg runs past this, so that its update is in before the round closes."""
+        """The time by which every leg must end, so that its update arrives before the round closes."""
         return self.ends_at - min(self.window_s / 20, 60)
 
 
@@ -75,7 +75,7 @@ class Leg(Struct, gc=False):
     assigned_at: float
     ends: float
     stored_steps: int = 0
-    """Those that are in replicas' updates."""
+    """Its steps that are in saved replica updates."""
     stored_examples: int = 0
 
     @property
@@ -142,8 +142,8 @@ class Cluster(Struct):
     examples: float = 0.0
     """In this round, trained or not, by the latest estimate."""
     concurrency: Concurrency = Concurrency()
-    """The most of late. It fades with the examples trained, and not with time: otherwise the last few slow devices
-    would each count for hundreds of the earlier ones, and undo the night."""
+    """The recent peak. It decays with the examples trained, not with time. Otherwise the last few slow devices would
+    each count for hundreds of the earlier ones, and undo the night."""
     trained: int = 0
     """Examples acknowledged in this round."""
     earlier_nights: int = 0
@@ -182,7 +182,7 @@ class Device(Struct, gc=False):
     position: int = 0
     """How many of its examples have ever been acknowledged."""
     bookmark: bytes = b""
-    """Which those are, in a form that only the device can read."""
+    """Which examples those are, encrypted so that only the device can read it."""
     highest_version: int = 0
     cluster: str | None = None
     backlog_report: BacklogReport | None = None
@@ -193,7 +193,7 @@ class Device(Struct, gc=False):
     abandoned: int = 0
     """Legs in a row that moved the server half and were not handed in."""
     excuse: Reason | None = None
-    """Why it sits out the rest of this round."""
+    """Why it is excluded from the rest of this round."""
     is_slow: bool = False
     """In its latest leg."""
 
@@ -251,7 +251,7 @@ class State(Struct):
 
     @property
     def number(self) -> int:
-        """What a leg or a version made by the latest record is called."""
+        """The number of a leg or a version that the latest record makes."""
         return self.epoch * EPOCH + self.sequence
 
     @property
@@ -263,11 +263,11 @@ class State(Struct):
         return [saved for saved in cluster.pending.values() if saved.round <= self.round.number]
 
     def is_unfinished(self, cluster: Cluster) -> bool:
-        """Its head lacks something that its owner can give it."""
+        """Whether its owner still has updates to merge, or a cluster to absorb."""
         return bool(cluster.to_absorb or self.mergeable(cluster))
 
     def title(self, cluster: str) -> str:
-        """What to call a cluster before a person."""
+        """The cluster's name as it is shown to a person."""
         return self.clusters[cluster].label or cluster
 
     def progress(self, name: str, now: float) -> float:

@@ -32,7 +32,7 @@ def unite(state: State, record: Union) -> str | None:
 
 
 def next_to_absorb(state: State, heir: Cluster) -> str | None:
-    """In the order of their unions, since each share is of all that came before."""
+    """Ended clusters are absorbed in the order of their unions, since each weight assumes the earlier ones."""
     name = next(iter(heir.to_absorb), None)
     return name if name and not state.mergeable(state.clusters[name]) else None
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 TUNED_WIDTH = 128
 """The optimizers move every value about as far, so the same rate moves a wider model's outputs further."""
 TUNED_EXAMPLES = 256
-"""In a step of the server half."""
+"""The examples in one step of the server half, at which the learning rate was tuned."""
 LONGEST_STEP = 1.5
 WARM_FROM, DECAYS_FROM = 0.06, 0.5
 """Between these shares of the night, the rate is at its peak."""
@@ -64,5 +64,5 @@ def outer_momentum(replicas: float) -> float:
 
 
 def leg_weight(peers: float, replicas: float) -> float:
-    """Of one device's update, among this many legs at once. Momentum will carry it the rest of the way."""
+    """The weight of one device's update, among this many legs at once. Momentum adds the rest."""
     return DEVICE_OUTER_RATE / (peers + DEVICE_OUTER_RATE - 1) * (1 - outer_momentum(replicas))

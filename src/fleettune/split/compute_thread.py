@@ -11,8 +11,9 @@ import numpy as np
 
 QUICK_S = 0.05
 FEW_LEGS = 4
-"""With more, the event loop must stay free to read requests. Time spent queueing in a socket is not in a reply's
-`server_s`, so devices would take it for a slow link, and the coordinators would send still more of them."""
+"""With more legs than this, jobs run off the event loop, which must stay free to read requests. Time in a socket's
+queue is not in a reply's `server_s`, so devices would take it for a slow link, and the coordinators would send still
+more of them."""
 
 T = TypeVar("T")
 

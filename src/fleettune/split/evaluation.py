@@ -29,12 +29,16 @@ KEEP_VERSION_S = 5.0
 
 
 class LoadedVersion(NamedTuple):
+    """A fixed version's server half, kept in memory for evaluation."""
+
     first_layer: bytes
     half: ServerHalf
 
 
 @dataclass
 class EvaluationSession:
+    """One device's evaluation in progress."""
+
     version: pb.FixedVersion
     codec: Codec
     examples_left: int
@@ -42,6 +46,8 @@ class EvaluationSession:
 
 
 class Evaluator:
+    """Answers the `Evaluate` and `Predict` calls."""
+
     def __init__(
         self,
         context: Context,

@@ -26,7 +26,7 @@ from fleettune.wire import fleet_pb2 as pb
 
 POLL_S = 0.02
 LINGER_S = 5.0
-"""After a lane's last leg. The next may come before a version holds what it has just stored."""
+"""How long a replica is kept after its last leg, since the next leg may come before a version holds its update."""
 
 
 class ReplicaGroup:
@@ -71,13 +71,15 @@ class ReplicaGroup:
 
     @property
     def rate(self) -> float:
-        """It counts on from the progress that it last heard, since a small night has few versions to bring news."""
+        """The learning rate now. Progress is extrapolated from the last version, since a small night has few
+        versions."""
         schedule = self._schedule
         progress = schedule.progress + self._examples_since * schedule.progress_per_example
         return schedule.peak_rate * self._context.recipe.share_of_peak(progress)
 
     async def replica_for(self, slot: Slot) -> tuple[Replica, float]:
-        """And how long its step waits for the gradient. Short of memory, legs of different paces share a lane."""
+        """The leg's replica, and how long a step there waits for a gradient. If memory is short, unlike legs share
+        one."""
         lane, patience_s = choose_lane(slot.turnarounds_s, self._worker.job_s)
         if lane not in self._lanes:
             await self._is_running.wait()
@@ -122,7 +124,8 @@ class ReplicaGroup:
                 self._pool.replicas[self._key] = len(self._lanes)
 
     async def _store_if_due(self, slots: list[Slot]) -> None:
-        """Once a cycle; or if versions have stopped coming; or at once if every leg is waiting for it."""
+        """Stores the replicas' changes: once a cycle, or if versions have stopped coming, or if every leg is waiting
+        for it."""
         now, is_last_call = self._writer.now(), all(slot.is_closing for slot in slots)
         has_ended = self._stored_for < self._cycle_ends <= now
         if not (has_ended or is_last_call or now > self._stored_at + 2 * self._cycle_s):
@@ -145,7 +148,8 @@ class ReplicaGroup:
                     self._adopt(head)
 
     def _adopt(self, head: Head) -> None:
-        """A version that lacks a replica's last update would set it back. But one that is always late must follow."""
+        """A replica skips a version that lacks its last update, which would undo that work, unless this keeps
+        happening."""
         for replica in self._lanes.values():
             replica.has_skipped_a_version = replica.stored_at > head.holds_until and not replica.has_skipped_a_version
             if not replica.has_skipped_a_version:

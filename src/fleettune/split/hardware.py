@@ -15,10 +15,12 @@ from fleettune.store.context import Context
 log = logging.getLogger(__name__)
 
 NewHalf = Callable[[Adapter, bool], ServerHalf]
-"""From a version, and whether it must be exact."""
+"""Makes a server half from a version's adapter, and a flag for exact arithmetic."""
 
 
 class Hardware(NamedTuple):
+    """The core or GPU that this server computes on: how to make a server half there, and how fast it is."""
+
     new_half: NewHalf
     flops_per_s: float
     """A first measure, by which the first cycles are sized."""

@@ -9,11 +9,12 @@ LANES = 5
 FASTEST_LANE_S = 0.5
 """How long its steps wait for a gradient. Each further lane waits four times as long, and the last for any."""
 WORTH_STORING = 0.25
-"""Of the examples that the lanes have not stored yet. A lane with fewer gathers more, unless a leg waits for it."""
+"""A lane is stored if it holds this share of the examples not yet stored, or if a leg is waiting for it."""
 
 
 def choose_lane(turnarounds_s: Collection[float], job_s: float) -> tuple[int, float]:
-    """The lane, and its patience. One late gradient is forgiven. Waiting for less than two passes costs little."""
+    """The leg's lane, and how long that waits for a gradient. One late gradient is forgiven, and so is a wait of under
+    two passes."""
     usual_s = sorted(turnarounds_s)[-2:][0] if turnarounds_s else 0.0
     for lane in range(LANES - 1):
         if usual_s <= (patience_s := max(FASTEST_LANE_S, 2 * job_s) * 4**lane):
@@ -22,7 +23,8 @@ def choose_lane(turnarounds_s: Collection[float], job_s: float) -> tuple[int, fl
 
 
 def shortest_step_s(lane: int) -> float:
-    """Or a quick device could pose as a slow one, get a replica to itself, and take more than its share of steps."""
+    """A slow lane's least step time. Without it a quick device could pose as slow, and get a replica and more steps to
+    itself."""
     return FASTEST_LANE_S * 4 ** (lane - 1) if lane else 0.0
 
 

@@ -29,6 +29,8 @@ def group_of(ticket: pb.Ticket) -> GroupKey:
 
 
 class EndedLeg(NamedTuple):
+    """What is remembered of a closed leg, so that a repeated `Close` gets the same receipt."""
+
     leg: int
     forget_at: float
     receipt: pb.Sealed | None
@@ -97,7 +99,7 @@ class SlotPool:
         return slot
 
     def reserve_pass(self, slot: Slot, positions: int) -> bool:
-        """Whether its graph may be kept too. Graphs use what is left, short of the room for a replica and a pass."""
+        """Reserves memory for a pass. Returns whether there is also room to keep its graph, and not recompute it."""
         slot.pass_bytes = footprint.pass_bytes(self._config, positions)
         graph_bytes = footprint.graph_bytes(self._config, slot.ticket.cut, positions)
         fits = self.used_bytes + graph_bytes + self._replica_bytes + self._pass_bytes <= self.budget_bytes

@@ -86,7 +86,7 @@ class Replica:
             self._stirred.set()
 
     def adopt(self, version: Callable[[], Adapter]) -> None:
-        """As soon as no step is in progress."""
+        """Switches to a newer version as soon as no step is in progress."""
         self._next_version = version
         self._stirred.set()
 
@@ -128,7 +128,7 @@ class Replica:
         self._began_at = time.monotonic()
 
     def _until_close_s(self) -> float | None:
-        """A step waits for ever if that holds nobody up."""
+        """How long until the open step must close. It has no deadline while no other leg is waiting."""
         if not self._summed and not (self._waiting and self._awaited):
             return None
         return max((each.deadline for each in self._awaited.values()), default=0.0) - time.monotonic()

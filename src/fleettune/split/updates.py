@@ -54,7 +54,7 @@ class UpdateWriter:
         return saved_at
 
     async def report(self, leg: int, refusal: Refused) -> None:
-        """So that a device which keeps sending bad tensors sits out the night, as it would for bad factors."""
+        """Records a refusal, so that a device which keeps sending bad tensors is excluded for the night."""
         with suppress(StoreUnavailable):
             await self._append(records.Refusal(leg, refusal.reason, refusal.why))
 

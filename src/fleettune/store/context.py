@@ -73,7 +73,8 @@ class Context:
 
     @asynccontextmanager
     async def following_ledger(self) -> AsyncIterator[Ledger]:
-        """For a server that is on the deployment's terms. The very first one sets them."""
+        """Follows the ledger, once this server's model and settings match the deployment's terms. The first server sets
+        them."""
         terms = await asyncio.to_thread(lambda: self.terms)
         async with Ledger.following(self.store) as ledger:
             while ledger.state.terms is None:

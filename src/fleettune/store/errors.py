@@ -1,4 +1,4 @@
-"""How the store says no. Every case means "try again later", so all share one base."""
+"""The store's errors. Each means "try again later", so all share one base class."""
 
 
 class StoreUnavailable(Exception):

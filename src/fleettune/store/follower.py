@@ -75,7 +75,7 @@ class Ledger:
                     await self._changed.wait()
 
     async def save_snapshot(self) -> None:
-        """Spares those who start later from reading the log up to here."""
+        """Saves a snapshot, so that servers which start later need not read the log up to here."""
         await snapshots.save(self._store, self.state)
 
     async def _catch_up(self) -> None:

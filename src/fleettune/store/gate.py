@@ -48,7 +48,8 @@ _LEADER_ANSWERS_S = 3.0
 
 
 def vouch_for_disk(folder: Path) -> None:
-    """The operator's word that this node's disk has forgotten nothing. It lets the node start once, unchecked."""
+    """Records the operator's assurance that this node's disk has lost nothing. The node may then start once,
+    unchecked."""
     if not read_positions(folder / DATA_FOLDER):
         raise UserError(f"{folder} holds no streams: vouch only for a node that still has its own disk.")
     (folder / _VOUCHED_FILE).touch()
@@ -117,7 +118,7 @@ class Gate:
         return decide(me, peers, len(self._node.streams))
 
     async def _watch(self, not_served: set[str]) -> str:
-        """Until there is a reason to stop."""
+        """Returns when there is a reason to stop the server."""
         assert self._report is not None
         stuck_since = None
         while not must_stop(self._report, peers := await self._ask_peers()):

@@ -55,7 +55,7 @@ class Decision:
 
 
 def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Decision:
-    """For a waiting node. A peer that did not answer is None."""
+    """What a waiting node should do next. A peer that did not answer is None."""
     heard = [peer for peer in peers if peer is not None]
     for peer in heard:
         if me.spell in peer.invited:

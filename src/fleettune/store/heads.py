@@ -20,7 +20,7 @@ class Head(msgspec.Struct, frozen=True):
     peak_rate: float
     progress: float
     progress_per_example: float
-    """That one split server trains."""
+    """How far the cluster's night advances with each example that one split server trains."""
 
 
 _decode = msgspec.msgpack.Decoder(Head).decode

@@ -85,7 +85,8 @@ def _place(node: StoreNode) -> str:
 
 
 def check_place(node: StoreNode) -> None:
-    """In another place a disk would vote under another's name, or begin a second ledger, or miss its blobs."""
+    """Refuses a disk made for another node: it would vote under the wrong name, begin a second ledger, or lack its
+    blobs."""
     path = node.folder / _PLACE_FILE
     if node.data_folder.exists() and path.exists() and (place := path.read_text()) != _place(node):
         raise UserError(

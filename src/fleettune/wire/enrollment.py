@@ -14,7 +14,7 @@ from fleettune.wire import fleet_pb2 as pb
 
 _PREFIX = "fleettune-"
 NAME_DIGITS = 16
-"""So many that nobody with a depot's token can search out a key that is given another device's name."""
+"""Enough that nobody with a depot's token can find, by brute force, a key that gets another device's name."""
 
 
 def write_token(

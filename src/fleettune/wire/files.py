@@ -1,4 +1,4 @@
-"""Files that a crash or a power cut leaves whole: as they were, or as they were to be."""
+"""Atomic file writes: after a crash or a power cut, a file has its old content or its new."""
 
 import os
 from pathlib import Path

@@ -69,7 +69,7 @@ def encode(sum_D: np.ndarray, examples: int) -> bytes:
 
 
 def decode(fingerprints: Sequence[bytes]) -> Points:
-    """Any bytes of the right size will do. What no examples and noise add up to is read as saying nothing."""
+    """Accepts any bytes of the right size. Values that no real examples and noise could give are read as empty."""
     values_NV = np.frombuffer(b"".join(fingerprints), "<i2").reshape(-1, 1 + WIDTH).astype(np.float32)
     examples_N, sums_ND = values_NV[:, 0].clip(1, MOST_EXAMPLES), values_NV[:, 1:] / _STEPS
     longest_N = math.hypot(*_NORMS) * examples_N + 2 * np.linalg.norm(noise(examples_N), axis=1)

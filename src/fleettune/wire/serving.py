@@ -95,7 +95,8 @@ async def serving(
 
 @asynccontextmanager
 async def serving_strangers(listen: str, credentials: Credentials, handlers: Handlers) -> AsyncIterator[None]:
-    """For callers with no certificate, whose name is empty: few at once, briefly, and with little to say."""
+    """Serves callers with no certificate, with tight limits on connections, time and request size. Their name is
+    empty."""
     server = grpc.aio.server(
         options=[
             ("grpc.so_reuseport", 0),

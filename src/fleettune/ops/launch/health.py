@@ -17,7 +17,7 @@ class Health(NamedTuple):
 
 
 async def health_of(server: Server, is_local: bool) -> Health:
-    """This machine may not be able to reach itself by the name that others use."""
+    """`host` names this machine, which may not be able to reach itself by the name that others use."""
     host = LOOPBACK if is_local and server.listen_host == "0.0.0.0" else server.host
     try:
         async with aiohttp.request("GET", f"http://{host}:{server.monitor_port}/health", timeout=_PATIENCE) as reply:
@@ -28,7 +28,7 @@ async def health_of(server: Server, is_local: bool) -> Health:
 
 
 async def reported_troubles(servers: Iterable[Server]) -> dict[str, str]:
-    """By name, of those that answer. A firewall may keep the others' monitors from this machine."""
+    """Each unhealthy server's trouble, leaving out those that do not answer: a firewall may block their monitors."""
     asked = {server.name: asyncio.create_task(health_of(server, is_local=False)) for server in servers}
     answers = {name: await answer for name, answer in asked.items()}
     return {name: trouble for name, (pid, trouble) in answers.items() if pid and trouble}

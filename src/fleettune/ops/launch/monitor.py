@@ -71,7 +71,7 @@ class Monitor:
         )
 
     async def _read(self) -> Reading:
-        """A reading is as old as its beginning: one that waited long for the store says little about now."""
+        """A reading is dated from its start, since one that waited long for the store is already stale."""
         asked_at = time.monotonic()
         async with self._one_at_a_time:
             if self.examine and asked_at > self._read_at + _FRESH_S:

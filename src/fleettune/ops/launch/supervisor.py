@@ -20,7 +20,7 @@ from fleettune.ops.launch.logs import LOG_FILE
 log = logging.getLogger(__name__)
 
 STOPPING_ORDER = ("split", "coordinator", "aggregator", "store")
-"""A role drains with the help of those after it."""
+"""Each role needs the later ones to be running while it drains."""
 _ENVIRONMENTS = {"split": HUGE_PAGES, "aggregator": ONE_ARENA}
 _LONGEST_PAUSE_S = 10.0
 _STEADY_AFTER_S = 30.0

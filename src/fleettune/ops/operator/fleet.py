@@ -29,7 +29,7 @@ async def invite(deployment: Deployment, ledger: Ledger, name: str, depot_size: 
 
 
 async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:
-    """A device for good, or the unused tokens of a device or a depot. Says what it did."""
+    """Revokes a device for good, or the unused tokens of a device or a depot. Returns what it did."""
     if name not in ledger.state.devices:
         await enact(ledger, records.Withdraw(name), "give a device's whole name, or a depot's")
         return f"The tokens for {name} are withdrawn. Devices that have joined with them are still enrolled."

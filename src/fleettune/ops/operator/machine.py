@@ -1,4 +1,4 @@
-"""One machine's servers in the operator's hands: kept up, matched to the deployment file, and restarted in turn."""
+"""`fleettune up`: keeps one machine's servers running as the deployment file says, and restarts them in turn."""
 
 import asyncio
 import fcntl
@@ -84,7 +84,7 @@ class Machine:
         await self._stop(self._running.keys() - set(wanted))
 
     async def _keep(self, supervised: Supervised) -> NoReturn:
-        """A mistake at the start ends the command. Later, one server's must not take the others down."""
+        """An error at start-up ends the command. Later, one server's error must not stop the others."""
         while True:
             try:
                 await supervised.keep_running()
@@ -205,7 +205,7 @@ def _claimed(deployment: Deployment, host: str) -> Iterator[None]:
 
 
 def _supervisor(deployment: Deployment, host: str) -> psutil.Process:
-    """The number in the file counts only while its lock is held."""
+    """The supervisor's process id, which is valid only while the file's lock is held."""
     with suppress(FileNotFoundError), _lock_file(deployment, host).open() as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)

@@ -51,7 +51,7 @@ def rekey(deployment: Deployment) -> None:
 
 
 def machines(hosts: Sequence[str], port: int, cores: int | None) -> list[dict[str, Any]]:
-    """The first three, or fewer, also keep the store and the night. Unknown cores count as one."""
+    """The first three hosts, or fewer, also run the store, coordinators and aggregators. Unknown cores count as one."""
 
     def split(host: str) -> int:
         return min(max(1, (cores or (len(os.sched_getaffinity(0)) if is_here(host) else 1)) - 1), 128)
