@@ -74,7 +74,7 @@ class BaseModel:
 
 
 def check_whole(folder: Path) -> None:
-    """Finds at the start what a server would find only in mid-night."""
+    """Checks at start-up that the model is complete, so that a server does not fail in the middle of a night."""
     base = BaseModel(folder)
     base.matrix(base.config.layers - 1, "down")
     Encoder(folder)

@@ -38,7 +38,7 @@ def pass_bytes(config: ModelConfig, positions: int) -> int:
 
 
 def graph_bytes(config: ModelConfig, cut: int, positions: int) -> int:
-    """And if it keeps the graph, where every position is an answer."""
+    """What a kept graph adds to that, if every position is an answer."""
     return _FLOAT * positions * ((config.layers - cut) * _graph(config) - config.width)
 
 

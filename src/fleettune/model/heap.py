@@ -5,7 +5,7 @@ import ctypes
 HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1"}
 """For the environment of a process that takes steps. Only the first arena grows by huge pages."""
 ONE_ARENA = {"GLIBC_TUNABLES": "glibc.malloc.arena_max=1"}
-"""For one that keeps freed memory and works on a pool of threads. Otherwise each new thread keeps its own."""
+"""For a process that keeps freed memory and has a pool of threads. Otherwise each new thread keeps its own."""
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 _LIBC = ctypes.CDLL(None)

@@ -18,7 +18,7 @@ EPSILON = 1e-8
 FLOOR = 0.01
 """Added to a column's mean square, which is 1 on average, so that one with next to no gradient is not blown up."""
 FULL_STEPS = 4
-"""Later steps shorten. Or a quick device's long leg would go so far that the outer step overshoots."""
+"""After this many steps they get shorter, or a quick device's long leg would make the outer step overshoot."""
 
 
 def pace(step: int, rate: float) -> Pace:

@@ -1,4 +1,5 @@
-"""A node's disk, put back to an earlier state. Logs and histories are witnesses, and are left as they are."""
+"""Puts a node's disk back to an earlier state. Logs and histories are evidence for the audit, and are left as they
+are."""
 
 import shutil
 from pathlib import Path

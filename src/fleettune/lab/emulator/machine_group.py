@@ -1,4 +1,4 @@
-"""Both ends of the conversation between the controlling machine and the others, over the store's bus."""
+"""How the controlling machine and the others keep in step, over the store's bus."""
 
 import asyncio
 import time
@@ -33,7 +33,7 @@ _LINGER_S = 3.0
 
 
 class MachineGroup:
-    """All the machines, as the controller knows them. Its own needs no store to be heard."""
+    """All the machines, as the controller knows them. Its own reports directly, not through the store."""
 
     def __init__(self, store: Store, own: Machine) -> None:
         self.directive = Directive()
@@ -71,7 +71,7 @@ class MachineGroup:
         return [progress for heard_at, progress in self._latest.values() if heard_at > since]
 
     def of_night(self, night: int) -> list[Progress]:
-        """The last word on that night from each life of each machine, the destroyed and the restarted included."""
+        """The last report on that night from each boot of each machine, even one that has since been destroyed."""
         self._hear(self._own.progress())
         return [progress for (_, number), progress in self._nights.items() if number == night]
 

@@ -1,1 +1,1 @@
-"""The buyer's question: how many servers, how much bandwidth and storage, and who finishes?"""
+"""Capacity planning: the servers, bandwidth and storage that a fleet needs, and which devices finish in time."""

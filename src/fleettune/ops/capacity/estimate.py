@@ -1,4 +1,4 @@
-"""A night on paper: the coordinator's own plans for each device, added up. `journal/plan.md` holds it to real runs."""
+"""Projects a night by adding up the coordinator's own plan for each device. `journal/plan.md` compares it to runs."""
 
 import math
 from bisect import bisect_left
@@ -31,7 +31,7 @@ STORING_S = 0.1
 FRAMING_BYTES_A_STEP, FRAMING_BYTES_A_LEG = 600, 12_000
 # On shared cores. These are processor times, as the arithmetic that a split server does in the same time.
 DEVICE_SLOWER = 2.0
-"""Than a server, for each operation: one of hundreds of processes finds the caches cold at every step."""
+"""How much slower than a server a device computes there: as one of hundreds of processes, it finds the caches cold."""
 FLOPS_A_LEG, FLOPS_AN_UPDATE_BYTE = 3e9, 12_000
 """What the coordinators, the aggregators, three store nodes and the handshakes spend on a leg and on a replica."""
 FLOPS_A_DEVICE, FLOPS_AN_EXAMPLE = 3e9, 2e7
@@ -103,7 +103,7 @@ def estimate(fleet: Sequence[Group], planner: Planner, site: Site) -> Estimate:
     replica_bytes = packed_size(config, range(1, config.layers), 2 * recipe.version_rank, update_codec(planner.codec))
 
     def night_on(count: int) -> tuple[Schedule, list[float]]:
-        """And the share of its examples for which each job's devices have the time."""
+        """The night's schedule, and the share of its examples that each job's devices have time for."""
         costs = shared_s * FLOPS_A_LEG, shared_s * FLOPS_AN_UPDATE_BYTE * replica_bytes
         servers = Servers(count, slots, replica_bytes, site.store_mb_s, site.window_s, *costs)
         in_time = [min(1.0, usable_s / alone_s) for alone_s in schedule(jobs, servers, recipe).alone_s]

@@ -37,7 +37,7 @@ class Group:
 
     @property
     def tokens(self) -> float:
-        """Of all its devices."""
+        """The tokens of all the group's devices."""
         return self.count * self.examples * (self.positions + self.shared + 1)
 
     def on_cores_of(self, flops_per_s: float) -> "Group":
@@ -45,7 +45,7 @@ class Group:
 
 
 def usual_pace(fleet: Sequence[Group]) -> DevicePace:
-    """Of the device in the middle, by its link."""
+    """The pace of the device with the median bandwidth."""
     ordered = sorted(fleet, key=lambda group: group.pace.bytes_per_s)
     counted = list(accumulate(group.count for group in ordered))
     return ordered[bisect_left(counted, counted[-1] / 2)].pace
@@ -79,7 +79,7 @@ def described(
 
 
 def of_workload(folder: Path, encoder: Encoder, gflops: float) -> Iterator[Group]:
-    """Its first night. The examples' lengths are taken from a sample of the files."""
+    """The fleet of a workload's first night. The examples' lengths are taken from a sample of the files."""
     devices = read_devices(folder, DeviceRow)
     files = {device.id: folder / "data" / device.id / "night-1.jsonl" for device in devices}
     sizes = {name: path.stat().st_size for name, path in files.items() if path.is_file()}

@@ -30,7 +30,7 @@ class Site:
 
 
 def on_gpu(config: ModelConfig, gpu_gb: float) -> Settings:
-    """All its memory but the model's, in 16 bits."""
+    """A GPU server's settings. Its budget is all the memory that the model's 16-bit weights leave."""
     weights = config.vocab * config.width + config.layers * sum(math.prod(config.shape(name)) for name in PROJECTIONS)
     return Settings(slots=1 << 16, budget_mb=max(1, int(gpu_gb * 1e9 - 2 * weights) >> 20))
 

@@ -10,13 +10,14 @@ from fleettune.model.recipe import Recipe
 
 CLUSTERS = 3
 BUSY_SHARE = 0.85
-"""Of a server that always has work. The rest goes to the network, and to the moments between two requests."""
+"""The share of a saturated server's time that is arithmetic. The rest goes to the network, and to gaps between
+requests."""
 SOFTNESS = 4
-"""Two limits that are about equal cost more than either. They are added as this power."""
+"""Bottlenecks are combined as a p-norm with this p, since two that are about equal cost more than either alone."""
 
 
 class Job(NamedTuple):
-    """The night of each of some like devices."""
+    """One night's work for each device in a group of like devices."""
 
     devices: float
     examples: float

@@ -20,7 +20,7 @@ class Flow(NamedTuple):
 
 
 def flows(trend: Trend) -> list[Flow]:
-    """Who moved, by the way that they went, the largest first."""
+    """The devices that changed cluster, grouped by origin and destination, the largest group first."""
     movers: dict[tuple[str, str], dict[str, None]] = defaultdict(dict)
     for move in trend.moves:
         movers[move.left, move.joined][move.device] = None

@@ -13,7 +13,7 @@ class Merge(NamedTuple):
     at_s: float
     version: int
     loss: float
-    """The median over its updates, since each is only a device's word."""
+    """The median over its updates, since a device may report any loss."""
     dropped: float
     examples: int
 

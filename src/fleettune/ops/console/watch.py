@@ -25,7 +25,7 @@ POLL_S = 1.0
 HEALTH_POLL_S = 5.0
 NIGHTS_REMEMBERED = 2
 QUICK_RECORDS = 50_000
-"""A large fleet's night has ten times as many, and takes minutes to read."""
+"""A quick view skips most of a longer round. A large fleet's has ten times as many records, and takes minutes."""
 
 
 class Watch:
@@ -121,7 +121,7 @@ async def watching(
 
 
 def _before_the_latest_round(kept: list[Snapshot]) -> list[Snapshot | None]:
-    """One is taken as each round closes, so reading on from there shows the whole of the latest round."""
+    """A snapshot is taken as each round closes, so reading on from there shows the whole of the latest round."""
     earlier = [each for each in kept if each.round < kept[-1].round]
     return [*newest_first(earlier), *kept[len(earlier) :]]
 

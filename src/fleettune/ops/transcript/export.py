@@ -43,7 +43,7 @@ _ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.O
 
 async def export_ledger(store: Store, path: Path) -> None:
     """Everything that was written before this call. The file appears whole or not at all."""
-    # No replica can say for certain where the log ends, but a record of our own marks a place at or after it.
+    # No store node can say for certain where the log ends, but a record of our own marks a place at or after it.
     end = records.Envelope(records.Tick(), secrets.randbits(63), None)
     await store.log.append(records.encode(end))
     state, encoder = await starting_state(store, oldest_first), msgspec.json.Encoder()

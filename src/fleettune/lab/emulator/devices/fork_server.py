@@ -1,4 +1,5 @@
-"""The parent of a machine's devices. It loads what they have in common, then forks them, so that they share it."""
+"""The fork server: it loads what a machine's devices have in common, then forks them, so that they share that
+memory."""
 
 import gc
 import json

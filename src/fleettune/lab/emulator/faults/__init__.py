@@ -1,1 +1,1 @@
-"""What befalls servers, all of it done from outside their code and without root."""
+"""Faults in servers, all injected from outside their code and without root."""
