@@ -1,6 +1,8 @@
 # The journal
 
 Each entry is one decision: the problem, the options that were tried with their numbers, and the wrong guesses.
+Entries keep the names and paths of their time: commits `a71294b` and `884da76` changed many. The benchmarks
+`control_plane`, `callers`, `stand_ins` and `merge` are in commit `1f8bcc2`.
 
 ## Keeping the promises
 
