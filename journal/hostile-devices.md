@@ -93,6 +93,6 @@ each of a dozen clusters, where there should have been one. The fuzzer's 600 dev
 for a tight group far beyond luck: 11 to 17 clusters in four replays, and 1 or 2 once copies count once. Cloned devices would have done the same.
 
 At `6fdbdcc`, on half a core of a crowded machine, 3 runs of 4 then passed. In the fourth the aggregator grew by 18.5 MB against a limit of 15, long after its last
-new cluster. It now has one arena, since each new thread kept freed memory of its own. On a ninth of a core all 40 legs closed and none was ended early, but the test
+new cluster. It now has one arena, since each new thread kept freed memory of its own, and the next 4 runs of 4 passed. On a ninth of a core all 40 legs closed and none was ended early, but the test
 still failed: the split server grew by 37 MB. That run had three clusters, each with replicas of its own. Every starved run founded one to three clusters too many,
 most likely from the noise of the first few fingerprints, and that is not mended.
