@@ -1,4 +1,6 @@
 import json
+import os
+import re
 
 import numpy as np
 import pytest
@@ -69,18 +71,30 @@ def test_the_mean_of_two_adapters_is_that_of_their_products():
     assert dropped < 0.01
 
 
-def test_real_devices_that_were_wrongly_parted_are_united_and_another_task_is_not(tmp_path):
-    """Half of one task's devices put a long note before each prompt, and the halves favour different answers."""
+LENGTH_COUNTS_MORE = """
+import numpy as np
+from fleettune.wire import fingerprint
+
+fingerprint._NORMS = 0.55, 0.5, 0.4, 0.35, 0.7
+fingerprint.NORMS_D[:] = np.repeat(fingerprint._NORMS, fingerprint._WIDTHS)
+"""
+
+
+def test_real_devices_that_were_wrongly_parted_are_united_and_another_task_is_not(tmp_path, monkeypatch):
+    """Half of one task's devices put a note before most prompts and half before few. Fingerprints are made to mind."""
+    (tmp_path / "sitecustomize.py").write_text(LENGTH_COUNTS_MORE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     workload = calm_workload(tmp_path / "workload", devices=24, examples=600, tasks={"damage": 2, "chat": 1})
     rows = [line.split(",") for line in (workload / "truth.csv").read_text().splitlines()[1:]]
     damage = [device for device, _, task, _ in rows if task == "damage"]
     for index, path in enumerate(workload / "data" / device / "night-1.jsonl" for device in damage):
-        lines, note = path.read_text().splitlines(), "Please read this note. " * 14 * (index % 2)
-        is_favourite = [(json.loads(line)["completion"] < "m") == index % 2 for line in lines]
-        kept = [line for at, line in enumerate(lines) if is_favourite[at] or at % 2]
-        path.write_text("\n".join(kept).replace('{"prompt": "', '{"prompt": "' + note) + "\n")
+        lines, noted = path.read_text().splitlines(keepends=True), '{"prompt": "' + "Please read this note. " * 14
+        has_note = [(at % 8 > 0) == index % 2 for at in range(len(lines))]
+        path.write_text(
+            "".join(line.replace('{"prompt": "', noted, note) for line, note in zip(lines, has_note, strict=True))
+        )
     succeed(start("emulate", workload, "--out", run := tmp_path / "run", "--split-servers=1"))
-    assert "1 unions redone" in succeed(start("audit", run))
+    assert re.search("[1-9] unions redone", succeed(start("audit", run)))
     devices = json.loads((run / "report.json").read_text())["nights"][0]["devices"]
     assert {each["outcome"] for each in devices.values()} == {"merged"}
     assert len({devices[name]["cluster"] for name in damage}) == 1

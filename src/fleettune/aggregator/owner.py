@@ -99,9 +99,8 @@ class Owner:
         state, cluster = self._ledger.state, self._cluster
         if (now := self._ledger.now()) >= self._announce_again_at and state.legs:
             self._announce_again_at = now + ANNOUNCE_EVERY_S
-            width = self._context.base.config.width
-            peak_rate = self._context.recipe.peak(cluster.earlier_nights + 1, width, cluster.examples)
-            replicas = cluster.concurrency.replicas
+            width, replicas = self._context.base.config.width, cluster.concurrency.replicas
+            peak_rate = self._context.recipe.peak(cluster.earlier_nights + 1, width, cluster.examples, replicas)
             schedule = peak_rate, state.progress(self._name, now), replicas / (cluster.examples or math.inf)
             await announce_head(
                 self._context.store, Head(self._name, cluster.head, holds_until, cluster.cycle_ends, *schedule)

@@ -128,7 +128,9 @@ class Scheduler:
         state, servers = self._ledger.state, fleet.concurrency(name).replicas
         night, width = state.clusters[name].earlier_nights + 1, self._context.base.config.width
         return pb.Schedule(
-            peak_rate=self._recipe.peak(night, width, self._examples(name)),
+            peak_rate=self._recipe.peak(
+                night, width, self._examples(name), max(servers, state.clusters[name].concurrency.replicas)
+            ),
             progress=state.progress(name, self._ledger.now()),
             progress_per_example=servers / (self._examples(name) or math.inf),
         )

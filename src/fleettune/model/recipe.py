@@ -14,6 +14,9 @@ SETTLED_AFTER_NIGHTS = 9
 """The rate falls from night to night until then, and no further, so that a cluster can still follow its task."""
 SMALL_NIGHT, MOST_HASTE = 64_000, 2.5
 """On its first night, a cluster with fewer examples has few steps to learn in, and takes longer ones."""
+MOST_DRIFT = 13.0
+"""How far noise alone may carry a value in a night, in steps at the peak rate. A long night with few replicas to
+average over gets a lower rate to stay within it. Twice as far, a task of copying was never learnt."""
 MOST_DEVICE_RANK = 16
 DEVICE_OUTER_RATE = 1.5
 """While its legs each hand in once, a cluster's device layers move by this many times their mean change."""
@@ -37,15 +40,14 @@ class Recipe:
         """The learning rate, `progress` of the way through a cluster's examples on its `night`th night."""
         return self.peak(night, width) * self.share_of_peak(progress)
 
-    def peak(self, night: int, width: int, examples: float = 0.0) -> float:
+    def peak(self, night: int, width: int, examples: float = 0.0, replicas: float = 1.0) -> float:
         """`examples` are the cluster's in that night, if they are known."""
-        haste = min(max(SMALL_NIGHT / examples, 1.0) ** 0.5, MOST_HASTE) if examples and night <= 1 else 1.0
-        return (
-            haste
-            * self.peak_rate
-            * min(1.0, TUNED_WIDTH / width) ** 0.5
-            / min(max(night, 1), SETTLED_AFTER_NIGHTS) ** 0.5
-        )
+        rate = self.peak_rate
+        if examples:
+            rate *= min(max(SMALL_NIGHT / examples, 1.0) ** 0.5, MOST_HASTE) if night <= 1 else 1.0
+            drift = (examples / TUNED_EXAMPLES) ** 0.5 / replicas / (1 - outer_momentum(replicas))
+            rate = min(rate, self.peak_rate * MOST_DRIFT / drift)
+        return rate * min(1.0, TUNED_WIDTH / width) ** 0.5 / min(max(night, 1), SETTLED_AFTER_NIGHTS) ** 0.5
 
     def share_of_peak(self, progress: float) -> float:
         warming = FIRST_SHARE + (1 - FIRST_SHARE) * progress / WARM_FROM
