@@ -4,7 +4,7 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from fleettune.model.adapter import initial_adapter, of_layers, pack, packed_size, unpack
-from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
+from fleettune.model.codec import BadTensor, Codec, decode, decode_activations, encode, encode_activations, encoded_size
 from fleettune.model.config import ModelConfig
 from tests.support.models import random_adapter
 from tests.support.reference import distance, products
@@ -90,3 +90,12 @@ def test_a_first_version_changes_nothing_and_is_the_same_everywhere():
     adapter = initial_adapter(CONFIG, 4)
     assert not any(product.any() for product in products(adapter).values())
     assert pack(adapter, Codec.EXACT) == pack(initial_adapter(CONFIG, 4), Codec.EXACT)
+
+
+@pytest.mark.parametrize("rows", [1, 300])
+def test_a_few_huge_columns_do_not_drown_the_others_at_four_bits(rows):
+    hidden_TD = np.random.default_rng(0).standard_normal((rows, 128), np.float32)
+    hidden_TD[:, 5] = 40 * hidden_TD[:, 5] + 100
+    plain = decode(encode(hidden_TD, Codec.INT4), hidden_TD.shape, Codec.INT4)
+    standardized = decode_activations(*encode_activations(hidden_TD, Codec.INT4), hidden_TD.shape, Codec.INT4)
+    assert np.std((standardized - hidden_TD)[:, 6:]) < 0.15 < np.std((plain - hidden_TD)[:, 6:])

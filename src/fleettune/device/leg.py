@@ -9,7 +9,7 @@ from fleettune.model.adapter import VERSION_CODEC, pack, unpack
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.codec import Codec, decode, encode
+from fleettune.model.codec import Codec, decode, encode, encode_activations
 from fleettune.model.footprint import device_flops
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory, return_freed_memory
@@ -80,9 +80,14 @@ class Leg:
     def step(self, half: DeviceHalf, batch: Batch) -> None:
         started, cpu_s, stamp, layout = time.monotonic(), time.thread_time(), self._stamp, batch.layout
         trains = trains_own_layers(self.ticket, stamp.step)
-        hidden = encode(half.forward(batch, keep_graph=trains), self._codec)
+        hidden, columns = encode_activations(half.forward(batch, keep_graph=trains), self._codec)
         request = pb.ForwardRequest(
-            stamp=stamp, lengths=layout.lengths, answers=layout.answers, shared=layout.shared, hidden=hidden
+            stamp=stamp,
+            lengths=layout.lengths,
+            answers=layout.answers,
+            shared=layout.shared,
+            hidden=hidden,
+            columns=columns,
         )
         for attempts_left in reversed(range(MOST_LATE)):
             try:

@@ -30,6 +30,7 @@ class BadTensor(ValueError):
 
 _BITS = {Codec.INT8: 8, Codec.INT4: 4}
 _HALF_LEVELS = 32767
+_LEAST_SPREAD = np.float32(1e-3)
 
 
 def encoded_size(shape: tuple[int, ...], codec: Codec) -> int:
@@ -54,6 +55,25 @@ def encode_and_round(array: Floats, codec: Codec) -> tuple[bytes, Floats]:
     """The bytes, and the array as the receiver will see it."""
     data = encode(array, codec)
     return data, _decode(data, array.shape, codec)
+
+
+def encode_activations(hidden_TD: Floats, codec: Codec) -> tuple[bytes, bytes]:
+    """The rows, and at four bits each column's mean and spread, which are taken out of them first.
+
+    A real model has a few columns far larger than the rest, and four bits shared with those leave the rest too few.
+    """
+    if codec != Codec.INT4:
+        return encode(hidden_TD, codec), b""
+    columns, (mean_D, spread_D) = encode_and_round(np.stack([hidden_TD.mean(0), hidden_TD.std(0)]), Codec.HALF)
+    return encode((hidden_TD - mean_D) / np.maximum(spread_D, _LEAST_SPREAD), codec), columns
+
+
+def decode_activations(rows: bytes, columns: bytes, shape: tuple[int, int], codec: Codec) -> Floats:
+    hidden_TD = decode(rows, shape, codec)
+    if codec != Codec.INT4 or not columns:
+        return hidden_TD
+    mean_D, spread_D = decode(columns, (2, shape[1]), Codec.HALF)
+    return hidden_TD * np.maximum(spread_D, _LEAST_SPREAD) + mean_D
 
 
 def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Floats:

@@ -17,12 +17,13 @@ from fleettune.ledger.records import LegSteps
 from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
-from fleettune.model.codec import BadTensor, Codec, decode, encode
+from fleettune.model.codec import BadTensor, Codec, decode_activations, encode
 from fleettune.model.prediction import EncodedPrediction, encode_prediction
 from fleettune.model.server_half import Activations, ServerHalf
 from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.pool import SlotPool
 from fleettune.split.slot import Slot
+from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 
 
@@ -58,7 +59,7 @@ class Replica:
         self.has_skipped_a_version = False
         self._half, self._worker, self._pool, self._rate = half, worker, pool, rate
         self._shortest_step_s, self._began_at = shortest_step_s, 0.0
-        self._waiting: deque[tuple[Pass, bytes, float]] = deque()
+        self._waiting: deque[tuple[Pass, pb.ForwardRequest, float]] = deque()
         self._awaited: dict[Slot, Pass] = {}
         self._returned: deque[tuple[Pass, Floats]] = deque()
         self._summed: list[Pass] = []
@@ -68,10 +69,10 @@ class Replica:
         self._weights = asyncio.Lock()
 
     async def forward(
-        self, slot: Slot, layout: Layout, hidden: bytes, patience_s: float
+        self, slot: Slot, layout: Layout, request: pb.ForwardRequest, patience_s: float
     ) -> tuple[int, EncodedPrediction]:
         """Waits for a step that is open, and returns its number too. The gradient is due within `patience_s`."""
-        self._waiting.append((this := Pass(slot, layout), hidden, patience_s))
+        self._waiting.append((this := Pass(slot, layout), request, patience_s))
         prediction = await self._reply_to(this)
         return this.step, prediction
 
@@ -138,12 +139,12 @@ class Replica:
         self._stirred.set()
         return this.reply
 
-    async def _forward(self, this: Pass, hidden: bytes, patience_s: float) -> None:
+    async def _forward(self, this: Pass, request: pb.ForwardRequest, patience_s: float) -> None:
         slot, layout, codec = this.slot, this.layout, Codec(this.slot.ticket.codec)
         keep_graph = self._pool.reserve_pass(slot, layout.positions)
 
         def work() -> EncodedPrediction:
-            hidden_TD = decode(hidden, (layout.positions, self._half.width), codec)
+            hidden_TD = decode_activations(request.hidden, request.columns, (layout.positions, self._half.width), codec)
             prediction, this.activations = self._half.forward(hidden_TD, layout, slot.ticket.cut, keep_graph)
             return encode_prediction(prediction, codec, with_loss=slot.trains_own_layers)
 

@@ -137,7 +137,7 @@ class SplitServer:
 
         def accept() -> Coroutine[Any, Any, pb.ForwardReply]:
             layout = slot.check_forward(request, self._context.token_limit)
-            return self._ending_on_a_lie(slot, self._forward(slot, layout, request.hidden))
+            return self._ending_on_a_lie(slot, self._forward(slot, layout, request))
 
         return await slot.once(request, accept)
 
@@ -223,11 +223,11 @@ class SplitServer:
         below_cut = packed_size(self._config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
         return pb.OpenReply(stamp=slot.stamp, adapter=packed[:below_cut])
 
-    async def _forward(self, slot: Slot, layout: Layout, hidden: bytes) -> pb.ForwardReply:
+    async def _forward(self, slot: Slot, layout: Layout, request: pb.ForwardRequest) -> pb.ForwardReply:
         started = time.monotonic()
         replica, patience_s = await self._groups[group_of(slot.ticket)].replica_for(slot)
         self._replicas[slot] = replica
-        step, prediction = await replica.forward(slot, layout, hidden, patience_s)
+        step, prediction = await replica.forward(slot, layout, request, patience_s)
         if self.pool.slots.get(slot.ticket.device) is not slot:  # replaced meanwhile
             self._replicas.pop(slot, None)
             replica.stop_waiting_for(slot)

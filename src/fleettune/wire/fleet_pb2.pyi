@@ -1150,7 +1150,10 @@ class ForwardRequest(_message.Message):
     ANSWERS_FIELD_NUMBER: _builtins.int
     HIDDEN_FIELD_NUMBER: _builtins.int
     SHARED_FIELD_NUMBER: _builtins.int
+    COLUMNS_FIELD_NUMBER: _builtins.int
     hidden: _builtins.bytes
+    columns: _builtins.bytes
+    """at four bits: the mean and the spread by which each column of `hidden` was standardized"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     @_builtins.property
@@ -1173,10 +1176,11 @@ class ForwardRequest(_message.Message):
         answers: _abc.Iterable[_builtins.int] | None = ...,
         hidden: _builtins.bytes = ...,
         shared: _abc.Iterable[_builtins.int] | None = ...,
+        columns: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "hidden", b"hidden", "lengths", b"lengths", "shared", b"shared", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "columns", b"columns", "hidden", b"hidden", "lengths", b"lengths", "shared", b"shared", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
