@@ -57,6 +57,7 @@ class ServerLoad:
     member: Member
     taken: int
     load: float = 0.0
+    """The share of its time that its legs are expected to take, and any that is reserved."""
     clusters: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
     """Each one's part of the load."""
     tie_break: float = field(default_factory=random.random)

@@ -38,6 +38,8 @@ class PlanSize(NamedTuple):
 
 
 class DevicePace(NamedTuple):
+    """How fast a device computes, and how fast its link is."""
+
     flops_per_s: float
     round_trip_s: float
     bytes_per_s: float

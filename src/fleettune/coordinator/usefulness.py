@@ -51,7 +51,7 @@ class TrialResult(NamedTuple):
 
 
 class ClusterProgress(NamedTuple):
-    """How far a cluster has got."""
+    """How far a cluster has got, counted in examples and not in loss."""
 
     learnt: float
     """Roughly how many examples are in its head."""
