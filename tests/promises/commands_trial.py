@@ -58,7 +58,9 @@ class CommandsTrial:
                 saboteur.night(night, deck)
             deployment.site.run("open", "--wait")  # merges whatever was carried
             deployment.site.run("archive", "archive")
-            ended = [name for name in memory_mb if deployment.site.processes[name].poll() is not None]
+            ended = deployment.ended + [
+                name for name in memory_mb if deployment.site.processes[name].poll() is not None
+            ]
             shutil.copytree(deployment.site.deployment.model, deployment.folder / "base")
         _write_record(deployment.folder, workload, saboteur.faults, ended, self.held_back)
 

@@ -1,4 +1,7 @@
-"""Three machines and their devices on loopback, run by `init`, `up`, `enroll` and `device`; and harm to do them."""
+"""Three machines and their devices on loopback, run by `init`, `up`, `enroll` and `device`; and harm to do them.
+
+Each runs in a session of its own, or it would be hung up on if the shell behind the trial ended while it was paused.
+"""
 
 import asyncio
 import json
@@ -28,11 +31,13 @@ class RunningDeployment:
     def __init__(self, site: Site, memory_mb: dict[str, int]) -> None:
         self.site, self.folder, self._memory_mb = site, site.folder, memory_mb
         self.skews_s = dict.fromkeys(HOSTS, 0)
+        self.ended: list[str] = []
+        """Devices that were found dead when they were to be killed."""
 
     def power_on(self, host: str) -> None:
         slowable = [sys.executable, "-m", "fleettune.lab.emulator.faults.slow_disk", self.folder / f"{host}.sync_s"]
         self.site.start(
-            host, "up", "--machine", host, command=[*self._clock(self.skews_s[host]), *slowable, *FLEETTUNE]
+            host, "up", "--machine", host, command=["setsid", *self._clock(self.skews_s[host]), *slowable, *FLEETTUNE]
         )
 
     def power_off(self, host: str) -> None:
@@ -78,11 +83,15 @@ class RunningDeployment:
         is_new = not (self.state_of(name) / "keys").exists()
         joining = ("--join", self.site.run("enroll", name)) if is_new else ()
         folders = "--data", f"data/{name}", "--state", self.state_of(name)
-        self.site.start(name, "device", *joining, *folders, "--memory-mb", self._memory_mb[name])
+        self.site.start(
+            name, "device", *joining, *folders, "--memory-mb", self._memory_mb[name], command=["setsid", *FLEETTUNE]
+        )
 
     def kill_device(self, name: str, night: int, disk: str) -> None:
         """Its history is the checker's evidence, so that outlives its disk."""
         process, state = self.site.processes.pop(name), self.state_of(name)
+        if process.poll() is not None:
+            self.ended.append(name)
         process.kill()
         process.wait()
         for path in state.iterdir() if disk == "empty" else ():
