@@ -18,7 +18,9 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 ## Learning
 
-- [The recipe](learning.md): how the fleet learns nearly as much as pooled training.
+- [Devices share the server half](shared-server-half.md): why a wide fleet learnt so little, the second design, and its recipe.
+- [A light plan](light-plan.md): four bits and few backward passes for weak devices, and how that nearly ruined a real model.
+- [The first recipe](learning.md): what was tuned on small fleets, before the server half was shared.
 - [The merge](merging.md): summing thousands of updates exactly, in flat memory.
 - [Cycles](cycles.md): how many legs to seat, and whether they end together.
 - [Slow nights](slow-nights.md): why real links cost learning, and four cures.

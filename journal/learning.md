@@ -1,13 +1,13 @@
-# How the fleet learns nearly as much as pooled training
+# The first recipe
 
-The optimizer, the stride and the levelling have changed since: see [slow nights](slow-nights.md).
+It was changed for [slow nights](slow-nights.md), and replaced when [devices came to share the server half](shared-server-half.md).
 
 **The problem.** The first recipe (9140201: mean of the legs, outer momentum 0.6, rate 0.005) was fine on the made-up tasks
 and poor on real text. On `category`, where each depot's answers are skewed, it reached 44% of the gain; with 24 legs at once,
 less than ignoring the prompts.
 
 **The method.** About 1,500 simulated nights on 15 virtual machines, in a scratch simulator with a switch for every idea below; what was
-kept is in `benchmarks/learning/`. Unless said otherwise: 60 devices of about 200 examples, 11% of them slow, 8 legs at once of 16
+kept is `benchmarks/learning/` in commit `f504c53`. Unless said otherwise: 60 devices of about 200 examples, 11% of them slow, 8 legs at once of 16
 steps at batch 8 (so 12 cycles), one seed (a second seed differed by 0.013). Cells are held-out loss. The references here
 came from the same simulator with LoRA's alpha at 16; the scorer uses 32, which is a slightly harder bar.
 

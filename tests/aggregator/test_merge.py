@@ -146,9 +146,10 @@ def test_memory_is_flat_in_the_number_of_updates():
         stacked = StackedSum(256, 256)
         for _ in range(updates):
             stacked.add(factors, 0.5)
-        np.testing.assert_allclose(stacked.take()[0], 4 * updates, rtol=1e-4)
+        total = stacked.take()[0]
         highest = tracemalloc.get_traced_memory()[1]
         tracemalloc.stop()
+        np.testing.assert_allclose(total, 4 * updates, rtol=1e-4)  # its first use imports a module
         return highest
 
     assert peak(2000) < 1.1 * peak(200)

@@ -1,3 +1,4 @@
+import itertools
 import json
 import os
 import re
@@ -71,6 +72,8 @@ def test_the_mean_of_two_adapters_is_that_of_their_products():
     assert dropped < 0.01
 
 
+SHORT_LEGS = "--set", "recipe.leg_steps=4"
+"""A device tries other adapters only between legs, so a short night needs short ones."""
 LENGTH_COUNTS_MORE = """
 import numpy as np
 from fleettune.wire import fingerprint
@@ -84,18 +87,19 @@ def test_real_devices_that_were_wrongly_parted_are_united_and_another_task_is_no
     """Half of one task's devices put a note before most prompts and half before few. Fingerprints are made to mind."""
     (tmp_path / "sitecustomize.py").write_text(LENGTH_COUNTS_MORE)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    workload = calm_workload(tmp_path / "workload", devices=24, examples=600, tasks={"damage": 2, "chat": 1})
+    workload = calm_workload(tmp_path / "workload", devices=24, examples=600, nights=2, tasks={"damage": 2, "chat": 1})
     rows = [line.split(",") for line in (workload / "truth.csv").read_text().splitlines()[1:]]
-    damage = [device for device, _, task, _ in rows if task == "damage"]
-    for index, path in enumerate(workload / "data" / device / "night-1.jsonl" for device in damage):
+    damage = sorted({device for device, _, task, _ in rows if task == "damage"})
+    for (index, device), night in itertools.product(enumerate(damage), (1, 2)):
+        path = workload / "data" / device / f"night-{night}.jsonl"
         lines, noted = path.read_text().splitlines(keepends=True), '{"prompt": "' + "Please read this note. " * 14
         has_note = [(at % 8 > 0) == index % 2 for at in range(len(lines))]
         path.write_text(
             "".join(line.replace('{"prompt": "', noted, note) for line, note in zip(lines, has_note, strict=True))
         )
-    succeed(start("emulate", workload, "--out", run := tmp_path / "run", "--split-servers=1"))
+    succeed(start("emulate", workload, "--out", run := tmp_path / "run", "--split-servers=1", *SHORT_LEGS))
     assert re.search("[1-9] unions redone", succeed(start("audit", run)))
-    devices = json.loads((run / "report.json").read_text())["nights"][0]["devices"]
+    devices = json.loads((run / "report.json").read_text())["nights"][-1]["devices"]
     assert {each["outcome"] for each in devices.values()} == {"merged"}
     assert len({devices[name]["cluster"] for name in damage}) == 1
     assert len({each["cluster"] for each in devices.values()}) == 2

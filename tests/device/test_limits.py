@@ -83,12 +83,14 @@ async def test_not_now_hands_in_what_is_done_and_goes_on_later(tmp_path, monkeyp
         assert not history(servers, "a", "abandoned", "refused")
 
 
-async def test_what_the_process_already_holds_is_not_offered_for_training(tmp_path):
+async def test_what_the_process_already_holds_is_not_offered_for_training(tmp_path, monkeypatch):
+    held = resident_bytes()  # the servers share this process, and may free memory at any moment
+    monkeypatch.setattr(limits_module, "resident_bytes", lambda field="": held)
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         await servers.open_round(["a", "b"])
         for name, more in (("a", 0), ("b", 1 << 30)):
-            await night(limited(servers, name, 20, process_bytes=resident_bytes() + more)[0])
+            await night(limited(servers, name, 20, process_bytes=held + more)[0])
         assert [line["reason"] for line in history(servers, "a", "refused")] == ["too_small"]
         assert history(servers, "b", "acked")
 
