@@ -8,7 +8,7 @@ import pytest
 
 from fleettune.aggregator.absorbing import weighted_mean
 from fleettune.aggregator.lowrank import product
-from fleettune.coordinator.usefulness import ClusterProgress, TrialLosses, TrialResult, TrialResults, why_unite
+from fleettune.coordinator.usefulness import ClusterFindings, ClusterProgress, TrialLosses, TrialResult, why_unite
 from fleettune.model.adapter import Factors
 from tests.support.emulation import calm_workload, start, succeed
 
@@ -22,9 +22,9 @@ def test_transfer_is_the_share_of_the_own_adapters_gain_and_none_if_that_has_gai
     assert TrialResult.of(TrialLosses(7, 7), TrialLosses(7, 7), TrialLosses(4, 4)).transfer == 0
 
 
-def found(learnt: float, *findings: TrialResult, examples: float = 2000) -> TrialResults:
+def found(learnt: float, *findings: TrialResult, examples: float = 2000) -> ClusterFindings:
     by_device = {f"device {index}": finding for index, finding in enumerate(findings)}
-    return TrialResults(ClusterProgress(learnt, examples), ClusterProgress(learnt, examples), by_device)
+    return ClusterFindings(ClusterProgress(learnt, examples), ClusterProgress(learnt, examples), by_device)
 
 
 @pytest.mark.parametrize(

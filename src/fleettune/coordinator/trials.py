@@ -20,7 +20,7 @@ import numpy as np
 from fleettune.coordinator import usefulness
 from fleettune.coordinator.evaluation import evaluation_ticket
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.usefulness import ClusterProgress, TrialLosses, TrialResult, TrialResults
+from fleettune.coordinator.usefulness import ClusterFindings, ClusterProgress, TrialLosses, TrialResult
 from fleettune.ledger.records import Union
 from fleettune.ledger.state import State, Version
 from fleettune.store.context import Context
@@ -61,7 +61,7 @@ class UnionTrials:
         self._standings: dict[str, ClusterProgress] = {}
         """The progress of each cluster that is ready for trials."""
         self._distances: dict[tuple[str, str], float] = {}
-        self._evidence: dict[tuple[str, str], TrialResults] = {}
+        self._evidence: dict[tuple[str, str], ClusterFindings] = {}
         self._asked: dict[str, _TrialRequest] = {}
         self._unshared: list[_TrialReport] = []
         self._tried_at: dict[str, int] = {}
@@ -114,7 +114,7 @@ class UnionTrials:
     def _hear(self, report: _TrialReport) -> None:
         for name, finding in report.findings.items():
             if {report.cluster, name} <= self._standings.keys():
-                fresh = TrialResults(report.standings[report.cluster], report.standings[name], {})
+                fresh = ClusterFindings(report.standings[report.cluster], report.standings[name], {})
                 log.debug("%s of %s tried %s: %s", report.device, report.cluster, name, finding)
                 self._evidence.setdefault((report.cluster, name), fresh).findings[report.device] = finding
 
@@ -128,7 +128,7 @@ class UnionTrials:
         coming = sum(each.cluster == own and other in each.rivals and each.at > since for each in self._asked.values())
         return device not in findings and len(findings) + coming < wanted
 
-    def _holds(self, pair: tuple[str, str], evidence: TrialResults) -> bool:
+    def _holds(self, pair: tuple[str, str], evidence: ClusterFindings) -> bool:
         if not set(pair) <= self._standings.keys():
             return False
         growth = min(self._standings[name].age for name in pair) / min(evidence.own.age, evidence.other.age)

@@ -69,7 +69,7 @@ class ClusterProgress(NamedTuple):
         return min(1 + 2 * int(math.log10(max(self.learnt / 1000, 1)) + 0.5), 7)
 
 
-class TrialResults(NamedTuple):
+class ClusterFindings(NamedTuple):
     """What one cluster's devices have found of another's adapter, and where the two stood then."""
 
     own: ClusterProgress
@@ -92,7 +92,7 @@ def allowance(one: ClusterProgress, other: ClusterProgress, fleet_examples: floa
     return math.log(max(fleet_examples / smaller, 1)) * min(1.0, PLENTY / smaller)
 
 
-def why_unite(evidence: Sequence[TrialResults], fleet_examples: float, are_twins: bool) -> str | None:
+def why_unite(evidence: Sequence[ClusterFindings], fleet_examples: float, are_twins: bool) -> str | None:
     """The reason to unite, if the results in one or both directions give one. A union is final, so doubt means no."""
     if not (heard := [each for each in evidence if len(each.findings) >= each.own.quorum]):
         return None
