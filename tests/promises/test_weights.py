@@ -6,7 +6,7 @@ import pytest
 
 from fleettune.ledger import records
 from fleettune.wire import fleet_pb2 as pb
-from tests.support.light import check_in
+from tests.support.light import check_in, fingerprint_of
 from tests.support.rig import running_rig
 
 NAMES = [f"d{number}" for number in range(20)]
@@ -18,8 +18,10 @@ UNHURRIED = pb.Pace(flops_per_s=2e10, round_trip_s=1.0, bytes_per_s=1e7)
 async def test_legs_that_ran_at_once_are_averaged_and_not_summed(tmp_path, fault):
     async with running_rig(tmp_path) as rig:
         await rig.open_round(["absent", *NAMES])
-        await rig.create_deployment()
-        legs = [await rig.light(name).get_ticket(check_in(total=10**5, pace=UNHURRIED)) for name in NAMES]
+        await rig.create_cluster()
+        alike = {"total": 10**5, "pace": UNHURRIED, "fingerprint": fingerprint_of(0)}  # or noise may part them
+        legs = [await rig.light(name).get_ticket(check_in(**alike)) for name in NAMES]
+        assert len({leg.ticket.cluster for leg in legs}) == 1
         receipts = await asyncio.gather(*(leg.train() for leg in legs))
         if fault == "the round closes first":
             await rig.ledger.propose(records.CloseRound(1, "by hand"))

@@ -216,7 +216,7 @@ def _decodes(decoder: Callable, *arguments) -> bool:
 async def fuzz(rig: Rig, each: int, seed: int = 0) -> dict:
     """Memory is read after each tenth of the messages."""
     await rig.open_round(["absent"])
-    await rig.create_deployment()
+    await rig.create_cluster()
     fuzzer, readings = Fuzzer(rig, seed), []
     for _ in range(10):
         await asyncio.gather(*(fuzzer.run(each // 10 // LANES) for _ in range(LANES)))

@@ -11,7 +11,7 @@ def with_rig(test):
     async def run(tmp_path):
         async with running_rig(tmp_path) as rig:
             await rig.open_round(NAMES)
-            await rig.create_deployment()
+            await rig.create_cluster()
             await test(rig)
             assert not rig.trouble()
 

@@ -50,7 +50,7 @@ class Rig:
         assert await self.ledger.propose(records.OpenRound(self.ledger.state.round.number + 1, window_s)) is None
         return self.ledger.state.round.number
 
-    async def create_deployment(self) -> None:
+    async def create_cluster(self) -> None:
         """Its name is c1."""
         change = regroup([fingerprint_of(seed) for seed in range(64)], {})
         await self.ledger.propose(records.Regroup(0, {}, change.founded[:1], "by hand"))

@@ -37,13 +37,14 @@ def test_a_named_clusters_release_answers_on_the_device_and_off_it(tmp_path):
 
 
 def day(site: Site, night: int, shift: int) -> dict:
-    """Each device gathers 500 examples, with every weight out by `shift`. Returns the night's review."""
+    """Each device gathers examples with every weight out by `shift`. Returns the night's review."""
+    count = 500 if night < 6 else 2000  # the rate falls from night to night, and the last two must be learnt well
     for index, name in enumerate("ab"):
-        pairs = sums(500, seed=1000 * night + 500 * index)
+        pairs = sums(count, seed=1000 * night + 500 * index)
         site.write(f"{name}/{night}.jsonl", [(q, f"{(int(a[0]) + shift) % 7} kilos") for q, a in pairs])
         if night == 1:
             site.device(name, "--kind", {"a": "scanner", "b": "box"}[name])
-    assert site.json("open", "--wait")["examples"] == 2 * (500 - 8)
+    assert site.json("open", "--wait")["examples"] == 2 * (count - 8)
     home = site.json("status", "--device", "a")["cluster"]  # new labels may have founded a new one
     return next(cluster["review"] for cluster in site.json("status")["clusters"] if cluster["name"] == home)
 

@@ -191,9 +191,9 @@ def send_token_ids_and_log_them():
     unsent = []
 
     @wraps(DeviceHalf, "forward")
-    def _(sound, half, batch):
+    def _(sound, half, batch, **named):
         unsent[:] = [batch.inputs_T.astype("<u2").tobytes()]
-        return sound(half, batch)
+        return sound(half, batch, **named)
 
     @wraps(Leg, "__init__")
     def _(sound, leg, link, *arguments):
@@ -206,7 +206,7 @@ def send_token_ids_and_log_them():
 
     @wraps(SplitServer, "forward")
     def _(sound, server, device, request):
-        size = 2 * sum(request.lengths)
+        size = 2 * (sum(request.lengths) - sum(request.shared))
         request.hidden, ids = request.hidden[:-size], request.hidden[-size:]
         logging.getLogger("debugging").warning("%s", memoryview(ids).cast("H").tolist())
         return sound(server, device, request)
