@@ -20,8 +20,16 @@ spoil or hold up the steps that they share, on a store with a slow disk, and thr
 | b7fa899 | 1 to 4, 9, 15 | 187 | 1,286 | 0 | 17 s | none |
 | 07dd954 | 5, 8, 14, 16, 17; 21 with the real commands | 206 | 1,708 | 0 | 22 s; 31 s while every device was frozen for 30 | none |
 | 8ef57b2 | 22, with the real commands | 20 | 416 | 0 | 16 s; the same 31 s | 6, of coverage: below |
+| af321eb | 9 | 30 | 209 | 0 | 27 s | none |
+| f1ef563 | 4, 6, 7, 14 to 16; 20 with the real commands | 241 | 2,156 | 0 | 26 s; 68 s in seed 20 | 26, all in seed 20: below |
+| **f349cda**, the last pass | 1 to 3, 8, 9, 17 | 248 | 1,480 | 0 | 31 s | none |
+| **0095c4f**, the same system | 20 again | 16 | 557 | 0 | 15 s; 30 s while frozen | none |
 
-The machine had 32 cores and a load of 25 to 75 from other work. Nights are shorter than they were, so fewer of a seed's faults find
+That is 948 faults and 7,812 acknowledged updates. After the last pass, six lines changed in how coordinators judge a union.
+Seed 22 was run on f349cda too, but was ended by hand in its last night for lack of time, and so was not checked. The poisoning runs
+were not repeated: [poisons](poisons.md) has those of this design.
+
+The machine had 32 cores and a load of 5 to 75 from other work. Nights are shorter than they were, so fewer of a seed's faults find
 their moment: 7 of 20 in seed 15. The output is in [benchmarks/results/faults](../benchmarks/results/faults).
 
 ### Through the real commands
@@ -39,9 +47,26 @@ A slow disk under the leader cost at most 19 s, where it had cost as long as it 
 
 A power cut here keeps unsynced writes, and nothing is partitioned: the emulator's seeds cut links.
 
+**Seed 20 failed once, by the trial's own fault.** All twelve devices went silent in a freeze, and stayed so until the trial next chose to restart
+each. So the fleet saved nothing for 68 s, and two devices trained one night's examples in the next. The shell that had started the
+trial ended during that freeze, and a small script showed that a stopped child then dies of SIGHUP. The devices' exit codes had not been kept, so
+that cause is inferred. The audit found no breach. The trial now gives each process a session of its own, and reports a device that it finds dead.
+
+### Each role alone, at peak
+
+300 devices and 578,000 examples on five cores that other work shared (af321eb). No breach. The longest wait during a fault of 20 s:
+
+| Split server | Aggregator | Coordinator | Store node |
+| --- | --- | --- | --- |
+| 30.4 s | **57.1 s** | 14.3 s | 14.1 s |
+
+The aggregator's is under the promised 60 s, but misses the aim of 30 s, and was 15 s in the first design on eight cores. Six of 7,108 updates waited 49 s or more for
+their answer. The worst was saved after 12 s, and its device heard 45 s later, while the other aggregator went on publishing. The device's back-off is
+the likely cause. It was neither confirmed nor mended.
+
 ### What was found
 
-The random faults broke nothing. All but the last of these came from reading the code, and then making it happen.
+The random faults lost and doubled nothing. The first five of these came from reading the code, and only the first was then made to happen.
 
 | Defect | Mended in |
 | --- | --- |
@@ -51,9 +76,11 @@ The random faults broke nothing. All but the last of these came from reading the
 | Slower replicas were made with no look at the memory budget, and never freed. | e49d0b3 |
 | If the store stalled for 5 s, a cluster's replicas could be dropped under a leg that had just opened. | e49d0b3 |
 | A device that is wiped during a night holds back 8 more examples, where the documents said at most 8 (seed 22, six times). The first 8 stay untrained. | Accepted, and now documented |
+| A cluster whose two devices had both been wiped during the night waited over four minutes for them to measure its version. Only `measure_s` bounds that. | Not mended |
+| A device names its own cluster, and so can volunteer to try another's adapter. A few that lie might force a union. Seen by reading only. | Not tried |
 
 The first is why the campaign now also asks what a night learns. With 30 faults, one long-tailed task ended at a held-out loss of 0.637,
-and with none at 0.676 (3b8935b; one run each, side by side). The night with faults is longer and has more versions.
+and with none at 0.676 (3b8935b). On 0095c4f it was 0.645 with them and 0.634 without. Each is one run, side by side, so differences of 0.04 may be noise.
 
 The audit had holes too. It did not check that a revocation or a rollback mutes what it should and nothing else, that a replica's update
 names legs of its own cluster and server, or that one step is in one update. It now does.
@@ -90,6 +117,8 @@ and the comparison with PEFT guard that.
 | A server on other terms differs in `version_rank`, since `token_limit` may now change | As strict. |
 | A site's examples are new at each write | Needed, since a copy is now left out as unsure. The same counts. |
 | The merge's tests of levelling, of late updates counting for less, and of a median weight | Gone with what they tested. A huge update is still clipped when alone. Nothing bounds a device's share of a *version* any more, only of a step and of its own layers. |
+| Promise 5's sabotage passes a new argument on, and allows for shared text | As strict: the same ids in the same field, and the same assertions. |
+| In `test_weights.py` all devices send one fingerprint, since noise once put one in a cluster of its own | As strict: the same bound, faults and size, and it now asserts one cluster. |
 | The audit's scripted run reads 42 examples the second time, not 50 | Sound: 8 had been trained, and a new check says so. |
 
 ## The first design
