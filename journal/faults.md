@@ -25,7 +25,7 @@ spoil or hold up the steps that they share, on a store with a slow disk, and thr
 | **f349cda**, the last pass | 1 to 3, 8, 9, 17 | 248 | 1,480 | 0 | 31 s | none |
 | **0095c4f**, the same system | 20 again | 16 | 557 | 0 | 15 s; 30 s while frozen | none |
 
-That is 948 faults and 7,812 acknowledged updates. After the last pass, six lines changed in how coordinators judge a union.
+That is 948 faults and 7,812 acknowledged updates. After the last pass, one class in the judging of unions was renamed.
 Seed 22 was run on f349cda too, but was ended by hand in its last night for lack of time, and so was not checked. The poisoning runs
 were not repeated: [poisons](poisons.md) has those of this design.
 
