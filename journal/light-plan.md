@@ -9,10 +9,15 @@ gradient comes down for them. Every example still trains the server half.
 
 | A scanner's night at 1B, from 256 examples on a real process | up | down | peak memory |
 | --- | --- | --- | --- |
-| The light plan, before columns were standardized | 323 MB | 237 MB | 303 MB |
+| Before columns were standardized | 323 MB | 237 MB | 303 MB |
+| Now, with trials of other clusters' adapters turned off | 325 MB | 237 MB | 299 MB |
+| Now, as the benchmark runs by default (two runs) | 516 and 580 MB | 651 and 789 MB | 301 and 313 MB |
+
+The last row scales everything by 3,000 / 256, and so counts [a trial](clustering.md) twelve times. The trial itself cost 52 and 69 MB. About 100
+devices of each cluster may be asked for one, at most once a leg. **Those devices miss the aim of 600 MB**, and the others meet it.
 
 A slow scanner would then finish 35% of its examples in a night (projected). On the test model, the fleet had merged 97.7% of its
-examples after 290 s, against 94.4% without the plan. The raw line is in [`scanner-at-1b.json`](../benchmarks/results/learning/scanner-at-1b.json).
+examples after 290 s, against 94.4% without the plan. The raw lines are in [`scanner-at-1b.jsonl`](../benchmarks/results/learning/scanner-at-1b.jsonl).
 
 ## Four bits nearly ruined a real model
 
