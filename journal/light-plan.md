@@ -17,11 +17,11 @@ The last row scales everything by 3,000 / 256, and so counts [a trial](clusterin
 devices of each cluster may be asked for one, at most once a leg. **Those devices miss the aim of 600 MB**, and the others meet it.
 
 A slow scanner would then finish 35% of its examples in a night (projected). On the test model, the fleet had merged 97.7% of its
-examples after 290 s, against 94.4% without the plan. The raw lines are in [`scanner-at-1b.jsonl`](../benchmarks/results/learning/scanner-at-1b.jsonl).
+examples after 290 s, against 94.4% without the plan (one run each, whose raw files were not kept). The raw lines are in [`scanner-at-1b.jsonl`](../benchmarks/results/learning/scanner-at-1b.jsonl).
 
 ## Four bits nearly ruined a real model
 
-The test model did not mind four bits. SmolLM2 did. Held-out loss after 21,412 lines of Python, one run each, with every scanner on the plan:
+The test model did not mind four bits. SmolLM2 did. Held-out loss after 21,412 lines of Python, [one run each](../benchmarks/results/learning/nights-while-tuning.jsonl), with every scanner on the plan:
 
 | | every backward pass | most skipped |
 | --- | --- | --- |
