@@ -12,9 +12,9 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from fleettune.device.backlog import Backlog
-from fleettune.device.inventory import Inventory
-from fleettune.device.sources import folder_sources
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.sources import folder_sources
 from tests.device.test_inventory import Machine, Numbers, run
 
 A_DAY = 3000

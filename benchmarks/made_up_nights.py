@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterator, Sequence
 from itertools import count
 
-from fleettune.coordinator.clustering import regroup
+from fleettune.coordinator.clusters.clustering import regroup
 from fleettune.ledger import records as r
 from fleettune.ledger.state import Leg, State
 from fleettune.model.probe import SIZE

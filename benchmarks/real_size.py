@@ -17,7 +17,7 @@ from pathlib import Path
 import click
 
 from benchmarks.llama_shape import WORDS, write_model
-from fleettune.coordinator.planning import DevicePace, Planner, PlanSize
+from fleettune.coordinator.admission.planning import DevicePace, Planner, PlanSize
 from fleettune.device.memory import SHARE
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.sizing import free_ports

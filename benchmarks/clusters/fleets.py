@@ -16,10 +16,10 @@ import numpy as np
 
 from benchmarks.clusters import corpora
 from benchmarks.clusters.nights import JUDGED, paired
-from fleettune.coordinator.clustering import cluster_for, regroup
-from fleettune.device.examples import Examples
-from fleettune.device.fingerprint import WINDOW, choose, fingerprint
-from fleettune.device.gradient import Sketcher
+from fleettune.coordinator.clusters.clustering import cluster_for, regroup
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.training.fingerprint import WINDOW, choose, fingerprint
+from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.workloads import kestrel
 from fleettune.lab.workloads.fleet import Member, Scenario
 from fleettune.lab.workloads.writer import gathered

@@ -6,11 +6,11 @@ from random import Random
 import numpy as np
 import pytest
 
-from fleettune.coordinator.clustering import MOST_CENTRES, centres_for, cluster_for, first_centres, regroup
-from fleettune.coordinator.fingerprints import FingerprintCache
-from fleettune.device.examples import Examples
-from fleettune.device.fingerprint import WINDOW, choose
-from fleettune.device.gradient import Sketcher
+from fleettune.coordinator.clusters.clustering import MOST_CENTRES, centres_for, cluster_for, first_centres, regroup
+from fleettune.coordinator.clusters.fingerprints import FingerprintCache
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.training.fingerprint import WINDOW, choose
+from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.workloads import kestrel
 from fleettune.lab.workloads.fleet import Member, Scenario
 from fleettune.lab.workloads.writer import gathered

@@ -5,10 +5,9 @@ from collections import Counter
 
 import pytest
 
-from fleettune.coordinator import cycles, pacing, rounds
-from fleettune.coordinator.census import FleetCensus
-from fleettune.coordinator.pacing import Candidate, ClusterDemand, FleetLoad
-from fleettune.coordinator.planning import (
+from fleettune.coordinator.admission import cycles, pacing
+from fleettune.coordinator.admission.pacing import Candidate, ClusterDemand, FleetLoad
+from fleettune.coordinator.admission.planning import (
     LONGEST_STEP_S,
     DevicePace,
     LegForecast,
@@ -17,9 +16,11 @@ from fleettune.coordinator.planning import (
     smallest_plan_bytes,
     step_bytes,
 )
-from fleettune.coordinator.rate_limiter import RateLimiter
+from fleettune.coordinator.admission.rate_limiter import RateLimiter
+from fleettune.coordinator.admission.slowdowns import SlowdownEstimator
+from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.slowdowns import SlowdownEstimator
 from fleettune.ledger.records import CloseRound
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec
@@ -217,7 +218,7 @@ def test_a_round_closes_when_all_are_done_or_unheard_or_its_window_ends():
     script = Script("a", "b")
 
     def why(now: float, busy_until: float = 0) -> str | None:
-        return rounds.why_close(script.state, FleetCensus.of(script.state), now, busy_until, grace_s=30)
+        return timing.why_close(script.state, FleetCensus.of(script.state), now, busy_until, grace_s=30)
 
     script.report_backlog("a", 8)
     script.hand_in(script.assign("a"), at=5)
@@ -234,7 +235,7 @@ def test_the_schedule_opens_one_round_a_night_for_what_is_left_of_its_window():
     script.write(CloseRound(1, ""), at=900)
 
     def window(now: float, hour: int) -> float | None:
-        return rounds.window_to_open(script.state, settings, now, datetime.datetime(2027, 1, 5, hour))
+        return timing.window_to_open(script.state, settings, now, datetime.datetime(2027, 1, 5, hour))
 
     assert window(3600, hour=0) is None
     assert window(80_000, hour=22) is None

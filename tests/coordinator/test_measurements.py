@@ -5,8 +5,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from fleettune.coordinator.census import FleetCensus
-from fleettune.coordinator.measurements import HIGHEST_LOSS, MeasurementService
+from fleettune.coordinator.releases.measurements import HIGHEST_LOSS, MeasurementService
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger.releases import MEASURERS
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused

@@ -5,9 +5,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from fleettune.coordinator import rounds
-from fleettune.coordinator.census import FleetCensus
-from fleettune.coordinator.leader import Leader
+from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
@@ -19,7 +19,7 @@ HOUR_S = 3600
 
 
 def why_close(script: Script, now: float) -> str | None:
-    return rounds.why_close(script.state, FleetCensus.of(script.state), now, busy_until=0, grace_s=30)
+    return timing.why_close(script.state, FleetCensus.of(script.state), now, busy_until=0, grace_s=30)
 
 
 def night(fleet: list[str], stop_early: list[str], stop_last: list[str]) -> Script:

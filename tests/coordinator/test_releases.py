@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from fleettune.aggregator.sweep import garbage
-from fleettune.coordinator import judging
+from fleettune.coordinator.releases import judging
 from fleettune.coordinator.settings import Settings
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r

@@ -8,7 +8,13 @@ import pytest
 
 from fleettune.aggregator.absorbing import weighted_mean
 from fleettune.aggregator.lowrank import product
-from fleettune.coordinator.usefulness import ClusterFindings, ClusterProgress, TrialLosses, TrialResult, why_unite
+from fleettune.coordinator.clusters.usefulness import (
+    ClusterFindings,
+    ClusterProgress,
+    TrialLosses,
+    TrialResult,
+    why_unite,
+)
 from fleettune.model.adapter import Factors
 from tests.support.emulation import calm_workload, start, succeed
 

@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import numpy as np
 import pytest
 
-from fleettune.coordinator import adapter_downloads
+from fleettune.coordinator.releases import adapter_downloads
 from fleettune.device.adapter import bring_up_to_date
 from fleettune.errors import UserError
 from fleettune.ledger.state import Version

@@ -4,11 +4,11 @@ import gzip
 import json
 import os
 
-from fleettune.device.backlog import Backlog
 from fleettune.device.disk import Disk
-from fleettune.device.examples import encoder
-from fleettune.device.inventory import Inventory
-from fleettune.device.sources import MAX_LINE_BYTES, Source, folder_sources
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.sources import MAX_LINE_BYTES, Source, folder_sources
 from fleettune.model.base import SMALL_MODEL
 
 

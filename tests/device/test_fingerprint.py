@@ -5,9 +5,9 @@ from statistics import NormalDist
 import numpy as np
 import pytest
 
-from fleettune.device.examples import Examples
-from fleettune.device.fingerprint import Fingerprints, fingerprint
-from fleettune.device.gradient import Sketcher
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.training.fingerprint import Fingerprints, fingerprint
+from fleettune.device.training.gradient import Sketcher
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokens import Encoded
 from fleettune.wire import fingerprint as wire

@@ -5,7 +5,7 @@ import shutil
 
 import numpy as np
 
-from fleettune.device.held_back import HeldBack
+from fleettune.device.examples.held_back import HeldBack
 from fleettune.model.tokens import Encoder
 from tests.support.servers import running_servers, sums
 

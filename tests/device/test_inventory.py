@@ -9,11 +9,11 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, precondition, rule
 
-from fleettune.device.backlog import Backlog
-from fleettune.device.bookmark import Bookmark
-from fleettune.device.inventory import Inventory
-from fleettune.device.lines import is_saved
-from fleettune.device.sources import Source
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.bookmark import Bookmark
+from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.lines import is_saved
+from fleettune.device.examples.sources import Source
 from fleettune.model.tokens import Encoded, Unusable
 
 KEY = bytes(range(32))

@@ -9,8 +9,8 @@ from itertools import islice
 import numpy as np
 import pytest
 
-from fleettune.coordinator import clustering
-from fleettune.coordinator.census import FleetCensus
+from fleettune.coordinator.clusters import clustering
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, unpack
 from fleettune.wire import calls, fingerprint

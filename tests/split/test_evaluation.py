@@ -4,7 +4,7 @@ import asyncio
 
 import numpy as np
 
-from fleettune.device.evaluation import losses_under
+from fleettune.device.training.evaluation import losses_under
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, pack, unpack
 from fleettune.model.codec import Codec, encode
 from fleettune.model.inference import Inference

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import pytest_asyncio
 
-from fleettune.device.leg import Leg
+from fleettune.device.training.leg import Leg
 from fleettune.ledger import records
 from fleettune.ledger.state import Version
 from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack

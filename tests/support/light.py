@@ -18,10 +18,10 @@ from h2.connection import H2Connection
 from h2.exceptions import H2Error
 from h2.settings import SettingCodes
 
-from fleettune.device.examples import Examples
-from fleettune.device.fingerprint import fingerprint
-from fleettune.device.gradient import Sketcher
+from fleettune.device.examples.encoding import Examples
 from fleettune.device.servers import KEEP_LINE_S, LONGEST_PAUSE_S, _crowd_pauses
+from fleettune.device.training.fingerprint import fingerprint
+from fleettune.device.training.gradient import Sketcher
 from fleettune.model.adapter import Factors, initial_adapter, of_layers, pack
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.codec import Codec, encode

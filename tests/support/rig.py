@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from fleettune.coordinator.clustering import regroup
+from fleettune.coordinator.clusters.clustering import regroup
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.ledger import records
 from fleettune.model.codec import Codec

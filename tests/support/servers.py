@@ -7,9 +7,9 @@ from dataclasses import dataclass, field
 from importlib import import_module
 from pathlib import Path
 
+from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits
 from fleettune.device.program import Device
-from fleettune.device.sources import Source
 from fleettune.ledger import records
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.recipe import Recipe

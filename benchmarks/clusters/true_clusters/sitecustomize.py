@@ -4,7 +4,7 @@ import os
 
 import numpy as np
 
-from fleettune.coordinator import clustering, trials
+from fleettune.coordinator.clusters import clustering, trials
 from fleettune.ledger.records import NewCluster
 from fleettune.wire.fingerprint import WIDTH, encode_centre
 

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from fleettune.coordinator.rate_limiter import RateLimiter
+from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.ledger.records import Tick
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable

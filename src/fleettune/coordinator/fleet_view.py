@@ -8,9 +8,9 @@ from dataclasses import dataclass, field
 from statistics import median
 from typing import NoReturn
 
-from fleettune.coordinator.census import FleetCensus
-from fleettune.coordinator.fingerprints import FingerprintCache
-from fleettune.coordinator.planning import DevicePace
+from fleettune.coordinator.admission.planning import DevicePace
+from fleettune.coordinator.clusters.fingerprints import FingerprintCache
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member, Roster
 from fleettune.wire import fleet_pb2 as pb

@@ -2,22 +2,22 @@
 
 from contextlib import nullcontext
 
-from fleettune.coordinator.adapter_downloads import AdapterDownloads
+from fleettune.coordinator.admission.check_in import CheckInService
+from fleettune.coordinator.admission.forecaster import Forecaster
+from fleettune.coordinator.admission.planning import Planner
+from fleettune.coordinator.admission.scheduler import Scheduler
+from fleettune.coordinator.admission.wait_queue import WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
-from fleettune.coordinator.check_in import CheckInService
+from fleettune.coordinator.clusters.regrouping import keep_clusters
+from fleettune.coordinator.clusters.trials import UnionTrials
 from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.forecaster import Forecaster
-from fleettune.coordinator.leader import Leader
-from fleettune.coordinator.measurements import MeasurementService
 from fleettune.coordinator.model_downloads import ModelDownloads
-from fleettune.coordinator.planning import Planner
-from fleettune.coordinator.regrouping import keep_clusters
-from fleettune.coordinator.reviews import review_nights
-from fleettune.coordinator.scheduler import Scheduler
+from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
+from fleettune.coordinator.releases.measurements import MeasurementService
+from fleettune.coordinator.releases.reviews import review_nights
+from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.trials import UnionTrials
-from fleettune.coordinator.wait_queue import WaitQueue
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context, running
 from fleettune.store.presence import Member, Roster, announce, beat

@@ -4,7 +4,7 @@ import datetime
 from dataclasses import dataclass
 from typing import Literal
 
-from fleettune.coordinator.planning import LIGHT_ABOVE_KB
+from fleettune.coordinator.admission.planning import LIGHT_ABOVE_KB
 
 
 @dataclass(frozen=True)

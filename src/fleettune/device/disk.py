@@ -11,8 +11,8 @@ from typing import Any
 
 from google.protobuf.message import DecodeError
 
-from fleettune.device.held_back import HeldBack
-from fleettune.device.inventory import Inventory
+from fleettune.device.examples.held_back import HeldBack
+from fleettune.device.examples.inventory import Inventory
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 

@@ -5,9 +5,9 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from fleettune.device.backlog import Backlog
 from fleettune.device.disk import Notes
-from fleettune.device.lines import Lines, Status
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.lines import Lines, Status
 
 
 class PositionsByFile(NamedTuple):

@@ -7,21 +7,21 @@ from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, groupby, takewhile
 from pathlib import Path
 
-from fleettune.device.backlog import Backlog, Progress
-from fleettune.device.bookmark import Bookmark
 from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.download import Download
-from fleettune.device.examples import encoder
-from fleettune.device.fingerprint import Fingerprints, upcoming
+from fleettune.device.examples.backlog import Backlog, Progress
+from fleettune.device.examples.bookmark import Bookmark
+from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.inventory import Finder
+from fleettune.device.examples.sources import Source
 from fleettune.device.from_version_1 import PositionsByFile
-from fleettune.device.gradient import Sketcher
-from fleettune.device.inventory import Finder
-from fleettune.device.leg import Leg
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
-from fleettune.device.measuring import measure
 from fleettune.device.servers import Servers
-from fleettune.device.sources import Source
-from fleettune.device.trial import try_adapters
+from fleettune.device.training.fingerprint import Fingerprints, upcoming
+from fleettune.device.training.gradient import Sketcher
+from fleettune.device.training.leg import Leg
+from fleettune.device.training.measuring import measure
+from fleettune.device.training.trial import try_adapters
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.heap import map_large_blocks, return_freed_memory

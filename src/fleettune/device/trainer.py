@@ -12,13 +12,13 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Self
 
-from fleettune.device.backlog import Progress
 from fleettune.device.disk import Disk
+from fleettune.device.examples.backlog import Progress
+from fleettune.device.examples.sources import Source, folder_sources
 from fleettune.device.joining import join
 from fleettune.device.limits import Limits, NotNow
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
-from fleettune.device.sources import Source, folder_sources
 from fleettune.errors import UserError
 from fleettune.wire.enrollment import read_token, servers_ca_pem
 from fleettune.wire.files import replace_file

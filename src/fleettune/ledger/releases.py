@@ -1,6 +1,6 @@
 """The rules by which a night's last version is measured, and then released or held. Each returns a reason, or None.
 
-The verdict itself is a coordinator's (`coordinator/judging.py`). These rules see that it is about the right weights,
+The verdict itself is a coordinator's. These rules see that it is about the right weights,
 that it is given once, and that no night builds on a held version.
 """
 

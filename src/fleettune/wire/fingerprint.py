@@ -1,7 +1,7 @@
 """A fingerprint's bytes, its noise, and the one rule by which both ends match a sketch to a cluster's centre.
 
 Each example gives one vector. A fingerprint is their sum with Gaussian noise on every value, and how many there were.
-A centre is a mean of many. `device/gradient.py` says what the parts are.
+A centre is a mean of many. `device/training/gradient.py` says what the parts are.
 """
 
 import math

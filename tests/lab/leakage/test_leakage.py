@@ -3,7 +3,7 @@ import json
 import pytest
 from click.testing import CliRunner
 
-from fleettune.device import fingerprint
+from fleettune.device.training import fingerprint
 from fleettune.errors import UserError
 from fleettune.lab import commands
 from fleettune.lab.leakage import eavesdropper, fingerprint_attack

@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.device.examples import Examples
-from fleettune.device.fingerprint import Fingerprints
-from fleettune.device.gradient import Sketcher
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.training.fingerprint import Fingerprints
+from fleettune.device.training.gradient import Sketcher
 from fleettune.model.base import BaseModel
 from fleettune.model.tokens import Encoded
 from fleettune.wire import fingerprint as wire

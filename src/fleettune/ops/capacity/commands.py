@@ -79,7 +79,7 @@ def plan(
 
     It projects for CPU cores and for GPUs; with --workload, for GPUs only if --gpus is given.
     """
-    from fleettune.coordinator.planning import Planner
+    from fleettune.coordinator.admission.planning import Planner
     from fleettune.device.memory import SHARE
     from fleettune.model.base import SMALL_MODEL
     from fleettune.model.codec import Codec

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from fleettune.coordinator.planning import DevicePace, LegForecast, Planner, step_bytes
+from fleettune.coordinator.admission.planning import DevicePace, LegForecast, Planner, step_bytes
 from fleettune.errors import UserError
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Round

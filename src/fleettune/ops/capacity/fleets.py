@@ -8,9 +8,9 @@ from itertools import accumulate
 from pathlib import Path
 from statistics import NormalDist, fmean
 
-from fleettune.coordinator.planning import DevicePace
-from fleettune.device.examples import Examples
-from fleettune.device.sources import jsonl_source
+from fleettune.coordinator.admission.planning import DevicePace
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.sources import jsonl_source
 from fleettune.errors import UserError
 from fleettune.model.batch import Batch
 from fleettune.model.recipe import Recipe

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from fleettune.coordinator.planning import LegForecast, Planner
+from fleettune.coordinator.admission.planning import LegForecast, Planner
 from fleettune.errors import UserError
 from fleettune.model import footprint
 from fleettune.model.config import PROJECTIONS, ModelConfig

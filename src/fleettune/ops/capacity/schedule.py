@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from fleettune.coordinator import cycles
-from fleettune.coordinator.cycles import StoreTraffic
-from fleettune.coordinator.pacing import SLOW_TIMES
+from fleettune.coordinator.admission import cycles
+from fleettune.coordinator.admission.cycles import StoreTraffic
+from fleettune.coordinator.admission.pacing import SLOW_TIMES
 from fleettune.model.recipe import Recipe
 
 CLUSTERS = 3

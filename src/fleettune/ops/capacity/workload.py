@@ -7,7 +7,7 @@ from typing import Annotated, TypeVar
 
 from pydantic import BaseModel, ConfigDict, Field, NonNegativeFloat, PositiveFloat
 
-from fleettune.coordinator.planning import smallest_plan_bytes
+from fleettune.coordinator.admission.planning import smallest_plan_bytes
 from fleettune.errors import UserError
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe

@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from fleettune.coordinator.outage import outage
+from fleettune.coordinator.rounds.outage import outage
 from fleettune.ledger.records import Review
 from fleettune.ledger.state import Device, State
 from fleettune.ops.console.data_health import Problem, problems

@@ -5,7 +5,7 @@ import secrets
 from contextlib import suppress
 from pathlib import Path
 
-from fleettune.coordinator import rounds
+from fleettune.coordinator.rounds import timing
 from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.launch.deployment import Deployment
@@ -51,7 +51,7 @@ async def open_round(deployment: Deployment, ledger: Ledger, window_s: float | N
     state, settings = ledger.state, deployment.coordinator
     if all(device.revoked for device in state.devices.values()):
         raise UserError("No device has joined, so the round would close at once: start with `fleettune enroll`.")
-    number, waking_s = state.round.number + 1, rounds.waking_s(settings, by_hand=True)
+    number, waking_s = state.round.number + 1, timing.waking_s(settings, by_hand=True)
     opening = records.OpenRound(number, window_s or settings.window_s, waking_s)
     await enact(ledger, opening, "wait for it, or end it with `fleettune close`")
     return number

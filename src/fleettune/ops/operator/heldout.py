@@ -6,12 +6,12 @@ from pathlib import Path
 
 import numpy as np
 
-from fleettune.coordinator.clustering import centres_message
-from fleettune.coordinator.judging import is_worse
-from fleettune.device.examples import Examples, encoder
-from fleettune.device.fingerprint import choose
-from fleettune.device.gradient import Sketcher
-from fleettune.device.sources import jsonl_source
+from fleettune.coordinator.clusters.clustering import centres_message
+from fleettune.coordinator.releases.judging import is_worse
+from fleettune.device.examples.encoding import Examples, encoder
+from fleettune.device.examples.sources import jsonl_source
+from fleettune.device.training.fingerprint import choose
+from fleettune.device.training.gradient import Sketcher
 from fleettune.errors import UserError
 from fleettune.ledger.state import State, Version
 from fleettune.model.adapter import Adapter

@@ -145,7 +145,7 @@ def number_versions_within_a_cluster():
 
 
 def apply_another_versions_gradients():
-    from fleettune.device import leg
+    from fleettune.device.training import leg
     from fleettune.split.server import SplitServer
 
     leg.check_stamp = lambda got, due: None
@@ -184,7 +184,7 @@ def drop_late_updates():
 
 def send_token_ids_and_log_them():
     """Hidden among the activations, in a request that is well formed."""
-    from fleettune.device.leg import Leg
+    from fleettune.device.training.leg import Leg
     from fleettune.model.halves import DeviceHalf
     from fleettune.split.server import SplitServer
 

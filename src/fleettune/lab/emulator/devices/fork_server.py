@@ -9,12 +9,12 @@ import traceback
 from collections.abc import Callable
 from functools import partial
 
-from fleettune.device.backlog import Backlog
-from fleettune.device.examples import encoder
-from fleettune.device.fingerprint import fingerprint
-from fleettune.device.gradient import Sketcher
-from fleettune.device.inventory import Inventory
-from fleettune.device.sources import Source
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.sources import Source
+from fleettune.device.training.fingerprint import fingerprint
+from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.emulator.devices.process import DeviceProcess
 from fleettune.lab.emulator.devices.status_table import OVER_CAP_CODE, RESTART_CODE, StatusTable
 from fleettune.lab.emulator.disks import replace_disk

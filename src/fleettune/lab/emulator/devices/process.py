@@ -6,9 +6,9 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from fleettune.device.examples.sources import Source, jsonl_source
 from fleettune.device.limits import Limits
 from fleettune.device.program import Device
-from fleettune.device.sources import Source, jsonl_source
 from fleettune.lab.emulator.devices import behaviours, links, tap
 from fleettune.lab.emulator.devices.status_table import StatusTable
 from fleettune.lab.emulator.disks import copy_disk

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
-from fleettune.coordinator import judging
+from fleettune.coordinator.releases import judging
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import Reviewed
 from fleettune.store.errors import StoreUnavailable

@@ -4,7 +4,7 @@ import asyncio
 from bisect import insort
 from dataclasses import dataclass
 
-from fleettune.coordinator.pacing import Candidate
+from fleettune.coordinator.admission.pacing import Candidate
 from fleettune.wire import fleet_pb2 as pb
 
 UNCLUSTERED = ""

@@ -1,6 +1,6 @@
 """Records in the ledger what a device says of its examples, when that is news and within the device's rate limit."""
 
-from fleettune.coordinator.rate_limiter import RateLimiter
+from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.ledger.records import BacklogReport, LineCounts
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable

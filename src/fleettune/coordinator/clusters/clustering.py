@@ -11,7 +11,7 @@ from itertools import chain, combinations
 
 import numpy as np
 
-from fleettune.coordinator.bisection import divide, mean_of, twins
+from fleettune.coordinator.clusters.bisection import divide, mean_of, twins
 from fleettune.ledger.records import NewCluster
 from fleettune.ledger.state import State
 from fleettune.wire import fleet_pb2 as pb

@@ -9,9 +9,9 @@ import logging
 from contextlib import suppress
 from typing import NoReturn
 
-from fleettune.coordinator import rounds
-from fleettune.coordinator.census import FleetCensus
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import CloseRound, OpenRound, Tick
 from fleettune.store.errors import StoreUnavailable
@@ -42,10 +42,10 @@ class Leader:
             if not self.leads():
                 continue
             with suppress(StoreUnavailable):
-                if rounds.why_close(state, self._view.census, now, busy_until, self._settings.grace_s):
+                if timing.why_close(state, self._view.census, now, busy_until, self._settings.grace_s):
                     await self._close(busy_until)
-                elif window_s := rounds.window_to_open(state, self._settings, now, datetime.datetime.now()):
-                    waking_s = rounds.waking_s(self._settings, by_hand=False)
+                elif window_s := timing.window_to_open(state, self._settings, now, datetime.datetime.now()):
+                    waking_s = timing.waking_s(self._settings, by_hand=False)
                     await ledger.propose(OpenRound(state.round.number + 1, window_s, waking_s))
                 elif now > state.time + QUIET_TICK_S:
                     await ledger.propose(Tick())
@@ -66,7 +66,7 @@ class Leader:
         ledger, state = self._ledger, self._ledger.state
         asked_at = ledger.now()
         await ledger.propose(Tick())
-        if why := rounds.why_close(state, FleetCensus.of(state), asked_at, busy_until, self._settings.grace_s):
+        if why := timing.why_close(state, FleetCensus.of(state), asked_at, busy_until, self._settings.grace_s):
             log.info("closing round %d: %s", state.round.number, why)
             await ledger.propose(CloseRound(state.round.number, why))
             await ledger.save_snapshot()

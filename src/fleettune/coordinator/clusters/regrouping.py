@@ -7,8 +7,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
-from fleettune.coordinator import clustering, rounds
+from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.rounds import timing
 from fleettune.ledger.records import Regroup
 from fleettune.ledger.state import State
 from fleettune.store.errors import StoreUnavailable
@@ -24,7 +25,7 @@ async def keep_clusters(view: FleetView, leads: Callable[[], bool]) -> NoReturn:
         await asyncio.sleep(0.05)
         if view.fingerprints.changes == seen or not state.round.open or not leads():
             continue
-        if rounds.may_regroup(state, view.census, ledger.now()):
+        if timing.may_regroup(state, view.census, ledger.now()):
             started, seeing = time.monotonic(), view.fingerprints.changes
             with suppress(StoreUnavailable):
                 if record := await _regrouping(state, view.fingerprints.of_enrolled(state)):

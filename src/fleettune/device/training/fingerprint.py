@@ -11,8 +11,8 @@ from random import SystemRandom
 
 import numpy as np
 
-from fleettune.device.examples import Examples
-from fleettune.device.gradient import Sketcher
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.training.gradient import Sketcher
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb

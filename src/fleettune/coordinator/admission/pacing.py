@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from itertools import accumulate, cycle
 from typing import NamedTuple
 
-from fleettune.coordinator.planning import SLOW_TIMES, LegForecast
+from fleettune.coordinator.admission.planning import SLOW_TIMES, LegForecast
 from fleettune.ledger.records import Concurrency, Plan
 from fleettune.ledger.state import State
 from fleettune.store.presence import Member

@@ -7,14 +7,15 @@ from contextlib import suppress
 from itertools import islice
 from typing import NoReturn
 
-from fleettune.coordinator import clustering, cycles, pacing
-from fleettune.coordinator.cycles import StoreTraffic
+from fleettune.coordinator.admission import cycles, pacing
+from fleettune.coordinator.admission.cycles import StoreTraffic
+from fleettune.coordinator.admission.forecaster import Forecaster
+from fleettune.coordinator.admission.pacing import Candidate, ClusterDemand, FleetLoad, Placement
+from fleettune.coordinator.admission.planning import LegForecast
+from fleettune.coordinator.admission.wait_queue import UNCLUSTERED, WaitingDevice, WaitQueue
+from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.fleet_view import ANY_KIND, FleetView
-from fleettune.coordinator.forecaster import Forecaster
-from fleettune.coordinator.pacing import Candidate, ClusterDemand, FleetLoad, Placement
-from fleettune.coordinator.planning import LegForecast
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.wait_queue import UNCLUSTERED, WaitingDevice, WaitQueue
 from fleettune.ledger.records import Assignment, Republish
 from fleettune.ledger.rules import BEHIND, Verdict
 from fleettune.ledger.state import Leg

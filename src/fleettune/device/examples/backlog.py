@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.device.examples import Examples
-from fleettune.device.held_back import how_many
-from fleettune.device.inventory import Inventory
-from fleettune.device.lines import Lines, Status, digest_of, is_saved, is_settled, new_lines
-from fleettune.device.sources import Source, warn_unreadable
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.held_back import how_many
+from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.lines import Lines, Status, digest_of, is_saved, is_settled, new_lines
+from fleettune.device.examples.sources import Source, warn_unreadable
 from fleettune.model.shapes import SHAPES, Example, example_of
 from fleettune.model.tokens import Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb

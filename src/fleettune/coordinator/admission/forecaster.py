@@ -3,12 +3,13 @@
 import random
 from functools import partial
 
-from fleettune.coordinator import clustering, pacing
+from fleettune.coordinator.admission import pacing
+from fleettune.coordinator.admission.pacing import Candidate
+from fleettune.coordinator.admission.planning import DevicePace, LegForecast, Planner
+from fleettune.coordinator.admission.slowdowns import SlowdownEstimator
+from fleettune.coordinator.admission.wait_queue import UNCLUSTERED
+from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.fleet_view import ANY_KIND, FleetView
-from fleettune.coordinator.pacing import Candidate
-from fleettune.coordinator.planning import DevicePace, LegForecast, Planner
-from fleettune.coordinator.slowdowns import SlowdownEstimator
-from fleettune.coordinator.wait_queue import UNCLUSTERED
 from fleettune.wire import fleet_pb2 as pb
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from fleettune.device.lines import Lines, Status, is_settled
+from fleettune.device.examples.lines import Lines, Status, is_settled
 
 SPANS = 6
 ANCHOR_LINES = 4

@@ -4,7 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from statistics import median_low
 
-from fleettune.coordinator.outage import outage
+from fleettune.coordinator.rounds.outage import outage
 from fleettune.ledger.state import State
 
 MOST_OVER_USUAL = 30

@@ -3,9 +3,9 @@
 import math
 from collections.abc import Awaitable, Callable
 
-from fleettune.coordinator.evaluation import evaluation_ticket
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.judging import history, trusted_nights
+from fleettune.coordinator.releases.evaluation import evaluation_ticket
+from fleettune.coordinator.releases.judging import history, trusted_nights
 from fleettune.ledger.records import Measurement
 from fleettune.ledger.releases import is_drawn
 from fleettune.ledger.state import Device

@@ -2,7 +2,7 @@
 
 import datetime
 
-from fleettune.coordinator.census import FleetCensus
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.state import State
 

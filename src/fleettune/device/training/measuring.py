@@ -6,9 +6,9 @@ from statistics import fmean
 import numpy as np
 
 from fleettune.device.disk import Disk
-from fleettune.device.evaluation import losses_under
 from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
+from fleettune.device.training.evaluation import losses_under
 from fleettune.model.base import BaseModel
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fleettune.device.evaluation import losses_under
 from fleettune.device.limits import Limits, measuring_bytes
+from fleettune.device.training.evaluation import losses_under
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
 from fleettune.model.tokens import DEFAULT_LIMIT

@@ -17,10 +17,10 @@ from typing import NamedTuple, NoReturn
 import msgspec
 import numpy as np
 
-from fleettune.coordinator import usefulness
-from fleettune.coordinator.evaluation import evaluation_ticket
+from fleettune.coordinator.clusters import usefulness
+from fleettune.coordinator.clusters.usefulness import ClusterFindings, ClusterProgress, TrialLosses, TrialResult
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.usefulness import ClusterFindings, ClusterProgress, TrialLosses, TrialResult
+from fleettune.coordinator.releases.evaluation import evaluation_ticket
 from fleettune.ledger.records import Union
 from fleettune.ledger.state import State, Version
 from fleettune.store.context import Context

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.device.lines import Lines, Status, is_settled, joined
+from fleettune.device.examples.lines import Lines, Status, is_settled, joined
 
 ODDS = 1000
 """Against a run of matching lines being a coincidence."""

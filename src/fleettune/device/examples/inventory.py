@@ -11,9 +11,9 @@ from typing import Protocol, Self
 
 import numpy as np
 
-from fleettune.device.bookmark import Bookmark
-from fleettune.device.lines import LINE, Lines, Status, joined
-from fleettune.device.matching import match
+from fleettune.device.examples.bookmark import Bookmark
+from fleettune.device.examples.lines import LINE, Lines, Status, joined
+from fleettune.device.examples.matching import match
 
 GONE_LINES = 100_000
 """So many trained lines are remembered after they have left the folder, in case they come back."""

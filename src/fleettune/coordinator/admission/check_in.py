@@ -4,17 +4,18 @@ import asyncio
 import datetime
 import random
 
-from fleettune.coordinator import clustering, rounds
-from fleettune.coordinator.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
+from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
+from fleettune.coordinator.admission.forecaster import Forecaster
+from fleettune.coordinator.admission.pacing import LONGEST_AWAY_S
+from fleettune.coordinator.admission.planning import Planner
+from fleettune.coordinator.admission.validation import validate_check_in
+from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
+from fleettune.coordinator.clusters import clustering
+from fleettune.coordinator.clusters.trials import UnionTrials
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.forecaster import Forecaster
-from fleettune.coordinator.pacing import LONGEST_AWAY_S
-from fleettune.coordinator.planning import Planner
+from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
-from fleettune.coordinator.trials import UnionTrials
-from fleettune.coordinator.validation import validate_check_in
-from fleettune.coordinator.wait_queue import WaitingDevice, WaitQueue
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
@@ -48,14 +49,14 @@ class CheckInService:
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
         await self._catch_up.enrolled(name)
         state, local = self._ledger.state, datetime.datetime.now()
-        this, is_due = state.round, rounds.window_to_open(state, self._settings, self._ledger.now(), local)
-        again_s = self._settings.idle_call_s if is_due else rounds.idle_call_s(self._settings, local)
+        this, is_due = state.round, timing.window_to_open(state, self._settings, self._ledger.now(), local)
+        again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
         return pb.HelloReply(
             round=this.number,
             open=this.open,
             token_limit=self._planner.token_limit,
             aggregators=self._view.aggregator_addresses(),
-            call_again_s=again_s + random.uniform(0, min(again_s, rounds.SPREAD_S)),
+            call_again_s=again_s + random.uniform(0, min(again_s, timing.SPREAD_S)),
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
             held_back=self._settings.held_back,

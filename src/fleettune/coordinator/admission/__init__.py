@@ -1,0 +1,1 @@
+"""Answers check-ins, and gives devices their legs."""

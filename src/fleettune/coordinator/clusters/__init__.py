@@ -1,0 +1,1 @@
+"""Finds which devices do the same task."""

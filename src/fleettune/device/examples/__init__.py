@@ -1,0 +1,1 @@
+"""A device's examples: reading them, and knowing which have been trained."""
