@@ -1,5 +1,7 @@
 # Changing the rules of a running ledger
 
+Removed: `fleettune upgrade` and its converters, since nobody ran the release that they read. The rules' version and the refusal of another stay.
+
 ## The problem
 
 The runbook said to upgrade one machine at a time. But every reader judges the log for itself, so for as long as two

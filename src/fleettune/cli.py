@@ -23,9 +23,7 @@ COMMANDS = {
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.ops.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("name", "release", "ask"), "fleettune.ops.operator.commands.adapters"),
-    **dict.fromkeys(
-        ("backup", "restore", "scrub", "trim", "upgrade", "vouch"), "fleettune.ops.operator.commands.store"
-    ),
+    **dict.fromkeys(("backup", "restore", "scrub", "trim", "vouch"), "fleettune.ops.operator.commands.store"),
     "plan": "fleettune.ops.capacity.commands",
     "workload": "fleettune.lab.workloads.commands",
 }

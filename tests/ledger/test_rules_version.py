@@ -13,7 +13,7 @@ from fleettune.ledger.versioning import RULES
 
 LOCK = Path(__file__).with_name("rules.lock")
 ADVICE = """The ledger's records, state or rules have changed. If any log could now be decoded or judged otherwise
-than by the last release, raise RULES and write the upgrade (see docs/ledger.md). Then, or if not: make rules-lock"""
+than by the last release, raise RULES (see docs/ledger.md). Then, or if not: make rules-lock"""
 
 
 def sources(module: str, found: dict[str, str]) -> dict[str, str]:

@@ -152,7 +152,7 @@ def stamps(record: Record) -> Breaches:
             if witness and (witness["version"], witness["steps"]) != (legs[line["leg"]]["version"], line["steps"]):
                 yield f"the two halves of {line['update']} differ in version or steps"
     for line in record.events("injected"):
-        if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_seat", "unanswered"):
+        if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_slot", "unanswered"):
             yield f"{line['device']} sent old tensors again, and the answer was {line['answer']}"
 
 

@@ -127,7 +127,7 @@ class Fuzzer:
         for _ in range(FOR_EACH_SLOT):
             if await self._send_one(leg.device, leg.ticket.server_address, call, next(messages)) in LIES:
                 response = await leg.device.send(leg.ticket.server_address, call, due(leg).SerializeToString())
-                assert response.details.startswith("no_seat"), response
+                assert response.details.startswith("no_slot"), response
                 leg.device.hang_up()
                 leg = await self._opened()
                 if call == calls.BACKWARD:

@@ -51,7 +51,7 @@ async def test_a_device_cannot_use_what_is_anothers(rig):
     split, aggregator = leg.ticket.server_address, rig.address("aggregator-1")
     await leg.ask(calls.OPEN, leg.opening)
     assert await reason_for(eve.call(split, calls.OPEN, leg.opening)) == "not_yours"
-    assert await reason_for(eve.call(split, calls.FORWARD, leg.forward())) == "no_seat"
+    assert await reason_for(eve.call(split, calls.FORWARD, leg.forward())) == "no_slot"
     await own.ask(calls.OPEN, own.opening)
     assert await reason_for(eve.call(split, calls.FORWARD, leg.forward())) == "stale_stamp"
     await leg.step()

@@ -161,7 +161,6 @@ async def test_every_reader_stops_at_later_rules_and_none_writes_after_them(tmp_
         store = await trio.connect()
         with pytest.raises(ExceptionGroup) as failure:
             async with asyncio.timeout(120), Ledger.following(store) as ledger:
-                await store.log.append(msgspec.msgpack.encode([["Enroll", ["from version 1"]], 0, None]))
                 await ledger.propose(r.Enroll(["a"]))
                 await store.log.append(bytes([RULES + 1]) + b"anything")
                 await ledger.propose(r.Enroll(["b"]))
@@ -182,3 +181,13 @@ async def test_every_reader_stops_at_later_rules_and_none_writes_after_them(tmp_
         with pytest.raises(OtherRules):
             await asyncio.wait_for(coordinators.keep_checking_rules(), 60)
         assert [member.name for member in coordinators.alive()] == ["same"]
+
+
+async def test_an_earlier_releases_ledger_is_refused_and_left_as_it_is(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        await store.log.append(bytes([RULES - 1]) + b"anything")
+        with pytest.raises(OtherRules, match="go back to the release that wrote it"):
+            async with Ledger.following(store):
+                pass
+        assert await store.log.last_sequence() == 1

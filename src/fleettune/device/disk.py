@@ -26,9 +26,6 @@ class Notes:
     pace: dict[str, float] = field(default_factory=dict)
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
-    positions: dict[str, int] = field(default_factory=dict)
-    openings: dict[str, int] = field(default_factory=dict)
-    """Both by file name, and written only by the release with rules version 1."""
 
 
 @dataclass(frozen=True)

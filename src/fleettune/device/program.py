@@ -12,9 +12,7 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.inventory import Finder
 from fleettune.device.examples.sources import Source
-from fleettune.device.from_version_1 import PositionsByFile
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.training.fingerprint import Fingerprints, upcoming
@@ -186,7 +184,8 @@ class Device:
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
-                self._missing += self._inventory.catch_up(reply.position, self._bookmark_in(reply, backlog))
+                bookmark = Bookmark.decrypt(reply.bookmark, self._bookmark_key)
+                self._missing += self._inventory.catch_up(reply.position, bookmark)
             elif reply.HasField("token_limit"):
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
@@ -199,11 +198,6 @@ class Device:
             if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
                 del backlog  # two at once may not fit
                 backlog = self._read()
-
-    def _bookmark_in(self, reply: pb.CheckInReply, backlog: Backlog) -> Finder | None:
-        if self._notes.positions and not reply.bookmark and not backlog.first:
-            return PositionsByFile.of(self._notes, backlog, reply.position)
-        return Bookmark.decrypt(reply.bookmark, self._bookmark_key)
 
     def _report(self, backlog: Backlog, why: str) -> None:
         if unsure := backlog.counts["unsure"]:

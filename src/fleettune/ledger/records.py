@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from fleettune.ledger.versioning import RULES, OtherRules, version_of, with_version
+from fleettune.ledger.versioning import check_rules, version_of, with_version
 from fleettune.wire.refusals import Reason
 
 
@@ -371,7 +371,6 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True):
 
 
 _encoder, _decoder = msgspec.msgpack.Encoder(), msgspec.msgpack.Decoder(Envelope)
-_VOID = Envelope(Tick(), 0, 0.0)
 
 
 def encode(envelope: Envelope) -> bytes:
@@ -379,7 +378,6 @@ def encode(envelope: Envelope) -> bytes:
 
 
 def decode(data: bytes) -> Envelope:
-    """Later rules begin at their first record. What an old server wrote after its own had ended changes nothing."""
-    if (rules := version_of(data)) > RULES:
-        raise OtherRules(rules)
-    return _decoder.decode(data[1:]) if rules == RULES else _VOID
+    """Raises `OtherRules` at a record that another release wrote."""
+    check_rules(version_of(data))
+    return _decoder.decode(data[1:])

@@ -7,7 +7,7 @@ later rules than its own, and nothing is written to a ledger before its rules ar
 
 from fleettune.errors import UserError
 
-RULES = 2
+RULES = 3
 
 _FIRST_BYTE_OF_VERSION_1 = 0x93
 """Version 1 had no prefix: its records begin as any msgpack array of three does."""
@@ -18,10 +18,9 @@ class OtherRules(UserError):
         advice = (
             "install the new release on this machine"
             if ledger_rules > RULES
-            else "run `fleettune upgrade` between rounds, or go back to the old release"
+            else "go back to the release that wrote it, or start a new deployment"
         )
         super().__init__(f"The ledger follows rules version {ledger_rules} and this release {RULES}: {advice}.")
-        self.ledger_rules = ledger_rules
 
 
 def with_version(data: bytes) -> bytes:

@@ -44,10 +44,9 @@ def plan_trim(kept: list[Snapshot], unfinished: list[Snapshot], extent: Extent, 
         through = max([through, *(each.sequence for each in kept[:-1] if each.round <= newest.round - rounds)])
     if (needed := extent.last - MOST_OF_QUOTA * extent.quota_bytes / extent.entry_bytes) > through:
         through = min((each.sequence for each in kept if each.sequence >= needed), default=newest.sequence)
-    last_of_each_round = {(each.rules, each.round): each for each in kept}.values()
+    last_of_each_round = {each.round: each for each in kept}.values()
     usable = [each for each in kept if each.sequence >= through]
-    first_of_each_rules = {each.rules: each for each in reversed(usable)}.values()
-    needed_snapshots = {*kept[-2:], *first_of_each_rules, *set(last_of_each_round).intersection(usable)}
+    needed_snapshots = {*kept[-2:], *usable[:1], *set(last_of_each_round).intersection(usable)}
     abandoned = [each for each in unfinished if each.sequence < newest.sequence]
     return Trim(through, [each for each in kept if each not in needed_snapshots] + abandoned)
 

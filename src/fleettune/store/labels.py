@@ -7,7 +7,7 @@ HALF = "half"
 REPLICA = "replica-"
 """Followed by the round, a dash and the split server's boot, and numbered by its index: a replica's update."""
 SNAPSHOT = "state"
-"""Numbered by the last record in it. Not "snapshot": a server on rules version 1 would load it and go on."""
+"""Numbered by the last record in it."""
 VERSION = "version-"
 """Followed by the cluster's name, and numbered by its generation: a version's weights."""
 

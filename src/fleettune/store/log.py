@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from nats.aio.msg import Msg
 
-from fleettune.store.errors import StoreFull, StoreUnavailable, Trimmed
+from fleettune.store.errors import StoreUnavailable, Trimmed
 from fleettune.store.layout import LARGEST_MESSAGE, LOG_ECHO, LOG_SUBJECT, READ_PREFIX
 from fleettune.store.link import Link
 from fleettune.store.stream import RETRY_PAUSE_S, SCRUB_TRIES, Stream
@@ -78,16 +78,6 @@ class Log:
             _ORIGINAL_TIME: repr(entry.time),
         }
         await self._stream.write(LOG_SUBJECT, entry.data, headers)
-
-    async def append_after(self, sequence: int, data: bytes) -> bool:
-        """Appends only if that is the last entry. If false, another came first: perhaps a resent copy of this one."""
-        try:
-            await self._stream.write(LOG_SUBJECT, data, {"Nats-Expected-Last-Sequence": str(sequence)}, patience=0)
-        except StoreFull:
-            raise
-        except StoreUnavailable:
-            return False
-        return True
 
     async def trim(self, through: int) -> None:
         """Drops every entry up to that one. In a shorter log, the next entry will be the one after it."""

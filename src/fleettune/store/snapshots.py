@@ -72,17 +72,16 @@ async def starting_state(store: Store, prefer: Preference = newest_first) -> Sta
     (kept, _), extent = await listed(store), await store.log.extent()
     if kept:
         check_rules(max(each.rules for each in kept))
-    for snapshot in prefer([each for each in kept if each.rules == RULES and each.sequence >= extent.first - 1]):
+    for snapshot in prefer([each for each in kept if each.sequence >= extent.first - 1]):
         if snapshot is not None:
             try:
                 return decode(await store.blobs.get(snapshot.key))
             except (BlobMissing, msgspec.DecodeError) as error:
                 log.warning("The snapshot at record %d cannot be used: %s", snapshot.sequence, error)
         elif extent.first == 1:
-            rules = await _rules_of_first_record(store) if extent.last else RULES
-            if rules == RULES or not kept:
-                check_rules(rules)
-                return State()
+            if extent.last:
+                check_rules(await _rules_of_first_record(store))
+            return State()
     raise StoreUnavailable("The log is trimmed, and no snapshot can be read: run `fleettune scrub`.")
 
 

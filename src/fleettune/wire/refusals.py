@@ -14,7 +14,7 @@ class Reason(StrEnum):
     EXPIRED = "expired"
     TOO_SMALL = "too_small"
     BYTE_CAP = "byte_cap"
-    NO_SLOT = "no_seat"  # as the first release spelt it, whose devices fail on a reason that they do not know
+    NO_SLOT = "no_slot"
     STALE_STAMP = "stale_stamp"
     LATE_GRADIENT = "late_gradient"
     IMPOSSIBLE_GRADIENT = "impossible_gradient"

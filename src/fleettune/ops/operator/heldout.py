@@ -47,7 +47,7 @@ async def evaluate(deployment: Deployment, store: Store, state: State, path: Pat
     if not state.centres:
         raise UserError("Nothing has been trained yet: run a round first.")
     if not name and not any(state.centres.values()):
-        raise UserError("The clusters have had no round since the upgrade: name the one to evaluate.")
+        raise UserError("The clusters have had no round yet: name the one to evaluate.")
     some = [examples[index] for index in range(min(len(examples), MOST_EXAMPLES))]
     name = versions.resolve(state, name) if name else choose(Sketcher(base), some, centres_message(state))
     kept = [each.version for each in versions.kept_versions(state, name)]

@@ -85,7 +85,7 @@ def _replay(folder: Path, taken: backup.Backup) -> State:
     if (made_by := max(usable).rules if usable else version_of(first.data) if first else RULES) != RULES:
         raise UserError(
             f"{folder} follows rules version {made_by} and this release {RULES}: "
-            "back up and restore with the ledger's own release, and upgrade afterwards."
+            "back up and restore with the ledger's own release."
         )
     state = snapshots.decode(backup.blob_in(folder, max(usable).key)) if usable else State()
     for entry in backup.entries_in(folder):

@@ -1,4 +1,4 @@
-"""`fleettune backup`, `restore`, `scrub`, `trim`, `upgrade` and `vouch`."""
+"""`fleettune backup`, `restore`, `scrub`, `trim` and `vouch`."""
 
 import json
 from dataclasses import asdict
@@ -75,24 +75,6 @@ def trim(deployment_file: Path) -> None:
     from fleettune.ops.operator import session, trimming
 
     click.echo(f"The log is trimmed through record {session.on_store(deployment_file, trimming.free_store):,}.")
-
-
-@click.command()
-@click.option("--from", "old_release", type=PATH, required=True, help="The old release's virtual environment.")
-@deployment_option
-def upgrade(old_release: Path, deployment_file: Path) -> None:
-    """Move the ledger and the deployment file to this release, between rounds.
-
-    Old servers stop at the record that this writes. If it is interrupted, run it again.
-    """
-    from fleettune.ops.operator import session
-    from fleettune.ops.operator.old_release import OldRelease
-    from fleettune.ops.operator.upgrade import upgrade
-
-    click.echo("\n".join(session.run(upgrade(deployment_file, OldRelease(old_release)))))
-    click.echo(
-        f"Next, on every machine: stop `fleettune up`, copy {deployment_file} there, and start the new release's."
-    )
 
 
 @click.command()
