@@ -14,7 +14,7 @@ install: .venv/installed
 	$(BIN)/pip install --quiet --editable '.[dev]'
 	touch $@
 
-.venv-flower/installed: benchmarks/flower-requirements.txt
+.venv-flower/installed: benchmarks/speed/flower-requirements.txt
 	$(PYTHON) -m venv .venv-flower
 	.venv-flower/bin/pip install --quiet --requirement $<
 	touch $@
@@ -32,11 +32,11 @@ test: lint
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --dist loadfile
 
 bench: .venv/installed-dev .venv-flower/installed
-	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/python benchmarks/table.py $(BENCH)
+	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/python -m benchmarks.speed.table $(BENCH)
 
 gpu: .venv/installed-dev
 	$(BIN)/pytest tests/model/test_gpu.py
-	$(BIN)/python -m benchmarks.gpu runs/llama-1b
+	$(BIN)/python -m benchmarks.speed.gpu runs/llama-1b
 
 proto: .venv/installed-dev
 	PATH=$(BIN):$$PATH python -m grpc_tools.protoc -Isrc --python_out=src --mypy_out=src src/fleettune/wire/fleet.proto

@@ -26,7 +26,7 @@ the first three rows:
 | without | 34,700 and 31,000 | 6,390 and 5,840 | 208 and 228 | 99 and 106 | 47 and 53 |
 | with | 56,000 and 50,400 | 9,690 and 9,400 | 118 and 115 | 67 and 70 | 48 and 57 |
 
-`benchmarks/night.py`, once, on the same cores. Other work had part of them, so the first column is a floor. The share counts all
+`benchmarks/speed/night.py`, once, on the same cores. Other work had part of them, so the first column is a floor. The share counts all
 of the split servers' time, against the float32 rate that the cores gave during the night.
 
 | | tokens/s | for each server core | useful GFLOP/s | of the median rate | of the best |

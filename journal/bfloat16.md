@@ -14,7 +14,7 @@ matrices are rounded once for a version, and a graph keeps each gate and its up 
 
 ## Speed
 
-`benchmarks/step.py`, batch 8, the server's half, on a Xeon with AMX whose other cores were busy.
+`benchmarks/speed/step.py`, batch 8, the server's half, on a Xeon with AMX whose other cores were busy.
 
 | build | ms a step |
 | --- | --- |

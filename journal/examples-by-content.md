@@ -32,7 +32,7 @@ device needs a secret that outlives its disk. Only the operator can hand it one,
 ## Telling a repeat from the same line
 
 Short labelled examples repeat. Each row is ten nights of 3,000 new examples in one file that is replaced daily, and
-counts those that were never trained (measured, `benchmarks/file_histories.py`):
+counts those that were never trained (measured, `benchmarks/data/file_histories.py`):
 
 | Kinds of example | A set of digests | A multiset | Ours |
 | --- | --- | --- | --- |

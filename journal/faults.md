@@ -5,7 +5,7 @@
 ledger's or the audit's. It counts each file's usable examples and tokens for itself, and finds each of 37 planted
 falsehoods. It trusts the emulator's export of the ledger, and its search of what devices sent. All figures are measured.
 
-`python -m benchmarks.faults FOLDER` repeats everything but the runs on separate machines.
+`python -m benchmarks.robustness.faults FOLDER` repeats everything but the runs on separate machines.
 
 This page has two parts: the shared server half, and then [the first design](#the-first-design), which gave each leg its own.
 
@@ -264,7 +264,7 @@ text. There **it holds for the mean of three runs, and not for every single run*
 | Run by the system's author: 240 devices on a quiet machine, means of three (653f563) | +0.017 | +0.038 | 0.056 |
 
 The first comparison was unfair: the clean run had 81 versions and the others 56 and 52. Running them side by side was
-reviewed and accepted. One run's noise is larger than the bar, so `benchmarks.faults`, which compares single runs, will
+reviewed and accepted. One run's noise is larger than the bar, so `benchmarks.robustness.faults`, which compares single runs, will
 sometimes fail here; I left the bar as it is. The 1,000-fold devices do seem to cost 0.02 to 0.04 on some tasks. Crowded
 cores cost more than either poison.
 

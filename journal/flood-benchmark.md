@@ -1,6 +1,6 @@
 # Twelve thousand devices in one second
 
-`python -m benchmarks.flood` sets 12,000 light devices on one coordinator, one split server and one aggregator, and
+`python -m benchmarks.control_plane.flood` sets 12,000 light devices on one coordinator, one split server and one aggregator, and
 compares them with 300 that have as much work. Legs are one step, the hardest case for everything but the arithmetic.
 These runs shared eight cores with much other work, so wall times are rough. The flood's figures are from its first
 390 s, when 3,773 devices had been served. A later run went to the end: see below.

@@ -1,6 +1,6 @@
 # The peer at its best
 
-**The problem.** "Twice Flower's speed" means nothing against a careless Flower. `benchmarks/flower_baseline.py` runs Flower 1.42's
+**The problem.** "Twice Flower's speed" means nothing against a careless Flower. `benchmarks/speed/flower_baseline.py` runs Flower 1.42's
 FedAvg over PEFT (rank 8, batch 8) on our workload, model and tokens, and takes each gain that a competent user could find.
 
 One client's loop, in unpadded tokens a CPU-second, three warm passes taken in turn on a heavily loaded machine. Compare the rows

@@ -14,7 +14,7 @@ reasons for each call, so the deepest check is known to be reached. The first an
 
 The test sends 10,000 messages to each of the ten calls. All were refused, and no server crashed or logged an error.
 Over the second half none grew by 15 MB. (A message over a size limit is rejected by gRPC, and counts as malformed.)
-`python -m benchmarks.fuzz` sends 100,000 to each. Two runs of 50,000 to each of the ten calls had every message refused and
+`python -m benchmarks.robustness.fuzz` sends 100,000 to each. Two runs of 50,000 to each of the ten calls had every message refused and
 no crash. The split server and the aggregator grew by 3 to 6 MB. The coordinator grew steadily from 113 to 124 MB, and only
 seemed to level off at the very end: a slow leak is not ruled out.
 

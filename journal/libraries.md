@@ -1,6 +1,6 @@
 # Three parts that are written by hand
 
-A device's HTTP/2, the console's charts and the supervisor all have well-kept libraries. `python -m benchmarks.libraries` runs each
+A device's HTTP/2, the console's charts and the supervisor all have well-kept libraries. `python -m benchmarks.speed.libraries` runs each
 beside its alternatives, in turn and in fresh processes, on a busy machine. Each figure is the median of three runs
 ([raw](../benchmarks/results/libraries.jsonl)). All three stay, for the reasons below, and each section says what would change that.
 

@@ -103,7 +103,7 @@ make bench BENCH="real real-flower real-instruction --model SMOLLM2_FOLDER --see
   Devices take a quarter of the cores on either side. On a busy Zen 5, taking turns on the same workload, the two are level:
   39,800 (37,000 to 42,500) against `f504c53`'s 36,300 (30,400 to 40,100) ([raw](../benchmarks/results/fast-path/zen-5.jsonl)).
 
-At 1B widths a replica's whole step, with the head, the codecs and Muon (`benchmarks/step.py`), does 166 and 168 useful GFLOP/s on the
+At 1B widths a replica's whole step, with the head, the codecs and Muon (`benchmarks/speed/step.py`), does 166 and 168 useful GFLOP/s on the
 Zen 3, whose float32 rate is 93, and 778 to 793 on the Zen 5, whose bfloat16 rate is 457.
 The aim was half of the core's best rate.
 

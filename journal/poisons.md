@@ -5,7 +5,7 @@ others share. The bar: with 5% of devices hostile, no task's held-out loss is 0.
 
 The emulator has nine poisons: NaN, a thousand times too large, or made up, each in activations, gradients or factors. A made-up row points
 anywhere and is exactly as long as the true one, so that no check of size can catch it. A tenth, `reversed_gradients`, is the same idea with a direction.
-`python -m benchmarks.hostile` runs them all, and the clean night twice: without that second night a cost of 0.02 looks real.
+`python -m benchmarks.robustness.hostile` runs them all, and the clean night twice: without that second night a cost of 0.02 looks real.
 
 ## The result
 

@@ -14,7 +14,7 @@ they run the template in Jinja's sandbox themselves.
 | Render each prefix of the conversation, and take the differences | Wrong for Qwen 3, which writes a turn otherwise once it is not the last. |
 | **Prefixes where they hold; else swap the turn's content for a stand-in and see where the text changes** | Chosen. |
 
-On the 220 templates in TRL 1.16 and three conversations (`benchmarks/chat_templates.py`), all 626 texts that transformers
+On the 220 templates in TRL 1.16 and three conversations (`benchmarks/data/chat_templates.py`), all 626 texts that transformers
 renders equal ours, and so do all 360 marked spans. In the 266 unmarked cases our turns hold every answer and none of the
 user's words. With the marks stripped we find exactly the same spans in 247 of 360. The differences that we read, those of the
 one-turn conversation, are at a turn's edges: its header, an empty reasoning block, a last new line, or one turn marked in pieces.
@@ -50,7 +50,7 @@ of it while the tokenizer loaded:
 | Parsed in Python, then `BPE(vocab, merges)` | 311 MB | 2.8 s |
 | **Merges rewritten as `"a b"` first** | 172 MB | 1.2 s, and the rewriting |
 
-A real device process, measured by `benchmarks/device_memory.py` on a few examples each:
+A real device process, measured by `benchmarks/data/device_memory.py` on a few examples each:
 
 | Model | Tokens each | `--memory-mb` | Peak | |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Devices at the size of Llama 3.2 1B
 
-`benchmarks/real_size.py` writes random weights in that shape, and a made-up tokenizer with Llama 3's number of tokens
+`benchmarks/speed/real_size.py` writes random weights in that shape, and a made-up tokenizer with Llama 3's number of tokens
 and merges. A scanner, a tablet and a box, each a real `fleettune device`, download their layers and train through
 real servers on CPUs for two rounds, in batches as full as a ticket allows (1,536 positions). No leg was abandoned,
 although a step took up to 200 s.

@@ -13,7 +13,7 @@ come from memory here anyway. The tests, the emulator's `slow_disk` fault and th
 
 ## The options
 
-`python -m benchmarks.store_slow_disk`: 400 appends and 48 blobs a second from six clients, and the leader's disk slow for 45 s.
+`python -m benchmarks.store.slow_disk`: 400 appends and 48 blobs a second from six clients, and the leader's disk slow for 45 s.
 The cost is the seconds in which either ran at under half its rate. One run each, on a busy machine
 ([raw](../benchmarks/results/store-slow-disk.jsonl)). The first two remedies were applied by the benchmark, 5 s into the fault.
 

@@ -3,7 +3,7 @@
 All figures are measured, in single runs of a few seconds, with three nodes and the client on four shared cores and one
 disk of a busy machine, over TLS with every write synced. Take differences under a third as noise.
 
-| `benchmarks/store_speed.py` | Rate | Median / 99th percentile to a follower | CPU, client / all nodes |
+| `benchmarks/store/speed.py` | Rate | Median / 99th percentile to a follower | CPU, client / all nodes |
 | --- | --- | --- | --- |
 | append, 1 in flight | 333/s | 2.8 / 5.8 ms | 0.7 / 3.4 ms each |
 | append, 64 in flight | 7,079/s | 8.0 / 23 ms | 0.09 / 0.22 ms each |

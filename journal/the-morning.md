@@ -34,7 +34,7 @@ Still open: devices that take wrong labels into another *existing* cluster are c
 
 ## Does it hold the right nights?
 
-`benchmarks/morning.py`, on honest long-tailed nights of the small model, at 68a96de, on a crowded machine. The raw lines are in
+`benchmarks/quality/morning.py`, on honest long-tailed nights of the small model, at 68a96de, on a crowded machine. The raw lines are in
 `benchmarks/results/morning.jsonl`. The truth is `fleettune score`, on 8,000 central examples that no device saw.
 
 | 3 devices, night | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |

@@ -7,7 +7,7 @@ matrix is 128 wide, a product takes a tenth of a millisecond, and everything bet
 
 ## How it was measured
 
-`benchmarks/step.py`: cut 1, server rank 16, version rank 32, batches of 8 examples of 30 to 80 tokens, four legs in
+`benchmarks/speed/step.py`: cut 1, server rank 16, version rank 32, batches of 8 examples of 30 to 80 tokens, four legs in
 flight so that a graph has left the cache when its gradient comes. One core of a Xeon with AVX-512, in a virtual
 machine whose other 31 cores were busy. The same core multiplied at anything from 63 to 138 GFLOP/s, depending on its
 neighbours, so the benchmark measures BLAS between steps and divides by that. All variants ran alternately, eight

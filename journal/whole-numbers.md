@@ -29,7 +29,7 @@ One tile in the cache, in thousand million operations a second. The float32 limi
 | 2 by 6 | 132 to 133 | 147 |
 
 From Zen 3's published throughputs I expected twice float32, and got 1.6 in every shape. So the shape that fits the
-existing blocks stayed. A server's whole step, in `benchmarks/step.py` at batch 16 on that Zen 3, fell from 64 to 69 ms to
+existing blocks stayed. A server's whole step, in `benchmarks/speed/step.py` at batch 16 on that Zen 3, fell from 64 to 69 ms to
 50 to 54, and a device's from 10.9 to 11.4 ms to 8.7 to 9.6.
 
 Zen 2 has half of that throughput by the same tables, and AVX-512 does better in float32, so neither takes this build.

@@ -1,4 +1,4 @@
-"""Fixed seeds of the campaign in benchmarks/faults.py, made small; and falsehoods that the checker must find."""
+"""Small fixed seeds of the campaign in benchmarks/robustness/faults.py, and falsehoods that the checker must find."""
 
 import platform
 import shutil

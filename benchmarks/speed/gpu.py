@@ -1,6 +1,6 @@
 """A split server's arithmetic on a GPU, at Llama 3.2 1B's shape, beside plain PEFT on the same GPU.
 
-    python -m benchmarks.gpu FOLDER      (2.5 GB of random weights are written there, and kept)
+    python -m benchmarks.speed.gpu FOLDER      (2.5 GB of random weights are written there, and kept)
 
 Ours is a replica's whole work with the codecs: each device's two passes, and a step for every few devices. There is no
 network and no device. PEFT trains the whole model on batches as large as those steps, in bfloat16.
@@ -16,8 +16,8 @@ import torch
 from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForCausalLM
 
-from benchmarks.llama_shape import write_model
-from benchmarks.step import ANSWER, EXAMPLES, LAYOUT, PROMPT, RANK, flops_a_pass, stepper
+from benchmarks.speed.llama_shape import write_model
+from benchmarks.speed.step import ANSWER, EXAMPLES, LAYOUT, PROMPT, RANK, flops_a_pass, stepper
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.gpu.engine import Gpu

@@ -1,6 +1,6 @@
 """Our rendering of many real chat templates against transformers', such as those in TRL's `chat_templates` folder.
 
-python -m benchmarks.chat_templates FOLDER
+python -m benchmarks.data.chat_templates FOLDER
 """
 
 import json

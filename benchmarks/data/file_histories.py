@@ -1,6 +1,6 @@
 """What knowing examples by their content costs, and how often it errs. No servers.
 
-python -m benchmarks.file_histories > benchmarks/results/file-histories.jsonl
+python -m benchmarks.data.file_histories > benchmarks/results/file-histories.jsonl
 """
 
 import json

@@ -1,6 +1,6 @@
 """A scanner, a tablet and a box, each a real process, train a model of Llama 3.2 1B's shape through real servers.
 
-    python -m benchmarks.real_size FOLDER      (2.5 GB of random weights are written there, and kept)
+    python -m benchmarks.speed.real_size FOLDER      (2.5 GB of random weights are written there, and kept)
 
 In the first two rounds their batches are as full as a ticket allows, so that each meets its peak memory. In the third
 the scanner alone trains a leg of Kestrel's examples, and the bytes on its sockets are scaled to a night. How much of a
@@ -16,7 +16,7 @@ from pathlib import Path
 
 import click
 
-from benchmarks.llama_shape import WORDS, write_model
+from benchmarks.speed.llama_shape import WORDS, write_model
 from fleettune.coordinator.admission.planning import DevicePace, Planner, PlanSize
 from fleettune.device.memory import SHARE
 from fleettune.lab.emulator.meter import status_bytes

@@ -1,6 +1,6 @@
 """What ten times as many real device processes cost, on the same servers and with the same examples for each.
 
-    OMP_NUM_THREADS=1 python benchmarks/fleet_size.py --devices 3200
+    OMP_NUM_THREADS=1 python -m benchmarks.speed.fleet_size --devices 3200
 
 A device's private memory is the kernel's count of the pages that it alone maps. It is sampled throughout the night,
 so its peak is the most that was seen, while training or not.
@@ -19,9 +19,10 @@ from statistics import fmean
 from tempfile import TemporaryDirectory
 
 import click
-import nights
 import psutil
-from nights import Figures
+
+from benchmarks import nights
+from benchmarks.nights import Figures
 
 EXAMPLES = 100
 WATCHED = 160

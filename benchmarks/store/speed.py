@@ -1,6 +1,6 @@
 """The store's latency, throughput, CPU and disk use, with three nodes and the clients on this machine.
 
-python -m benchmarks.store_speed FOLDER
+python -m benchmarks.store.speed FOLDER
 """
 
 import asyncio

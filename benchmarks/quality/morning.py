@@ -1,6 +1,6 @@
 """Honest nights with examples held back: the false holds, what measuring costs, and the forecast's error.
 
-    python -m benchmarks.morning FOLDER [the options of `fleettune workload`]
+    python -m benchmarks.quality.morning FOLDER [the options of `fleettune workload`]
 
 Prints a line of JSON for each night.
 """

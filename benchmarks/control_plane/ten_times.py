@@ -1,6 +1,6 @@
 """One real coordinator in the middle of a night of 400,000 devices, while light devices check in with it.
 
-    python -m benchmarks.ten_times
+    python -m benchmarks.control_plane.ten_times
 
 The night's records are made up, and go through a real store at their real pace: first every device's report, then the
 first legs, whose split servers send heartbeats and store an update every 1.5 s. Then the round closes.
@@ -18,8 +18,8 @@ from pathlib import Path
 import click
 import uvloop
 
-from benchmarks import crowd, made_up_nights
-from benchmarks.year import DAY_S, FILE, pass_by, propose_all, running_store
+from benchmarks.control_plane import crowd, made_up_nights
+from benchmarks.control_plane.year import DAY_S, FILE, pass_by, propose_all, running_store
 from fleettune.ledger import records
 from fleettune.ledger.state import State
 from fleettune.ops.launch.health import health_of

@@ -1,6 +1,6 @@
 """A real device's peak memory against its `--memory-mb`, on conversations of a given length.
 
-python -m benchmarks.device_memory --model FOLDER --memory-mb 400 --tokens 2000
+python -m benchmarks.data.device_memory --model FOLDER --memory-mb 400 --tokens 2000
 """
 
 import json

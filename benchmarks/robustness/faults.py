@@ -1,7 +1,7 @@
 """The independent check of the promises: seeded random faults under load, in the emulator and through
 the real commands; then each role alone; then poisoning.
 
-    python -m benchmarks.faults FOLDER
+    python -m benchmarks.robustness.faults FOLDER
 
 It takes about an hour on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
 A run that is already in FOLDER is checked again, and not run again.

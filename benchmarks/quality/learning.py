@@ -1,6 +1,6 @@
 """Prints the tables of `results/learning.md` and draws its picture, from the raw files. It needs matplotlib.
 
-python -m benchmarks.learning
+python -m benchmarks.quality.learning
 """
 
 import json
@@ -12,7 +12,7 @@ from matplotlib.figure import Figure
 
 from fleettune.lab.scoring.efficiency import Point, worth
 
-RESULTS = Path(__file__).parent / "results"
+RESULTS = Path(__file__).parents[1] / "results"
 DRAWN = {"python": "Next line of Python", "prose": "Next line of prose", "damage": "Damage notes (made up)"}
 DESIGNS = {"first": ("a server half for each device", "#999999"), "shared": ("shared server half", "#1f6fb2")}
 

@@ -1,6 +1,6 @@
 """A year of a fleet's records: do the store's disk, a reader's memory and a server's start level off?
 
-    python -m benchmarks.year --nights 365 --stored 1 --stored 30 --stored 365
+    python -m benchmarks.control_plane.year --nights 365 --stored 1 --stored 30 --stored 365
 
 Every night goes through the real rules. A *stored* night also goes through a real store, which is compacted as an
 aggregator does it, and near its end a real coordinator is started on the longest tail that there can be. Storing a
@@ -23,8 +23,8 @@ import msgspec
 import psutil
 import uvloop
 
-from benchmarks import made_up_nights
-from benchmarks.made_up_nights import Batches
+from benchmarks.control_plane import made_up_nights
+from benchmarks.control_plane.made_up_nights import Batches
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer

@@ -1,4 +1,4 @@
-"""What a slow disk costs the store under load: `python -m benchmarks.store_slow_disk FOLDER [CASE...]`.
+"""What a slow disk costs the store under load: `python -m benchmarks.store.slow_disk FOLDER [CASE...]`.
 
 A case's cost is the seconds for which appends, or blob writes, ran at under half of their calm rate.
 """

@@ -19,13 +19,12 @@ from statistics import median
 from tempfile import TemporaryDirectory, mkdtemp
 
 import click
-import fleet_size
-import night
-import nights
-import slowest
-from nights import Figures
 
-ROOT = Path(__file__).parent.parent
+from benchmarks import nights
+from benchmarks.nights import Figures
+from benchmarks.speed import fleet_size, night, slowest
+
+ROOT = Path(__file__).parents[2]
 CORES, DEVICES, EXAMPLES = 8, 200, 200
 CASES = "ours", "flower", "float32", "eager", "slowest", "size"
 REAL_CASES = "real", "real-instruction", "real-flower"
@@ -67,7 +66,7 @@ def learning(run: Path) -> Figures:
 
 
 def flower(workload: Path, *options: str) -> Figures:
-    script = ROOT / ".venv-flower/bin/python", ROOT / "benchmarks/flower_baseline.py"
+    script = ROOT / ".venv-flower/bin/python", ROOT / "benchmarks/speed/flower_baseline.py"
     summary = nights.last_json(*script, workload, "--warm-rounds=1", *options, PYTHONPATH=str(ROOT / "src"))
     return {RATE: summary["tokens_per_second"], "tokens": summary["tokens"]}
 

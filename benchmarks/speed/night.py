@@ -8,7 +8,8 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import click
-from nights import Figures, fleettune
+
+from benchmarks.nights import Figures, fleettune
 
 
 def measure(

@@ -1,6 +1,6 @@
 """What a replica's step costs on one core, without the network, beside that core's best rates on one large product.
 
-    OMP_NUM_THREADS=1 taskset -c 0 python benchmarks/step.py [--model FOLDER]
+    OMP_NUM_THREADS=1 taskset -c 0 python -m benchmarks.speed.step [--model FOLDER]
 
 A step is a few devices' passes with their codecs, and the optimizer. Every pass goes forward before any goes backward,
 so each graph has left the cache when it is needed. Useful arithmetic is `footprint`'s count.

@@ -1,6 +1,6 @@
 """Seeded random crashes of store nodes under load, with old and empty disks, checked against what was acknowledged.
 
-python -m benchmarks.store_crashes FOLDER SEED CRASHES
+python -m benchmarks.store.crashes FOLDER SEED CRASHES
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """What slow devices, silent ones and a killed server cost the normal devices, over real link delays.
 
-    OMP_NUM_THREADS=1 python benchmarks/slowest.py
+    OMP_NUM_THREADS=1 python -m benchmarks.speed.slowest
 
 One fleet is run four times: with nobody slow or silent, with 15% of scanners ten times slower and 5% silent, and that
 again while a split server or an aggregator is killed at peak. Each gets 8 cores, side by side where there are enough.
@@ -16,9 +16,10 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 import click
-import nights
 import numpy as np
-from nights import Figures
+
+from benchmarks import nights
+from benchmarks.nights import Figures
 
 CORES, DEVICES, EXAMPLES, WINDOW_S = 8, 200, 200, 240
 KILL = '\n[[faults]]\nnight = 1\nat = 0.4\nrole = "{}"\ncount = 1\naction = "kill"\nfor_s = 20\n'

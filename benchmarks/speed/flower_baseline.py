@@ -3,8 +3,8 @@
 It needs other versions of gRPC and protobuf than Fleettune does, so it gets an environment of its own:
 
     python3 -m venv .venv-flower
-    .venv-flower/bin/pip install -r benchmarks/flower-requirements.txt
-    PYTHONPATH=src .venv-flower/bin/python benchmarks/flower_baseline.py WORKLOAD
+    .venv-flower/bin/pip install -r benchmarks/speed/flower-requirements.txt
+    PYTHONPATH=src .venv-flower/bin/python benchmarks/speed/flower_baseline.py WORKLOAD
 
 The first round starts Ray and compiles the model, and is not counted. The last line printed is JSON, in which
 `tokens_per_second` is the best warm round's unpadded tokens.

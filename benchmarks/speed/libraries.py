@@ -1,4 +1,4 @@
-"""What a library would cost in place of each part that is written by hand: `python -m benchmarks.libraries`.
+"""What a library would cost in place of each part that is written by hand: `python -m benchmarks.speed.libraries`.
 
 It needs `pip install matplotlib pygal supervisor circus 'httpx[http2]'`. Each option runs in a fresh process.
 """

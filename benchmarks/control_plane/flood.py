@@ -1,6 +1,6 @@
 """A flood of one cluster's devices in the same second, against a calm fleet at the same slots.
 
-python -m benchmarks.flood [DEVICES] [SECONDS AT MOST]
+python -m benchmarks.control_plane.flood [DEVICES] [SECONDS AT MOST]
 
 In a night, every device checks in and trains. In a barge, every device skips the coordinator and sends a split server
 and an aggregator a large message. The barge is also run on top of a calm night, which is the hardest case for
@@ -18,7 +18,7 @@ from pathlib import Path
 
 import uvloop
 
-from benchmarks.crowd import crowd, names
+from benchmarks.control_plane.crowd import crowd, names
 from tests.support.rig import running_rig
 
 CALM, CALM_LEGS = 300, 3

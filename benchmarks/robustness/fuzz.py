@@ -1,6 +1,6 @@
 """Malformed messages for each call that a device can make, against real servers.
 
-python -m benchmarks.fuzz [MESSAGES FOR EACH CALL] [SEED]
+python -m benchmarks.robustness.fuzz [MESSAGES FOR EACH CALL] [SEED]
 """
 
 import json

@@ -1,6 +1,6 @@
 """What 5% of hostile devices cost each task, against a night that leaves those devices out.
 
-    python -m benchmarks.hostile FOLDER [-- OPTIONS OF fleettune workload]
+    python -m benchmarks.robustness.hostile FOLDER [-- OPTIONS OF fleettune workload]
 
 The night without them runs twice, to show the noise. It exits with 1 if a poison costs a task more than 0.04 in
 held-out loss, or if an audit fails. A night that is already in FOLDER is not run again.

@@ -1,0 +1,1 @@
+"""What the coordinators and the ledger bear: floods, ten times the fleet, a year of nights."""

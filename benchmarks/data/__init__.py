@@ -1,0 +1,1 @@
+"""What a device makes of real files: templates, memory and changing histories."""

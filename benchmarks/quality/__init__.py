@@ -1,0 +1,1 @@
+"""What a night learns, and whether the morning judges it rightly."""

@@ -1,0 +1,1 @@
+"""Faults, malformed messages and hostile devices."""

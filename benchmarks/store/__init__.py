@@ -1,0 +1,1 @@
+"""The store's speed, and what crashes and slow disks cost it."""
