@@ -33,16 +33,11 @@ def paired(tasks: Mapping[str, str], homes: Mapping[str, str]) -> dict[str, str]
 
 def legs_late(scenario: Scenario, ledger: list[dict], homes: Mapping[str, str]) -> list[int]:
     """For each device that drifts, its legs that begin after the drift and are not in the cluster that it ends in."""
-    heirs = {name: line["heir"] for line in ledger if line["kind"] == "regrouped" for name in line["ended"]}
-
-    def last(cluster: str) -> str:
-        return last(heirs[cluster]) if cluster in heirs else cluster
-
     days = {each.id: each.day(1) for each in (Member(scenario, row) for row in range(scenario.devices))}
     late = {device: 0 for device in homes if days[device].after}
     for leg in (line for line in ledger if line["kind"] == "leg" and line["device"] in late):
         device = leg["device"]
-        late[device] += leg["position"] >= days[device].before and last(leg["cluster"]) != homes[device]
+        late[device] += leg["position"] >= days[device].before and leg["cluster"] != homes[device]
     return list(late.values())
 
 

@@ -6,7 +6,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from fleettune.coordinator.clusters.clustering import MOST_CENTRES, centres_for, cluster_for, first_centres, regroup
+from fleettune.coordinator.clusters.clustering import MOST_CENTRES, centres_for, cluster_for, regroup
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.fingerprint import WINDOW, choose
@@ -135,13 +135,6 @@ def test_a_device_that_chooses_is_given_the_centres_until_it_has_the_latest():
     centres = centres_for(pb.CheckInRequest(grouping=0), state).centres
     assert centres.clusters == ["c1", "c2"]
     assert centres_for(pb.CheckInRequest(grouping=centres.grouping), state) is None
-
-
-def test_a_cluster_of_an_older_release_keeps_its_devices_and_gets_its_centre_from_them():
-    state = Script("a").state
-    state.clusters["c2"].centres, state.devices["a"].cluster = [], "c2"
-    assert cluster_for(pb.CheckInRequest(cluster="c1"), state.centres, {}, "c2") == "c2"
-    assert first_centres(state, {"a": calm()[0][1]}).keys() == {"c2"}
 
 
 def test_only_the_latest_fingerprint_of_an_enrolled_device_is_held_and_no_record_has_room_for_one():

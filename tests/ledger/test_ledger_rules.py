@@ -238,7 +238,7 @@ class Ledgers(RuleBasedStateMachine):
         kept = {name: [b"moved"] for name in view.centres}
         self.propose(r.Regroup(view.grouping, kept, [r.NewCluster(b"", parent)], ""), delayed)
         if ends and parent:
-            self.propose(r.Union(parent, pick(view.centres, choice + 1), 0.5, ""), delayed)
+            self.propose(r.Retire(parent, ""), delayed)
 
     @rule(lag=lags, delayed=rarely, choice=choices, back=st.booleans())
     def renumber(self, lag, delayed, choice, back):

@@ -86,7 +86,7 @@ def test_a_rollback_reaches_the_clusters_founded_from_what_it_discards_and_no_ot
     child = script.found("c1")
     grandchild = script.found(child)
     tainted = script.leg("bob", grandchild, 8)
-    script.propose(r.Union("c1", earlier, 0.5, "one adapter will do"))
+    script.propose(r.Retire("c1", ""))
     clusters = script.state.clusters
     untouched = clusters[earlier].head
 

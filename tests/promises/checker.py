@@ -12,7 +12,6 @@ CHECKS = (
     merges.sums_add_up,
     merges.replicas_are_averaged,
     merges.versions_follow_their_updates,
-    merges.ended_clusters_are_absorbed,
     safety.versions_forward,
     safety.stamps,
     safety.gradients_meet_their_weights,

@@ -40,7 +40,7 @@ def versions_follow_their_updates(record: Record) -> Breaches:
     probes, velocities = {}, {}
     for line in record.lines("version"):
         cluster, parent = line["cluster"], probes.get(tuple(line["origin"] or ()), 0.0)
-        probes[cluster, line["version"]] = np.array(line["absorbed"]["probe"], float) if line["absorbed"] else parent
+        probes[cluster, line["version"]] = parent
         if not (sums := line["arithmetic"]):
             continue
         total, velocity, residual, version = (
@@ -56,16 +56,3 @@ def versions_follow_their_updates(record: Record) -> Breaches:
         if not (version - parent) @ step > 0:
             yield f"version {line['version']} does not move the way that its updates point"
         probes[cluster, line["version"]], velocities[cluster] = version, velocity
-
-
-def ended_clusters_are_absorbed(record: Record) -> Breaches:
-    """1i: the heir takes in the last version, once, with a share. The audit checks that mean's arithmetic."""
-    last = {line["cluster"]: line["version"] for line in record.lines("version")}
-    unions = [line for line in record.lines("version") if line["absorbed"]]
-    for line in record.lines("regrouped"):
-        for ended in line["ended"]:
-            taken = [(each["cluster"], each["absorbed"]) for each in unions if each["absorbed"]["cluster"] == ended]
-            if [(heir, part["version"], 0 < part["share"] < 1) for heir, part in taken] != [
-                (line["heir"], last[ended], True)
-            ]:
-                yield f"{ended} ended, and what it had learnt did not pass to {line['heir']} once"

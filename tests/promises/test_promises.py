@@ -133,11 +133,6 @@ def add_a_gradient_to_a_later_step(record):
     part["steps"][-1] += 1
 
 
-def end_a_cluster_and_forget_it(record):
-    ending = {"founded": [], "ended": [merges(record)[-1]["cluster"]], "heir": "c0"}
-    record.ledger.append(record.lines("regrouped")[0] | ending)
-
-
 def step_on_nan(record):
     record.devices[record.replica_updates()[0]["legs"][0]["device"]]["behaviour"] = "nan_gradients"
 
@@ -248,7 +243,6 @@ FALSEHOODS = {
     weigh_a_replica_double: "counts more than once",
     train_the_same_examples_for_ever: "again and again",
     add_a_gradient_to_a_later_step: "other weights than had produced it",
-    end_a_cluster_and_forget_it: "did not pass to",
     step_on_nan: "a step on NaN",
     sum_an_update_twice: "is not the weighted sum",
     acknowledge_before_saving: "before it was saved",

@@ -132,17 +132,6 @@ class Script:
         parent = cluster.head.generation
         self.propose(r.Publish(name, cluster.term, parent, blob, 32, weights, sums, dropped))
 
-    def absorb(self, name: str, other: str, true_share: float | None = None) -> list:
-        heir, head = self.state.clusters[name], self.state.clusters[other].head
-        share, blob = heir.to_absorb.get(other, 0.5), f"version.{self.state.number}"
-        taken = share if true_share is None else true_share
-        mean = self._merged[blob] = (1 - taken) * self._merged[heir.head.weights] + taken * self._merged[head.weights]
-        parent = heir.head.generation
-        self._velocity.pop((name, heir.head.lineage), None)
-        return self.propose(
-            r.Absorption(name, heir.term, parent, blob, 32, other, head.number, share, [*mean.tolist()], 0.0)
-        )
-
     def fault(self, role: str, action: str, node: str, for_s: float | None = 5) -> None:
         fault = {"t": self.now, "role": role, "action": action, "nodes": [node], "for_s": for_s}
         self.faults[self.state.round.number].append(fault)

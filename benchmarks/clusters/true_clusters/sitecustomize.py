@@ -4,7 +4,7 @@ import os
 
 import numpy as np
 
-from fleettune.coordinator.clusters import clustering, trials
+from fleettune.coordinator.clusters import clustering
 from fleettune.ledger.records import NewCluster
 from fleettune.wire.fingerprint import WIDTH, encode_centre
 
@@ -12,4 +12,3 @@ _FIRST = clustering.Regrouping({}, [NewCluster(encode_centre(np.zeros(WIDTH)), N
 
 clustering.regroup = lambda _, centres: None if centres else _FIRST
 clustering.cluster_for = lambda request, centres, *_: request.kind if centres else None
-trials.UnionTrials.answer = lambda *_: None

@@ -10,7 +10,6 @@ from dataclasses import asdict, dataclass, field
 
 import numpy as np
 
-from fleettune.aggregator.absorbing import absorb
 from fleettune.aggregator.clipping import clipping
 from fleettune.aggregator.cycle import end_of_cycle
 from fleettune.aggregator.intake import Intake
@@ -19,7 +18,6 @@ from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.ledger import records
 from fleettune.ledger.rules import Rejected
 from fleettune.ledger.state import Saved, SavedReplica, Version
-from fleettune.ledger.unions import next_to_absorb
 from fleettune.model.adapter import Adapter
 from fleettune.model.recipe import leg_weight, outer_momentum
 from fleettune.store.context import Context
@@ -73,9 +71,6 @@ class Owner:
         cycle, holds_until = Cycle(head.generation), ledger.now()
         while self._cluster.head.generation == cycle.parent and self._cluster.term == self._term:
             sequence = ledger.state.sequence
-            if other := next_to_absorb(ledger.state, self._cluster):
-                await absorb(self._context, ledger, self._name, self._term, other)
-                return
             await self._announce(holds_until)
             await self._sum_pending(merge, cycle)
             if why := self._judge(cycle):

@@ -8,8 +8,6 @@ from fleettune.store.client import Store
 from fleettune.store.labels import HALF, REPLICA, VERSION, Label
 
 AT_ONCE = 16
-RECENT = 16
-"""Versions of each cluster that are spared while a round is open, since devices may be trying them."""
 
 
 def garbage(state: State, keys: Iterable[str]) -> list[str]:
@@ -29,8 +27,7 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
             # Its record has been judged, or would be rejected since all of that round's legs are void.
             return label.number <= state.last_stored.get(boot, (0, 0))[1] or night < state.round.number - 1
         if label.kind.startswith(VERSION) and (cluster := state.clusters.get(label.kind.removeprefix(VERSION))):
-            spared = RECENT if state.round.open else 0
-            return label.number <= cluster.head.generation - spared and key not in live_keys
+            return label.number <= cluster.head.generation and key not in live_keys
         return False
 
     return [key for key, label in labels.items() if is_dead(key, label)]

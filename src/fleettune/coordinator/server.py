@@ -9,7 +9,6 @@ from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.wait_queue import WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.clusters.regrouping import keep_clusters
-from fleettune.coordinator.clusters.trials import UnionTrials
 from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.model_downloads import ModelDownloads
@@ -42,9 +41,8 @@ async def run(context: Context, settings: Settings) -> None:
             Codec[settings.codec.upper()],
             settings.light_above_kb,
         )
-        trials = UnionTrials(context, view)
         forecaster, catch_up = Forecaster(view, planner), LedgerCatchUp(ledger)
-        check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up, trials)
+        check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up)
         scheduler, leader = Scheduler(context, view, settings, queue, forecaster), Leader(context.name, view, settings)
 
         def describe() -> Member:
@@ -69,7 +67,7 @@ async def run(context: Context, settings: Settings) -> None:
             serving_strangers(joining.listen, context.credentials, enrollment) if joining else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
-            running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads), trials.run(leader.leads)),
+            running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads)),
             running(review_nights(ledger, settings, leader.leads)),
         ):
             await context.stopping.wait()

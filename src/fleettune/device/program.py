@@ -15,11 +15,10 @@ from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.servers import Servers
-from fleettune.device.training.fingerprint import Fingerprints, upcoming
+from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.device.training.leg import Leg
 from fleettune.device.training.measuring import measure
-from fleettune.device.training.trial import try_adapters
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.heap import map_large_blocks, return_freed_memory
@@ -172,13 +171,7 @@ class Device:
                         pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
                     )
             started = time.monotonic()
-            reply = self._check_in(request := self._describe(backlog, fingerprints))
-            while reply.HasField("trial"):
-                examples = upcoming(backlog.examples, self._inventory.position - backlog.first)
-                request.trial_losses[:] = try_adapters(
-                    self._link, self._base, reply.trial, examples, self._token_limit, self._limits
-                )
-                reply = self._check_in(request)
+            reply = self._check_in(self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
                 return reply.finished

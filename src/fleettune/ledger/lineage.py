@@ -21,26 +21,14 @@ def roll_back(state: State, record: Rollback) -> str | None:
         return "there is no such cluster"
     if (target := next((each for each in cluster.versions if each.number == record.version), None)) is None:
         return f"version {record.version} of {record.cluster} is not kept"
-    _go_back(state, record.cluster, target, f"{record.cluster} was rolled back to version {target.number}", set())
-    return None
-
-
-def _go_back(state: State, root: str, target: Version, why: str, done: set[str]) -> None:
-    """An heir that has absorbed discarded weights goes back too, to its last version from before."""
-    descendants = [name for name in _founded_since(state, root, target) if name not in done]
-    done |= {root, *descendants}
-    clusters = {name: state.clusters[name] for name in (root, *descendants)}
-    absorbed = [each for each in clusters.values() if each.absorbed_in and each.head.weights != target.weights]
-    for name, cluster in clusters.items():
+    why = f"{record.cluster} was rolled back to version {target.number}"
+    descendants = _founded_since(state, record.cluster, target)
+    for name in (record.cluster, *descendants):
         begin(state, name, target, why)
-        _release_head(cluster, target)
+        _release_head(state.clusters[name], target)
     for name in descendants:
         state.clusters[name].founded_from = target
-    for cluster in sorted(absorbed, key=lambda each: each.absorbed_in):
-        if cluster.heir and cluster.heir not in done:
-            earlier = [each for each in state.clusters[cluster.heir].versions if each.number < cluster.absorbed_in]
-            _go_back(state, cluster.heir, max(earlier, key=lambda each: each.number, default=Version(0, 0)), why, done)
-        cluster.absorbed_in = 0
+    return None
 
 
 def shut_out(state: State, device: str) -> None:

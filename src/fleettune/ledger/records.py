@@ -111,29 +111,11 @@ class Regroup(Record, frozen=True):
     why: str
 
 
-class Union(Record, frozen=True):
-    """Ends a cluster and moves its devices to another, its *heir*, whose adapter serves them nearly as well."""
+class Retire(Record, frozen=True):
+    """Ends a cluster. Its devices join whichever of the others is nearest."""
 
     cluster: str
-    heir: str
-    share: float
-    """The ended cluster's weight in the mean of the two heads."""
     why: str
-
-
-class Absorption(Record, frozen=True):
-    """A cluster's next version: the weighted mean of its head and that of a cluster which has joined it."""
-
-    cluster: str
-    term: int
-    parent: int
-    weights: str
-    rank: int
-    other: str
-    other_version: int
-    share: float
-    probe: list[float]
-    dropped: float
 
 
 class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -356,7 +338,7 @@ class Restored(Record, frozen=True):
 
 
 AnyRecord = (
-    Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Union | Absorption | Assignment
+    Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Retire | Assignment
     | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip

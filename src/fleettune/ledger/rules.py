@@ -9,10 +9,10 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import enrollment, lineage, recovery, releases, unions
+from fleettune.ledger import clusters, enrollment, lineage, recovery, releases
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Cluster, Device, Leg, Round, SavedLeg, SavedReplica, State, Version
+from fleettune.ledger.state import Device, Leg, Round, SavedLeg, SavedReplica, State, Version
 from fleettune.wire.refusals import OWN_LIMITS, Reason
 
 KEPT_ROUNDS = 14
@@ -60,11 +60,9 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.BacklogReport():
             return _report_backlog(state, record)
         case r.Regroup():
-            return _regroup(state, record)
-        case r.Union():
-            return _rejected_if(unions.unite(state, record))
-        case r.Absorption():
-            return _rejected_if(unions.absorb(state, record))
+            return _rejected_if(clusters.regroup(state, record))
+        case r.Retire():
+            return _rejected_if(clusters.retire(state, record))
         case r.Assignment():
             return _assign(state, record)
         case r.Update() | r.Refusal():
@@ -159,22 +157,6 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     if record.cluster in state.clusters:
         device.cluster = record.cluster
     state.round.hear(record.device, state.time)
-    return None
-
-
-def _regroup(state: State, record: r.Regroup) -> Verdict:
-    named = {*record.kept, *(new.parent for new in record.founded if new.parent)}
-    if record.grouping != state.grouping or not named <= state.centres.keys():
-        return Rejected("the clusters have changed since")
-    state.grouping += 1
-    for name, centres in record.kept.items():
-        state.clusters[name].centres = centres
-    for new in record.founded:
-        start = state.clusters[new.parent].head if new.parent else Version(0, 0)
-        head = Version(state.number, 0, start.weights, rank=start.rank)
-        released = state.clusters[new.parent].released if new.parent else start
-        cluster = Cluster(head, [new.centre], new.parent, founded_from=start, released=released)
-        state.clusters[f"c{len(state.clusters) + 1}"] = cluster
     return None
 
 

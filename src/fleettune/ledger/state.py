@@ -127,12 +127,6 @@ class Cluster(Struct):
     """The mean fingerprints of its groups of devices."""
     parent: str | None = None
     ended: bool = False
-    heir: str | None = None
-    """The cluster that it has joined."""
-    absorbed_in: int = 0
-    """The heir's first version that holds what it had learnt."""
-    to_absorb: dict[str, float] = {}
-    """Clusters that have joined it and are not in its head yet, each with its share."""
     owner: str | None = None
     term: int = 0
     pending: dict[int, Saved] = {}
@@ -263,8 +257,8 @@ class State(Struct):
         return [saved for saved in cluster.pending.values() if saved.round <= self.round.number]
 
     def is_unfinished(self, cluster: Cluster) -> bool:
-        """Whether its owner still has updates to merge, or a cluster to absorb."""
-        return bool(cluster.to_absorb or self.mergeable(cluster))
+        """Whether its owner still has updates to merge."""
+        return bool(self.mergeable(cluster))
 
     def title(self, cluster: str) -> str:
         """The cluster's name as it is shown to a person."""

@@ -494,17 +494,21 @@ class AdapterRequest(_message.Message):
 
     SHA256_FIELD_NUMBER: _builtins.int
     OFFSET_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
     sha256: _builtins.bytes
     offset: _builtins.int
+    cluster: _builtins.str
+    """for a device of several tasks; empty for the one that it was last in"""
     def __init__(
         self,
         *,
         sha256: _builtins.bytes = ...,
         offset: _builtins.int = ...,
+        cluster: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["offset", b"offset", "sha256", b"sha256"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "offset", b"offset", "sha256", b"sha256"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -628,7 +632,6 @@ class CheckInRequest(_message.Message):
     LINES_FIELD_NUMBER: _builtins.int
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
-    TRIAL_LOSSES_FIELD_NUMBER: _builtins.int
     HAS_BYTE_CAP_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
@@ -663,10 +666,6 @@ class CheckInRequest(_message.Message):
     def pace(self) -> Global___Pace: ...
     @_builtins.property
     def lines(self) -> Global___LineCounts: ...
-    @_builtins.property
-    def trial_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """for each version of its last trial: on its examples, and on their mismatches"""
-
     def __init__(
         self,
         *,
@@ -683,14 +682,13 @@ class CheckInRequest(_message.Message):
         lines: Global___LineCounts | None = ...,
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
-        trial_losses: _abc.Iterable[_builtins.float] | None = ...,
         has_byte_cap: _builtins.bool = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "pace", b"pace"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round", "trial_losses", b"trial_losses"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015
@@ -820,7 +818,6 @@ class CheckInReply(_message.Message):
     FETCH_LAYERS_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
     CENTRES_FIELD_NUMBER: _builtins.int
-    TRIAL_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
@@ -844,10 +841,6 @@ class CheckInReply(_message.Message):
         """the clusters have changed: choose among these, and check in again"""
 
     @_builtins.property
-    def trial(self) -> Global___Sealed:
-        """an EvaluationTicket: measure those versions, and check in again"""
-
-    @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """with a ticket: the cluster's owner first"""
 
@@ -861,16 +854,15 @@ class CheckInReply(_message.Message):
         fetch_layers: _builtins.int = ...,
         token_limit: _builtins.int = ...,
         centres: Global___Centres | None = ...,
-        trial: Global___Sealed | None = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "trial", b"trial"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "trial", b"trial", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "centres", "trial"]  # noqa: Y015
+    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "centres"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_answer) -> _WhichOneofReturnType_answer | None: ...
 

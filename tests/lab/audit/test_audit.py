@@ -193,7 +193,7 @@ def breaches(run, promise):
 
 def test_a_right_run_passes_and_says_what_was_not_checked(run):
     causes = {line.cause for line in eventful_run().lines if isinstance(line, lines.Version)}
-    assert causes == set(lines.Cause.__args__) - {"union"}  # which test_unions.py audits
+    assert causes == set(lines.Cause.__args__)
     result = CliRunner().invoke(main, ["audit", str(run)])
     assert result.exit_code == 0, result.output
     assert "not checked: what devices sent: the run has no capture of it" in result.output

@@ -12,7 +12,6 @@ from fleettune.coordinator.admission.validation import validate_check_in
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.clusters import clustering
-from fleettune.coordinator.clusters.trials import UnionTrials
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
@@ -32,7 +31,6 @@ class CheckInService:
         queue: WaitQueue,
         forecaster: Forecaster,
         catch_up: LedgerCatchUp,
-        trials: UnionTrials,
     ) -> None:
         self._view = view
         self._ledger = view.ledger
@@ -41,7 +39,6 @@ class CheckInService:
         self._queue = queue
         self._forecaster = forecaster
         self._catch_up = catch_up
-        self._trials = trials
         self._reporter = BacklogReporter(view.ledger)
         self.expecting_until = 0.0
         """The latest time at which a device that was sent away will call again."""
@@ -80,7 +77,7 @@ class CheckInService:
             raise Refused(device.excuse, "its updates were refused too often tonight")
         if request.fingerprint:
             self._view.fingerprints.note(name, request.fingerprint)
-        if first := self._trials.answer(name, request) or clustering.centres_for(request, state):
+        if first := clustering.centres_for(request, state):
             return first
         if backlog.total == backlog.position:
             cluster = self._forecaster.cluster_of(name, request) or device.cluster

@@ -60,8 +60,6 @@ def cluster_for(
 ) -> str | None:
     """The device's own choice, or else the likeliest: the more noise there is, the more the clusters' sizes decide."""
     names = [name for name, own in centres.items() for _ in own]
-    if last and last in centres and not centres[last]:
-        return last
     if request.cluster in centres:
         return request.cluster
     if not names or not request.fingerprint:
@@ -81,13 +79,6 @@ def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | N
 def centres_message(state: State) -> pb.Centres:
     names = [name for name, own in state.centres.items() for _ in own]
     return pb.Centres(grouping=state.grouping, centres=chain(*state.centres.values()), clusters=names)
-
-
-def first_centres(state: State, fingerprints: Mapping[str, bytes]) -> dict[str, list[bytes]]:
-    """For the clusters that an older release founded."""
-    bare = [name for name, own in state.centres.items() if not own]
-    members = {name: [own for d, own in fingerprints.items() if state.devices[d].cluster == name] for name in bare}
-    return {name: [encode_centre(mean_of(decode(own)))] for name, own in members.items() if own}
 
 
 def regroup(fingerprints: Sequence[bytes], centres: Centres) -> Regrouping | None:

@@ -39,8 +39,6 @@ async def keep_clusters(view: FleetView, leads: Callable[[], bool]) -> NoReturn:
 
 async def _regrouping(state: State, fingerprints: dict[str, bytes]) -> Regroup | None:
     grouping, centres = state.grouping, {name: own for name, own in state.centres.items() if own}
-    if adopted := clustering.first_centres(state, fingerprints):
-        return Regroup(grouping, adopted, [], f"the devices of {', '.join(adopted)} have given it a centre")
     if not fingerprints or not (
         change := await asyncio.to_thread(clustering.regroup, [*fingerprints.values()], centres)
     ):

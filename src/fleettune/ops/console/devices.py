@@ -57,10 +57,6 @@ class DeviceNights:
                 else:
                     night.excuse = line.excuse or night.excuse
                 night.cluster = line.cluster or night.cluster
-            elif isinstance(line, lines.Regrouped) and line.heir:
-                for (_, number), night in self._nights.items():
-                    if number == line.night and night.cluster in line.ended:
-                        night.cluster = line.heir
 
     def __getitem__(self, device_and_night: tuple[str, int]) -> DeviceNight:
         return self._nights[device_and_night]

@@ -63,8 +63,6 @@ class Trends:
             trend.opened_at = line.t
         if isinstance(line, lines.Regrouped):
             self._centres = line.centres
-            for homes in (self._clusters, trend.clusters) if line.heir else ():
-                homes |= {device: line.heir or home for device, home in homes.items() if home in line.ended}
         at_s, trend.centres = line.t - trend.opened_at, self._centres
         match line:
             case lines.Leg(device=device, cluster=cluster):

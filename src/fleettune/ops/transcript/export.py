@@ -30,7 +30,6 @@ _Origin = tuple[str, int] | None
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
     records.Publish: "merge",
-    records.Absorption: "union",
     records.Republish: "republish",
     records.Rollback: "rollback",
     records.Revoke: "revoke",
@@ -86,7 +85,7 @@ def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
     match record:
         case records.Rollback(name, number) | records.Release(name, number) if name in state.clusters:
             pairs = [(other, version) for other, each in state.clusters.items() for version in each.versions]
-            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))  # heirs go back to their own
+            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))
             return {"": None} | {version.weights: _origin(state, other, version.number) for other, version in pairs}
         case records.OpenRound():
             clusters = state.clusters.items()
@@ -157,8 +156,8 @@ def _happenings(
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)
-        case records.Union(cluster, heir, _, why):
-            yield lines.Regrouped([], [cluster], f"it joins {heir}, since {why}", state.centres, heir, **place)
+        case records.Retire(cluster, why):
+            yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
             steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
             carried = not state.round.open
@@ -196,9 +195,6 @@ def _versions(
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
-            line.dropped = record.dropped
-        elif isinstance(record, records.Absorption):
-            line.absorbed = lines.Absorbed(record.other, record.other_version, record.share, [*record.probe])
             line.dropped = record.dropped
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.

@@ -46,8 +46,6 @@ class Regrouped(Line):
     ended: list[str]
     why: str
     centres: dict[str, list[bytes]]
-    heir: str | None = None
-    """The cluster that the ended one has joined, with all its devices."""
 
 
 class Leg(Line):
@@ -127,15 +125,7 @@ class Arithmetic(msgspec.Struct):
     state_tolerance: float | None
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "union"]
-
-
-class Absorbed(msgspec.Struct):
-    cluster: str
-    version: int
-    share: float
-    probe: list[float | None]
-    """Of the mean, as it was published."""
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold"]
 
 
 class Version(Line):
@@ -153,7 +143,6 @@ class Version(Line):
     dropped: float | None = None
     why: str = ""
     """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
-    absorbed: Absorbed | None = None
 
     @property
     def merged(self) -> list[str]:

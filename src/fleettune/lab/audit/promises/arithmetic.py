@@ -36,9 +36,6 @@ def check_run(evidence: Evidence) -> Findings:
             after = np.array(sums.version, float)
             yield from _check_merge(evidence, line, sums, before, after, velocities.get(line.cluster, _NOTHING))
             velocities[line.cluster] = np.array(sums.velocity, float)
-        elif line.absorbed:
-            after = np.array(line.absorbed.probe, float)
-            yield from _check_union(line, line.absorbed, before, after, probes)
         else:
             after = before
             if line.why:
@@ -94,23 +91,6 @@ def _check_merge(
     for _ in range(np.count_nonzero(norm(terms_US, axis=1) <= 2 * sum_tolerance)):
         yield Unchecked("updates too small, beside the rest of their version, for a probe to show their absence")
     yield Checked("merges redone on probes", 1)
-
-
-def _check_union(
-    line: lines.Version,
-    other: lines.Absorbed,
-    before: np.ndarray,
-    after: np.ndarray,
-    probes: dict[tuple[str, int] | None, np.ndarray],
-) -> Findings:
-    last = max((key[1] for key in probes if key and key[0] == other.cluster), default=None)
-    if other.version != last:
-        yield Breach(f"{_name(line)} does not absorb the last version of {other.cluster}", [line])
-        return
-    mean = (1 - other.share) * before + other.share * probes[other.cluster, other.version]
-    if not norm(after - mean) <= PROBE_SPREAD * ((line.dropped or 0.0) + STORAGE_ERROR) * norm(mean):
-        yield Breach(f"{_name(line)} is not the mean of its parent and {other.cluster}", [line])
-    yield Checked("unions redone on probes", 1)
 
 
 def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, np.ndarray]) -> Findings:
