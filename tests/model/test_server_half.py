@@ -1,86 +1,117 @@
-"""What a replica does besides stepping: it limits a device's share, gives up its change, and adopts versions."""
+"""Many devices' passes in one product give what each would alone, and a sum in which each has a set length."""
+
+import math
 
 import numpy as np
 import pytest
+import torch
+from peft import LoraConfig, get_peft_model
+from transformers import AutoModelForCausalLM
 
-from fleettune.model.adapter import Factors
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.codec import BadTensor
-from fleettune.model.halves import DeviceHalf
-from fleettune.model.server_half import MOST_OVER_MEDIAN, ServerHalf, is_possible_gradient, longest_row
+from fleettune.model.codec import BadTensor, Codec, decode, encode, encode_flat
+from fleettune.model.config import PROJECTIONS, module_name
+from fleettune.model.server_half import ServerHalf, is_possible_gradient, longest_row
 from tests.support.models import random_adapter, random_examples
-from tests.support.reference import distance, products
+from tests.support.passes import error, exchange, flat, pass_of, true_gradient
+from tests.support.reference import padded
 
 BASE = BaseModel(SMALL_MODEL)
-VERSION = random_adapter(BASE.config, 8)
+RANK = 8
+VERSION = random_adapter(BASE.config, RANK)
+EXAMPLES = [
+    [(np.r_[1:6, ids], answer) for ids, answer in random_examples(BASE.config, count, seed=count)]
+    for count in (1, 7, 3)
+]
+BATCHES = [Batch.of(EXAMPLES[0]), Batch.as_tree(EXAMPLES[1]), Batch.of(EXAMPLES[2])]
+WEIGHTS = [1.0, 0.5, 2.0]
+ARITHMETIC = pytest.mark.parametrize(("exact", "codec"), [(True, Codec.EXACT), (False, Codec.INT8)])
 
 
-def add_pass(half, seed, times=1.0):
-    device, batch = DeviceHalf(BASE, VERSION, 1, 4, 0.0), Batch.of(random_examples(BASE.config, 8, seed))
-    prediction, activations = half.forward(device.forward(batch), batch.layout, 1, True)
-    loss, gradient_AD = device.loss(prediction)
+def passes_in(codec, cut=1):
+    return [pass_of(BASE, VERSION, batch, cut, codec) for batch in BATCHES]
+
+
+def pefts_sum(cut):
+    model = AutoModelForCausalLM.from_pretrained(SMALL_MODEL, dtype=torch.float32)
+    peft = get_peft_model(model, LoraConfig(target_modules="all-linear", r=RANK, lora_alpha=RANK))
+    upper = []
+    for layer in range(BASE.config.layers):
+        for name in PROJECTIONS:
+            module, (a_RI, b_RO) = model.get_submodule(module_name(layer, name)), VERSION[layer, name]
+            a, b = module.lora_A["default"].weight, module.lora_B["default"].weight
+            a.data, b.data = torch.tensor(a_RI), torch.tensor(b_RO.T)
+            upper += [a, b] * (layer >= cut)
+    total = 0
+    for examples, weight in zip(EXAMPLES, WEIGHTS, strict=True):
+        parts = torch.autograd.grad(peft(**padded(examples)).loss, upper)
+        gradient = torch.cat([(part.T if index % 2 else part).flatten() for index, part in enumerate(parts)])
+        total += gradient * weight * math.sqrt(len(examples)) / gradient.norm()
+    return total.numpy()
+
+
+@pytest.mark.parametrize(("cut", "keep_graph"), [(1, True), (3, False), (5, True)])
+@ARITHMETIC
+def test_the_sum_is_of_pefts_gradients_each_at_its_set_length(exact, codec, cut, keep_graph):
+    half = ServerHalf(BASE, VERSION, cut, exact)
+    exchange(BASE, half, BATCHES, passes_in(codec, cut), WEIGHTS, keep_graph)
+    assert error(half.take_sum(), pefts_sum(cut)) < (1e-4 if exact else 0.2)
+    assert half.take_sum() is None
+
+
+@ARITHMETIC
+def test_each_pass_gets_what_it_would_alone(exact, codec):
+    half, passes = ServerHalf(BASE, VERSION, 1, exact), passes_in(codec)
+    _, gradients = exchange(BASE, half, BATCHES, passes, WEIGHTS)
+    together = half.take_sum()
+    for batch, each, weight, gradient in zip(BATCHES, passes, WEIGHTS, gradients, strict=True):
+        _, (alone,) = exchange(BASE, half, [batch], [each], [weight])
+        shape = batch.layout.positions, half.width
+        assert error(decode(gradient, shape, codec), decode(alone, shape, codec)) < 1e-4
+    assert error(together, half.take_sum()) < 1e-4
+
+
+@pytest.mark.parametrize("harm", ["short", "nan", "huge", "huge gradient", "no gradient", "zero gradient"])
+@ARITHMETIC
+def test_one_bad_pass_changes_no_bit_of_the_others(exact, codec, harm):
+    half, passes = ServerHalf(BASE, VERSION, 1, exact), passes_in(codec)
+    calm_replies, calm_gradients = exchange(BASE, half, BATCHES, passes, [1.0, 0.0, 1.0])
+    calm_sum, shape = half.take_sum(), (BATCHES[1].layout.positions, half.width)
+    if value := {"nan": np.nan, "huge": 3e37}.get(harm):
+        passes[1] = passes[1]._replace(hidden=encode(np.full(shape, value, np.float32), codec))
+    if harm == "short":
+        passes[1] = passes[1]._replace(hidden=passes[1].hidden[:-1])
+    replies, activations = half.forward(passes, True)
+    given = [true_gradient(BASE, *each, codec) for each in zip(BATCHES, replies, strict=True)]
+    if harm.endswith("gradient"):
+        given[1] = None if harm == "no gradient" else np.sign(given[1]) * np.float32(3e38 * (harm == "huge gradient"))
+    gradients = half.backward(activations, given, [1.0] * 3)
+    assert isinstance(replies[1], BadTensor) or harm not in ("short", "nan")
+    assert isinstance(gradients[1], BadTensor) == (harm == "huge gradient")
+    assert (gradients[1] is None) == (given[1] is None)
+    assert (replies[::2], gradients[::2]) == (calm_replies[::2], calm_gradients[::2])
+    assert np.array_equal(half.take_sum(), calm_sum)
+
+
+@pytest.mark.parametrize("times", [1e-6, 1.0, 1e6])
+@ARITHMETIC
+def test_a_pass_pulls_as_hard_whatever_the_size_of_its_gradient(exact, codec, times):
+    half, each = ServerHalf(BASE, VERSION, 1, exact), passes_in(codec)[1]._replace(with_loss=False)
+    (reply,), activations = half.forward([each], True)
+    gradient_AD = true_gradient(BASE, BATCHES[1], reply, codec)
     assert is_possible_gradient(gradient_AD, longest_row(BASE.head))
     assert not is_possible_gradient(20 * gradient_AD, longest_row(BASE.head))
-    with np.errstate(all="ignore"):
-        half.backward(activations, gradient_AD * np.float32(times))
-    return loss
+    assert half.backward(activations, [gradient_AD * np.float32(times)], [0.5]) == [b""]
+    assert np.linalg.norm(half.take_sum()) == pytest.approx(0.5 * math.sqrt(7), rel=1e-3)
 
 
-def change_after(*times):
-    half = ServerHalf(BASE, VERSION)
-    for each in times:
-        add_pass(half, 0 if each == 1 else 1, each)
-    half.step(0.002)
-    return products(half.take_change())
-
-
-def test_a_huge_gradient_counts_for_no_more_than_a_few_honest_ones():
-    huge = change_after(1, 1, 1, 1, 1e6)
-    assert distance(huge, change_after(1, 1, 1, 1, 10 * MOST_OVER_MEDIAN)) < 1e-3
-    assert distance(huge, change_after(1, 1, 1, 1, 0.5)) > 0.05
-
-
-def test_a_gradient_that_is_not_finite_leaves_the_step_as_it_was():
-    half = ServerHalf(BASE, VERSION)
-    add_pass(half, 0)
-    with pytest.raises(BadTensor, match="finite"):
-        add_pass(half, 1, 1e38)
-    half.step(0.002)
-    assert distance(products(half.take_change()), change_after(1)) == 0
-
-
-def test_changes_follow_on_from_one_another():
-    twice, once = ServerHalf(BASE, VERSION), ServerHalf(BASE, VERSION)
-    parts = []
-    for seed in range(2):
-        for half in twice, once:
-            add_pass(half, seed)
-            half.step(0.002)
-        parts.append(products(twice.take_change()))
-    assert distance({key: parts[0][key] + parts[1][key] for key in parts[0]}, products(once.take_change())) < 1e-4
-
-
-def test_the_same_version_in_other_factors_changes_neither_the_model_nor_what_it_learns_next():
-    rng = np.random.default_rng(0)
-    turns = {key: rng.permutation(8) for key in VERSION}
-    turned = {key: Factors(-3 * a[turns[key]], b[turns[key]] / -3) for key, (a, b) in VERSION.items()}
-    kept, adopting, losses = ServerHalf(BASE, VERSION), ServerHalf(BASE, VERSION), []
-    for half in kept, adopting:
-        add_pass(half, 0)
-        half.step(0.002)
-        if half is adopting:
-            half.adopt(turned)
-        losses.append(add_pass(half, 1))
-        half.step(0.002)
-    assert losses[1] == pytest.approx(losses[0], abs=1e-4)
-    assert distance(products(adopting.take_change()), products(kept.take_change())) < 0.01
-
-
-def test_an_adopted_version_replaces_the_change_that_was_taken():
-    half, newer = ServerHalf(BASE, VERSION), {key: Factors(a, b / 2) for key, (a, b) in VERSION.items()}
-    add_pass(half, 0)
-    half.step(0.01)
-    half.take_change()
-    half.adopt(newer)
-    assert add_pass(half, 1) == pytest.approx(add_pass(ServerHalf(BASE, newer), 1), abs=1e-4)
+@ARITHMETIC
+def test_loaded_weights_are_those_that_it_computes_with(exact, codec):
+    half, fresh = ServerHalf(BASE, random_adapter(BASE.config, RANK, 1), 1, exact), ServerHalf(BASE, VERSION, 1, exact)
+    exchange(BASE, half, BATCHES, passes_in(codec), WEIGHTS)
+    half.take_sum()
+    half.load(encode_flat(flat(VERSION, 1), exact))
+    for each in half, fresh:
+        exchange(BASE, each, BATCHES, passes_in(codec), WEIGHTS)
+    assert error(half.take_sum(), fresh.take_sum()) <= (0 if exact else 0.15)

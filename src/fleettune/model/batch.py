@@ -8,6 +8,7 @@ nothing is approximated.
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import chain
 
 import numpy as np
 
@@ -25,6 +26,12 @@ class Layout:
     answers: tuple[int, ...]  # how many of the last of those predict a completion token or the eos
     shared: tuple[int, ...] = ()  # how many first positions each has in common with the one before; none, if empty
 
+    @classmethod
+    def joined(cls, layouts: Sequence["Layout"]) -> "Layout":
+        """Several batches, one after another."""
+        parts = zip(*((each.lengths, each.answers, each.shared_lengths) for each in layouts), strict=True)
+        return cls(*(tuple(chain.from_iterable(part)) for part in parts))
+
     @property
     def shared_lengths(self) -> tuple[int, ...]:
         return self.shared or (0,) * len(self.lengths)
@@ -40,7 +47,7 @@ class Layout:
     def own_lengths(self) -> tuple[int, ...]:
         return tuple(length - shared for length, shared in zip(self.lengths, self.shared_lengths, strict=True))
 
-    @property
+    @cached_property
     def positions(self) -> int:
         """Those that are computed and sent."""
         return sum(self.own_lengths)

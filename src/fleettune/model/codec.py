@@ -85,6 +85,21 @@ def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Fl
     return array
 
 
+def encode_flat(x: Floats, exact: bool) -> bytes:
+    """A replica's weights or a sum of gradients, between servers: float32, or HALF in rows of 64 after a count."""
+    if exact:
+        return encode(x, Codec.EXACT)
+    rows = np.pad(x, (0, -len(x) % BLOCK)) if len(x) % BLOCK else x
+    return len(x).to_bytes(4, "little") + encode(rows.reshape(-1, BLOCK), Codec.HALF)
+
+
+def decode_flat(data: bytes, exact: bool) -> Floats:
+    if exact:
+        return decode(data, (len(data) // 4,), Codec.EXACT)
+    count = int.from_bytes(data[:4], "little")
+    return decode(memoryview(data)[4:], (math.ceil(count / BLOCK), BLOCK), Codec.HALF).ravel()[:count]
+
+
 def _decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Floats:
     with np.errstate(all="ignore"):
         if codec == Codec.EXACT or len(shape) < 2 or not data:

@@ -20,7 +20,7 @@ class Inference:
     def __init__(self, base: BaseModel, adapter: Adapter) -> None:
         self._base = base
         self._device = DeviceHalf(base, adapter, cut=1, rank=1, rate=0.0)
-        self._server = ServerHalf(base, adapter)
+        self._server = ServerHalf(base, adapter, cut=1)
 
     def loss(self, examples: Sequence[Tokens]) -> float:
         """The mean over all their scored tokens."""
@@ -42,4 +42,4 @@ class Inference:
         return ids[len(prompt) :]
 
     def _predict(self, batch: Batch) -> Prediction:
-        return self._server.forward(self._device.forward(batch), batch.layout, cut=1, keep_graph=False)[0]
+        return self._server.predict(self._device.forward(batch), batch.layout)

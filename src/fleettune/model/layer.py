@@ -12,7 +12,7 @@ from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
 from fleettune.model.kernels.portable import Heads, Kernels, Norm, Operand
-from fleettune.model.projection import Projection, Start
+from fleettune.model.projection import Projection, Sink, Start
 from fleettune.model.rope import rope_angles
 
 Graph = dict[str, Any]
@@ -31,8 +31,8 @@ class Layer:
         graph: Graph = {"layout": layout}
         return self._mlp(self._attend(input_TD, layout, graph), graph), graph
 
-    def backward(self, graph: Graph, gradient_TD: Floats, into: Adapter) -> Floats:
-        """Uses up the graph, writes its factors' gradients, and returns the input's."""
+    def backward(self, graph: Graph, gradient_TD: Floats, into: Sink) -> Floats:
+        """Uses up the graph, hands over its factors' gradients, and returns the input's."""
         return self._attend_gradient(graph, self._mlp_gradient(graph, gradient_TD, into), into)
 
     def _attend(self, input_TD: Floats, layout: Layout, graph: Graph) -> Floats:
@@ -45,7 +45,7 @@ class Layer:
         attended = self._run.operand(self._run.attend(*graph["attend"]))
         return self._add_to_stream(input_TD, "o", "attention_output", attended, graph)
 
-    def _attend_gradient(self, graph: Graph, stream_TD: Floats, into: Adapter) -> Floats:
+    def _attend_gradient(self, graph: Graph, stream_TD: Floats, into: Sink) -> Floats:
         attended = self._back_from_stream(stream_TD, "o", "attention_output", graph, into)
         qkv, heads = graph.pop("attend")
         q, k, v = self._run.attend_gradient(qkv, heads, attended)
@@ -68,7 +68,7 @@ class Layer:
         product, graph["activation"] = self._run.gate(gate_TF, up_TF, self._config.activation)
         return self._add_to_stream(input_TD, "down", "mlp_output", product, graph)
 
-    def _mlp_gradient(self, graph: Graph, stream_TD: Floats, into: Adapter) -> Floats:
+    def _mlp_gradient(self, graph: Graph, stream_TD: Floats, into: Sink) -> Floats:
         product_TF = self._back_from_stream(stream_TD, "down", "mlp_output", graph, into)
         gate, up = self._run.gate_gradient(graph.pop("activation"), product_TF, self._config.activation)
         normed_TD = self._project_gradient("up", up, graph, into, self._project_gradient("gate", gate, graph, into))
@@ -80,7 +80,7 @@ class Layer:
         normed_TD = self._normalize(norm, self._project(projection, x, graph), graph)
         return np.add(normed_TD, stream_TD, out=normed_TD)
 
-    def _back_from_stream(self, stream_TD: Floats, projection: str, norm: str, graph: Graph, into: Adapter) -> Floats:
+    def _back_from_stream(self, stream_TD: Floats, projection: str, norm: str, graph: Graph, into: Sink) -> Floats:
         gradient = self._run.operand(self._normalize_gradient(norm, stream_TD, graph))
         return self._project_gradient(projection, gradient, graph, into)
 
@@ -89,7 +89,7 @@ class Layer:
         return y
 
     def _project_gradient(
-        self, name: str, gradient: Operand, graph: Graph, into: Adapter, start: Floats | None = None
+        self, name: str, gradient: Operand, graph: Graph, into: Sink, start: Floats | None = None
     ) -> Floats:
         return self._projections[name].backward(graph.pop(name), gradient, into, start)
 

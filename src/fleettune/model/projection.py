@@ -1,12 +1,16 @@
 """An adapted matrix: the frozen weight, and the adapter's directions, of which the first are trained."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.base import BaseModel
-from fleettune.model.kernels.portable import Kernels, Operand
+from fleettune.model.kernels.portable import Kernels, Operand, Outer
+
+Sink = Callable[[tuple[int, str], Outer, Outer], None]
+"""Takes the gradients of a projection's two factors, not yet summed over the positions."""
 
 
 class Start:
@@ -43,20 +47,16 @@ class Projection:
             y_TO += self._bias_O
         return y_TO, Saved(x, thin_TR)
 
-    def backward(self, saved: Saved, gradient: Operand, into: Adapter, start_TI: Floats | None = None) -> Floats:
-        """Writes the factors' gradients, and returns the input's."""
+    def backward(self, saved: Saved, gradient: Operand, into: Sink, start_TI: Floats | None = None) -> Floats:
+        """Hands over the factors' gradients, and returns the input's."""
         a_RI, b_RO = self._factors()
         gradient_TI, gradient_TR = self._run.multiply_adapted(gradient, self._weight, True, b_RO, a_RI, start_TI)
-        self._write_gradients(saved, gradient, gradient_TR, into)
+        into(self._key, Outer(gradient_TR, saved.x), Outer(saved.thin_TR, gradient))
         return gradient_TI
 
-    def backward_to_factors(self, saved: Saved, gradient: Operand, into: Adapter) -> None:
+    def backward_to_factors(self, saved: Saved, gradient: Operand, into: Sink) -> None:
         """For an input that needs no gradient."""
-        self._write_gradients(saved, gradient, self._run.thin(gradient, self._trained.b_RO), into)
-
-    def _write_gradients(self, saved: Saved, gradient: Operand, gradient_TR: Floats, into: Adapter) -> None:
-        self._run.sum_outer(saved.thin_TR, gradient, into[self._key].b_RO)
-        self._run.sum_outer(gradient_TR, saved.x, into[self._key].a_RI)
+        into(self._key, Outer(self._run.thin(gradient, self._trained.b_RO), saved.x), Outer(saved.thin_TR, gradient))
 
     def _factors(self) -> Factors:
         if not len(self._rest.a_RI):

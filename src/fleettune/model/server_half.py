@@ -1,132 +1,178 @@
-"""The layers above the cut and the head, at a version's whole rank, trained by many devices at once.
+"""The layers above the cut and the head, at a version's whole rank, for many devices' passes at once.
 
-Each device makes its own passes, from its own cut. Their gradients add up, and `step` applies the sum: so a step is
-LoRA training on their joined batches.
+The passes go through the layers as one batch, in which no position's result depends on another pass's. Only the last
+sum over positions, which gives the factors' gradient, is taken for each pass apart, so that each can be scaled to a
+set length before it joins the sum.
 """
 
 import math
 import time
-from collections import deque
-from statistics import median_high
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
 from fleettune.model import kernels
-from fleettune.model.adapter import ROW_NORM, change_between, initial_adapter
-from fleettune.model.arrays import Adapter, Factors, Floats
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
-from fleettune.model.codec import BadTensor
+from fleettune.model.codec import BadTensor, Codec, decode_activations, decode_flat, encode
 from fleettune.model.footprint import server_flops
-from fleettune.model.kernels.portable import Norm
+from fleettune.model.kernels.portable import Norm, Outer
 from fleettune.model.layer import Graph
-from fleettune.model.muon import Muon
-from fleettune.model.prediction import Prediction
+from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
 from fleettune.model.projection import Start
-from fleettune.model.recipe import step_length
 from fleettune.model.stack import Stack
 from fleettune.model.weights import Weight
 
 if TYPE_CHECKING:
     from fleettune.model.gpu.engine import Gpu
 
-MOST_OVER_MEDIAN = 2.0
-"""Limits one device's share of a step: its gradient against those of the latest passes."""
-COMPARED_PASSES = 32
 ROUNDING = 1.25
 
 
-class Activations(NamedTuple):
-    """What a backward pass needs from its forward pass."""
+class Pass(NamedTuple):
+    """One device's batch, as it came off the wire. Its layout has been checked."""
 
-    input_TD: Floats
     layout: Layout
-    cut: int
+    hidden: bytes
+    columns: bytes
+    codec: Codec
+    with_loss: bool
+
+
+class Activations(NamedTuple):
+    """What a backward call needs from its forward call. It serves once."""
+
+    passes: Sequence[Pass]
+    layout: Layout
+    input_TD: Floats
     output_AD: Floats
     graphs: list[Graph]  # empty if they must be worked out again
 
 
 class ServerHalf:
-    def __init__(self, base: BaseModel, version: Adapter, exact: bool = True, gpu: "Gpu | None" = None) -> None:
+    """A worker's copy of a replica's weights, and the sum of the gradients that it has computed at them."""
+
+    def __init__(
+        self, base: BaseModel, version: Adapter, cut: int, exact: bool = True, gpu: "Gpu | None" = None
+    ) -> None:
         """On a GPU the products are in that one's type, whether or not they should be `exact`."""
-        self._base, self.width, layers = base, base.config.width, range(1, base.config.layers)
+        if not 1 <= cut < base.config.layers:
+            raise ValueError(f"cannot cut {base.config.layers} layers at {cut}")
+        self._base, self._exact, self.width, layers = base, exact, base.config.width, range(cut, base.config.layers)
         self._run = kernels.for_model(base.config, exact)
-        version = {key: _balanced(factors) for key, factors in version.items() if key[0] in layers}
-        start = Start(base, version, len(version[1, "q"].a_RI))
-        self._stack = stack = gpu.stack(start, layers) if gpu else Stack(start, layers, self._run)
-        self._predict = (gpu or self._run).predict
+        version = {key: factors for key, factors in version.items() if key[0] in layers}
+        self._rank = len(version[cut, "q"].a_RI)
+        self._stack = Stack(Start(base, version, self._rank), layers, self._run)
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
-        self._optimizer = Muon(
-            stack.parameters, len(layers), stack.widths[: len(stack.widths) // len(layers)], stack.arrays
-        )
-        self._anchor = stack.read()
-        """The weights from which the next change is measured."""
         self._sum: Floats | None = None
-        self._examples = 0
-        self._norms: deque[float] = deque(maxlen=COMPARED_PASSES)
+        self.group_positions = 512
+        """How many positions one forward call should have."""
 
-    def forward(self, hidden_TD: Floats, layout: Layout, cut: int, keep_graph: bool) -> tuple[Prediction, Activations]:
-        if not 1 <= cut < self._base.config.layers:
-            raise ValueError(f"cannot cut {self._base.config.layers} layers at {cut}")
-        output_AD, graphs = self._stack.forward(hidden_TD, layout, keep_graph, skip=cut - 1)
-        normed_AD = self._run.normalize(output_AD, self._norm)
-        mean_row_AD, log_sum_exp_A = self._predict(self._base.head, normed_AD)
-        return Prediction(mean_row_AD, normed_AD, log_sum_exp_A), Activations(hidden_TD, layout, cut, output_AD, graphs)
+    def load(self, parameters: bytes) -> None:
+        """Sets the weights from `encode_flat`'s bytes. No forward call may still be waiting for its backward one."""
+        self._stack.write(decode_flat(parameters, self._exact))
 
-    def backward(self, activations: Activations, gradient_AD: Floats) -> Floats:
-        """Adds to the step's sum, unless the result is not finite. Returns the gradient at the cut."""
-        input_TD, layout, cut, output_AD, graphs = activations
-        graphs = graphs or self._stack.forward(input_TD, layout, skip=cut - 1)[1]
-        gradient_AD = self._run.normalize_gradient(output_AD, self._norm, np.ascontiguousarray(gradient_AD, np.float32))
-        gradient_TD, gradient = self._stack.backward(graphs, gradient_AD)
-        # The device's loss is a mean over its answers' tokens, and here each token counts alike.
-        norm = layout.answer_positions * math.sqrt(gradient @ gradient)
-        if not math.isfinite(norm):
-            raise BadTensor("the gradient of these activations is not finite")
-        self._norms.append(norm)
-        gradient *= layout.answer_positions * min(1.0, MOST_OVER_MEDIAN * median_high(self._norms) / max(norm, 1e-30))
-        self._sum = gradient if self._sum is None else self._stack.arrays.add(self._sum, gradient, out=self._sum)
-        self._examples += len(layout.lengths)
-        return gradient_TD
+    def take_sum(self) -> Floats | None:
+        """The gradients added since this was last called, laid out as the weights are."""
+        taken, self._sum = self._sum, None
+        return taken
 
-    def step(self, rate: float) -> None:
-        if self._sum is not None:
-            self._optimizer.step(self._sum, step_length(rate, self._examples))
-        self._sum, self._examples = None, 0
+    def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
+        """A forward pass that no backward pass will follow."""
+        return self._head(self._stack.forward(hidden_TD, layout, keep_graph=False)[0])
 
-    def take_change(self) -> Adapter:
-        """What the steps have done since this was last called."""
-        before, self._anchor = self._anchor, self._stack.read()
-        return change_between(self._stack.as_factors(before), self._stack.as_factors(self._anchor))
+    @np.errstate(all="ignore")
+    def forward(
+        self, passes: Sequence[Pass], keep_graph: bool
+    ) -> tuple[list[EncodedPrediction | BadTensor], Activations]:
+        layout, errors = Layout.joined([each.layout for each in passes]), {}
+        input_TD = np.zeros((layout.positions, self.width), np.float32)
+        for index, (each, rows, _) in enumerate(_with_rows(passes)):
+            try:
+                input_TD[rows] = decode_activations(each.hidden, each.columns, input_TD[rows].shape, each.codec)
+            except BadTensor as error:
+                errors[index] = error
+        output_AD, graphs = self._stack.forward(input_TD, layout, keep_graph)
+        prediction = self._head(output_AD)
+        is_finite_A = np.isfinite(prediction.log_sum_exp_A + np.vecdot(prediction.mean_row_AD, prediction.hidden_AD))
+        replies: list[EncodedPrediction | BadTensor] = []
+        for index, (each, _, answers) in enumerate(_with_rows(passes)):
+            if index in errors or not is_finite_A[answers].all():
+                replies.append(errors.get(index) or BadTensor("the prediction from these activations is not finite"))
+            else:
+                own = Prediction(*(part[answers] for part in prediction))
+                replies.append(encode_prediction(own, each.codec, each.with_loss))
+        return replies, Activations(passes, layout, input_TD, output_AD, graphs)
 
-    def adopt(self, version: Adapter) -> None:
-        """Goes on from a newer version, and keeps whatever change has not been taken yet.
+    @np.errstate(all="ignore")
+    def backward(
+        self, activations: Activations, gradients: Sequence[Floats | None], weights: Sequence[float]
+    ) -> list[bytes | BadTensor | None]:
+        """Adds each pass's gradient to the sum, at a length of its weight times the root of its number of examples.
 
-        Recompression turns a version's factors. They are turned back to lie nearest to this half's own, which leaves
-        their product as it is, and keeps that change and the optimizer's momentum meaningful.
+        Returns each one's gradient at the cut, which is not scaled, and is empty unless the pass is `with_loss`.
         """
-        untaken = self._stack.read() - self._anchor
-        for key, (a_RI, b_RO) in self._stack.as_factors(self._anchor).items():
-            new = _balanced(version[key])
-            left_RR, _, right_RR = np.linalg.svd(a_RI @ new.a_RI.T + b_RO @ new.b_RO.T)
-            turn_RR = left_RR @ right_RR
-            a_RI[:], b_RO[:] = turn_RR @ new.a_RI, turn_RR @ new.b_RO
-        self._stack.write(untaken + self._anchor)
+        passes, layout, input_TD, output_AD, graphs = activations
+        if all(gradient is None for gradient in gradients):
+            return [None] * len(passes)
+        gradient_AD = np.zeros_like(output_AD)
+        for (_, _, answers), gradient in zip(_with_rows(passes), gradients, strict=True):
+            if gradient is not None:
+                gradient_AD[answers] = gradient
+        graphs = graphs or self._stack.forward(input_TD, layout)[1]
+        gradient_AD = self._run.normalize_gradient(output_AD, self._norm, gradient_AD)
+        gradient_TD, outers = self._stack.backward_unsummed(graphs, gradient_AD)
+        replies: list[bytes | BadTensor | None] = []
+        for (each, rows, answers), gradient, weight in zip(_with_rows(passes), gradients, weights, strict=True):
+            own = [Outer(*(x[rows if len(x) == layout.positions else answers] for x in outer)) for outer in outers]
+            if gradient is None:
+                replies.append(None)
+            elif not self._add(own, weight * math.sqrt(len(each.layout.lengths))):
+                replies.append(BadTensor("the gradient of these activations is not finite"))
+            else:
+                replies.append(encode(gradient_TD[rows], each.codec) if each.with_loss else b"")
+        return replies
+
+    def _add(self, outers: list[Outer], length: float) -> bool:
+        gradient = np.empty_like(self._stack.parameters)
+        factors = (factor for pair in self._stack.as_factors(gradient).values() for factor in pair)
+        for outer, out in zip(outers, factors, strict=True):
+            self._run.sum_outer(*outer, out)
+        norm = math.sqrt(gradient @ gradient)
+        if 1e-15 < norm < math.inf:
+            gradient *= length / norm
+            self._sum = gradient if self._sum is None else np.add(self._sum, gradient, out=self._sum)
+        return math.isfinite(norm)
+
+    def _head(self, output_AD: Floats) -> Prediction:
+        normed_AD = self._run.normalize(output_AD, self._norm)
+        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
+        return Prediction(mean_row_AD, normed_AD, log_sum_exp_A)
 
 
-def warm_up(base: BaseModel, rank: int, gpu: "Gpu | None" = None) -> float:
+def _with_rows(passes: Sequence[Pass]) -> list[tuple[Pass, slice, slice]]:
+    """Each pass with its rows among all the positions, and among the answers'."""
+    rows = pairwise(accumulate((each.layout.positions for each in passes), initial=0))
+    answers = pairwise(accumulate((each.layout.answer_positions for each in passes), initial=0))
+    return [(each, slice(*own), slice(*asked)) for each, own, asked in zip(passes, rows, answers, strict=True)]
+
+
+def warm_up(base: BaseModel, rank: int, gpu: "Gpu | None" = None, cut: int = 1) -> float:
     """A first pass packs the frozen matrices, or compiles the GPU's layer, which takes longer than a device waits.
 
     Returns the operations a second of another.
     """
-    half, layout = ServerHalf(base, initial_adapter(base.config, rank), False, gpu), Layout((41,) * 3, (10,) * 3)
+    half, layout = ServerHalf(base, initial_adapter(base.config, rank), cut, False, gpu), Layout((41,) * 3, (10,) * 3)
     hidden_TD = np.random.default_rng(0).standard_normal((layout.positions, half.width), np.float32)
     for _ in range(2):
         started = time.thread_time()
-        prediction, activations = half.forward(hidden_TD, layout, 1, True)
-        half.backward(activations, prediction.mean_row_AD)
-    flops = layout.positions * server_flops(base.config, 1, rank, layout.answer_positions / layout.positions)
+        _, activations = half.forward([Pass(layout, encode(hidden_TD, Codec.INT8), b"", Codec.INT8, True)], True)
+        half.backward(activations, [hidden_TD[: layout.answer_positions]], [1.0])
+    flops = layout.positions * server_flops(base.config, cut, rank, layout.answer_positions / layout.positions)
     return flops / max(time.thread_time() - started, 1e-3)
 
 
@@ -139,11 +185,3 @@ def is_possible_gradient(gradient_AD: Floats, longest_head_row: float) -> bool:
     with np.errstate(over="ignore"):
         longest = math.sqrt(np.vecdot(gradient_AD, gradient_AD).max())
     return longest * len(gradient_AD) <= 2 * longest_head_row * ROUNDING
-
-
-def _balanced(factors: Factors) -> Factors:
-    """The same product, with each direction shared between the factors as plain training would share it."""
-    a_R1, b_R1 = (np.linalg.norm(factor, axis=1, keepdims=True) for factor in factors)
-    wanted_R1 = np.sqrt(ROW_NORM**2 / 2 + np.sqrt(ROW_NORM**4 / 4 + (a_R1 * b_R1) ** 2))
-    scale_R1 = wanted_R1 / np.maximum(a_R1, 1e-6)
-    return Factors(factors.a_RI * scale_R1, factors.b_RO / scale_R1)

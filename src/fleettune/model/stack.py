@@ -8,9 +8,9 @@ from fleettune.model.adapter import Adapter, Factors, change_between
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
-from fleettune.model.kernels.portable import Kernels
+from fleettune.model.kernels.portable import Kernels, Outer
 from fleettune.model.layer import Graph, Layer
-from fleettune.model.projection import Start
+from fleettune.model.projection import Sink, Start
 
 
 class Stack:
@@ -23,15 +23,13 @@ class Stack:
         """The trained factors, end to end. An optimizer moves them in place."""
         self.widths = [x.shape[1] for pair in self._start.values() for x in pair]
         self._trained = self.as_factors(self.parameters)
-        self._layers = [Layer(start, i, self._trained, run) for i in layers]
+        self._run, self._layers = run, [Layer(start, i, self._trained, run) for i in layers]
 
-    def forward(
-        self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True, skip: int = 0
-    ) -> tuple[Floats, list[Graph]]:
-        """Through all but the first `skip` layers. The model's last layer gives only the answer positions."""
+    def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
+        """The model's last layer gives only the answer positions."""
         graphs = []
         hidden_TD = np.ascontiguousarray(hidden_TD, np.float32)
-        for layer in self._layers[skip:]:
+        for layer in self._layers:
             hidden_TD, graph = layer.forward(hidden_TD, layout)
             if keep_graph:
                 graphs.append(graph)
@@ -40,12 +38,25 @@ class Stack:
 
     def backward(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, Floats]:
         """Uses up the graphs, and returns the gradients of the input and of the parameters."""
-        gradient, skip = np.empty_like(self.parameters), len(self._layers) - len(graphs)
-        gradient[: skip * len(gradient) // len(self._layers)] = 0
-        gradients, gradient_TD = self.as_factors(gradient), np.ascontiguousarray(gradient_TD, np.float32)
-        for layer in reversed(self._layers[skip:]):
-            gradient_TD = layer.backward(graphs.pop(), gradient_TD, gradients)
-        return gradient_TD, gradient
+        gradients = self.as_factors(gradient := np.empty_like(self.parameters))
+
+        def write(key: tuple[int, str], *outers: Outer) -> None:
+            for outer, out in zip(outers, gradients[key], strict=True):
+                self._run.sum_outer(*outer, out)
+
+        return self._backward(graphs, gradient_TD, write), gradient
+
+    def backward_unsummed(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, list[Outer]]:
+        """The same, but each factor's gradient is left for the caller to sum over whichever positions it likes."""
+        outers: dict[tuple[int, str], tuple[Outer, ...]] = {}
+        gradient_TD = self._backward(graphs, gradient_TD, lambda key, *pair: outers.update({key: pair}))
+        return gradient_TD, [outer for key in self._start for outer in outers[key]]
+
+    def _backward(self, graphs: list[Graph], gradient_TD: Floats, into: Sink) -> Floats:
+        gradient_TD = np.ascontiguousarray(gradient_TD, np.float32)
+        for layer in reversed(self._layers):
+            gradient_TD = layer.backward(graphs.pop(), gradient_TD, into)
+        return gradient_TD
 
     def read(self) -> Floats:
         """A copy of the parameters."""

@@ -13,11 +13,11 @@ from fleettune.model.adapter import initial_adapter
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.codec import Codec, decode, encode
+from fleettune.model.codec import Codec, decode, encode, encode_and_round
 from fleettune.model.halves import DeviceHalf
-from fleettune.model.prediction import decode_prediction, encode_prediction
+from fleettune.model.prediction import EncodedPrediction, decode_prediction
 from fleettune.model.recipe import Recipe
-from fleettune.model.server_half import ServerHalf
+from fleettune.model.server_half import Pass, ServerHalf
 from fleettune.model.tokens import Encoded, Encoder
 
 DEVICE_RANK, BATCH = 8, 8
@@ -66,18 +66,20 @@ def overhear_leg(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: 
     version = initial_adapter(base.config, recipe.version_rank)
     rate = recipe.rate(progress=0, night=1, width=base.config.width)
     device = DeviceHalf(base, version, cut, DEVICE_RANK, rate)
-    server = ServerHalf(base, version)
+    server = ServerHalf(base, version, cut)
     eavesdropper = Eavesdropper(base, version, cut, DEVICE_RANK, rate)
     rebuilt: list[Indices] = []
     for start in range(0, len(examples), BATCH):
         batch = Batch.of([(np.array(example.ids), example.answer) for example in examples[start : start + BATCH]])
-        hidden_TD = sent(device.forward(batch))
-        exact, activations = server.forward(hidden_TD, batch.layout, cut, keep_graph=True)
-        prediction = decode_prediction(encode_prediction(exact, codec), exact.hidden_AD.shape, codec)
+        hidden, hidden_TD = encode_and_round(device.forward(batch), codec)
+        (reply,), activations = server.forward([Pass(batch.layout, hidden, b"", codec, True)], keep_graph=True)
+        assert isinstance(reply, EncodedPrediction)
+        prediction = decode_prediction(reply, (batch.layout.answer_positions, server.width), codec)
         gradient_AD = sent(device.loss(prediction)[1])
         guesses = eavesdropper.rebuild(batch.layout, hidden_TD, prediction.mean_row_AD, gradient_AD)
-        gradient_TD = sent(server.backward(activations, gradient_AD))
-        server.step(rate)
+        (gradient,) = server.backward(activations, [gradient_AD], [1.0])
+        assert isinstance(gradient, bytes)
+        gradient_TD = decode(gradient, hidden_TD.shape, codec)
         eavesdropper.follow(batch.layout, guesses, gradient_TD.copy())
         device.backward(gradient_TD)
         rebuilt += guesses

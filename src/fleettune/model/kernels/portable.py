@@ -37,6 +37,13 @@ class Heads(NamedTuple):
     window: int
 
 
+class Outer(NamedTuple):
+    """A factor's gradient before it is summed over the positions: `thin.T @ x`."""
+
+    thin: Floats
+    x: Operand
+
+
 class Pace(NamedTuple):
     """Of one step of the optimizer, which explains them."""
 
