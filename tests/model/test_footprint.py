@@ -9,10 +9,10 @@ from fleettune.model import footprint
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack, unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch, Layout
-from fleettune.model.codec import Codec
+from fleettune.model.codec import Codec, encode
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.prediction import Prediction
-from fleettune.model.server_half import ServerHalf
+from fleettune.model.server_half import Pass, ServerHalf
 from fleettune.ops.capacity.hardware import LLAMA_1B
 from tests.support.models import random_examples, random_model
 
@@ -82,12 +82,14 @@ def test_a_server_holds_what_it_budgets(folder, cut):
     layout = Layout(lengths=(50,) * 6, answers=(50,) * 6)  # a budget is for the worst case
     data = packed_version(config, layers)
 
-    def forward(half, keep_graph, cut=cut):
-        return half.forward(np.ones((layout.positions, config.width), np.float32), layout, cut, keep_graph)[1]
+    hidden = encode(np.ones((layout.positions, config.width), np.float32), Codec.EXACT)
+
+    def forward(half, keep_graph):
+        return half.forward([Pass(layout, hidden, b"", Codec.EXACT, True)], keep_graph)[1]
 
     def replica():
-        half = ServerHalf(base, unpack(data, config, layers, VERSION_RANK, VERSION_CODEC))
-        half.backward(forward(half, True, cut=1), np.ones((layout.positions, config.width), np.float32))
+        half = ServerHalf(base, unpack(data, config, layers, VERSION_RANK, VERSION_CODEC), cut)
+        half.backward(forward(half, True), [np.ones((layout.positions, config.width), np.float32)], [1.0])
         return half
 
     replica()  # reads the weights
@@ -99,7 +101,8 @@ def test_a_server_holds_what_it_budgets(folder, cut):
         passes.append(forward(half, keep_graph))
         marks.append(held())
     between_passes, without_graph, with_graph = np.diff(marks)
-    assert footprint.replica_bytes(config, VERSION_RANK) * 5 / 6 == pytest.approx(between_passes, rel=0.1)
+    share = (config.layers - cut) / (config.layers - 1)
+    assert footprint.replica_bytes(config, VERSION_RANK) * share == pytest.approx(between_passes, rel=0.1)
     assert footprint.pass_bytes(config, layout.positions) == pytest.approx(without_graph, rel=0.1)
     assert footprint.graph_bytes(config, cut, layout.positions) == pytest.approx(with_graph - without_graph, rel=0.1)
 

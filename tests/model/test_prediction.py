@@ -47,7 +47,7 @@ def test_a_conversation_with_few_scored_tokens_gives_a_gradient_that_a_server_be
     base = BaseModel(SMALL_MODEL)
     version, batch = initial_adapter(base.config, 4), Batch.of([(np.arange(100, 160), 50, range(1, 49))])
     device = DeviceHalf(base, version, 1, 4, 0.0)
-    prediction, _ = ServerHalf(base, version).forward(device.forward(batch), batch.layout, 1, False)
+    prediction = ServerHalf(base, version, 1).predict(device.forward(batch), batch.layout)
     gradient_AD = device.loss(prediction)[1]
     assert np.count_nonzero(gradient_AD.any(axis=1)) == 2
     assert is_possible_gradient(gradient_AD, longest_row(base.head))

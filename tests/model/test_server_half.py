@@ -64,12 +64,12 @@ def test_the_sum_is_of_pefts_gradients_each_at_its_set_length(exact, codec, cut,
 def test_each_pass_gets_what_it_would_alone(exact, codec):
     half, passes = ServerHalf(BASE, VERSION, 1, exact), passes_in(codec)
     _, gradients = exchange(BASE, half, BATCHES, passes, WEIGHTS)
-    together = half.take_sum()
+    together, bound = half.take_sum(), 1e-4 if exact else 0.03  # in int8, a last bit can tip a rounding
     for batch, each, weight, gradient in zip(BATCHES, passes, WEIGHTS, gradients, strict=True):
         _, (alone,) = exchange(BASE, half, [batch], [each], [weight])
         shape = batch.layout.positions, half.width
-        assert error(decode(gradient, shape, codec), decode(alone, shape, codec)) < 1e-4
-    assert error(together, half.take_sum()) < 1e-4
+        assert error(decode(gradient, shape, codec), decode(alone, shape, codec)) < bound
+    assert error(together, half.take_sum()) < bound
 
 
 @pytest.mark.parametrize("harm", ["short", "nan", "huge", "huge gradient", "no gradient", "zero gradient"])

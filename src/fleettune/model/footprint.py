@@ -43,8 +43,8 @@ def graph_bytes(config: ModelConfig, cut: int, positions: int) -> int:
 
 
 def replica_bytes(config: ModelConfig, rank: int) -> int:
-    """Its weights, their anchor, its momentum, a step's sum, a pass's gradient, and the version that it began as."""
-    return _FLOAT * (config.layers - 1) * 6 * rank * _direction(config)
+    """What a worker holds of a replica: its weights, a step's sum, and one pass's gradient."""
+    return _FLOAT * (config.layers - 1) * 3 * rank * _direction(config)
 
 
 def version_bytes(config: ModelConfig, rank: int) -> int:
