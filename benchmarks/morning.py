@@ -46,7 +46,7 @@ def forecasts(ledger: lines.Transcript, night: int) -> Iterator[dict[str, float]
 
 def main(folder: Path, options: list[str]) -> None:
     if not (run := folder / "run").exists():
-        emulate = "emulate", folder / "workload", "--out", run, "--split-servers=2", "--set=coordinator.held_back=8"
+        emulate = "emulate", folder / "workload", "--out", run, "--split-servers=2"
         for command in ("workload", folder / "workload", "--silent=0", *options), emulate, ("audit", run):
             subprocess.run(fleettune(*command), check=True, stdout=sys.stderr)
     ledger = lines.Transcript.read(run / "ledger.jsonl")

@@ -54,7 +54,8 @@ def judge(workload: Path, run: Path, devices: dict[str, Any]) -> Iterator[tuple[
     encoder, tokenizer = Encoder(run / "base"), AutoTokenizer.from_pretrained(run / "base")
     truth, base = Truth(workload, encoder), load_model(run / "base")
     for task, placing in truth.placings(1, devices).items():
-        tuned = load_model(run / "base", run / "adapters" / "night-1" / str(placing.cluster))
+        released = run / "adapters" / "night-1" / str(placing.cluster)
+        tuned = load_model(run / "base", released) if released.is_dir() else base
         heldout = truth.heldout[task]
         mismatched = [Example(heldout[index - 1].prompt, each.completion) for index, each in enumerate(heldout)]
         cases = {"base": (base, heldout), "tuned": (tuned, heldout), "tuned, wrong prompts": (tuned, mismatched)}

@@ -105,7 +105,7 @@ def main(folder: Path, examples: int) -> None:
     config = ModelConfig.load(write_model(folder))
     with tempfile.TemporaryDirectory(dir=folder.parent) as scratch, free_ports() as port:
         site = Site(Path(scratch))
-        site.run("init", "--port", port, "--model", folder.resolve(), "--set=coordinator.held_back=0")
+        site.run("init", "--port", port, "--model", folder.resolve())
         site.edit(f"\nsplit = {site.deployment.machines[0].split}\n", f"\nsplit = {len(MEMORY_MB)}\n")
         try:
             site.up()

@@ -29,11 +29,15 @@ def merged_by_night(record: Record) -> Counter[tuple[str, str, int]]:
     return merged
 
 
+def lost_disks(record: Record) -> Counter[tuple[str, int]]:
+    """By device and night. A device holds examples back again each time."""
+    restarts = [line for line in record.events("injected") if line["what"] == "restart"]
+    return Counter((line["device"], line["night"]) for line in restarts if line["disk"] != "same")
+
+
 def coverage(record: Record) -> Breaches:
     """6a, for a window that allows it."""
-    merged, slow = merged_by_night(record), []
-    restarts = [line for line in record.events("injected") if line["what"] == "restart"]
-    disks_lost = Counter((line["device"], line["night"]) for line in restarts if line["disk"] != "same")
+    merged, disks_lost, slow = merged_by_night(record), lost_disks(record), []
     for (device, name), examples in record.data.items():
         night = int(name.removeprefix("night-").removesuffix(".jsonl"))
         held_back = record.held_back * (1 + disks_lost[device, night])
@@ -52,7 +56,7 @@ def devices_live_on(record: Record) -> Breaches:
 
 def true_report(record: Record) -> Breaches:
     """6b."""
-    merged = merged_by_night(record)
+    merged, disks_lost = merged_by_night(record), lost_disks(record)
     for night in record.report["nights"]:
         number = night["night"]
         updates = [line for line in record.updates() if line["trained_for"] == number and not line["carried"]]
@@ -61,10 +65,14 @@ def true_report(record: Record) -> Breaches:
                 yield f"the report's {figure}_merged for night {number} is not the ledger's"
         for device in record.devices:
             said, name = night["devices"].get(device, {}), f"night-{number}.jsonl"
-            usable = len(record.data.get((device, name), []))
+            unmerged = len(record.data.get((device, name), [])) - merged[device, name, number]
+            held_back = record.held_back * (1 + disks_lost[device, number])
             if not said.get("outcome"):
                 yield f"the report gives no outcome for {device} in night {number}"
-            elif said["outcome"] == "merged" and merged[device, name, number] != usable:
+            elif said["outcome"] == "merged" and not (
+                unmerged == said["examples_held_back"] <= held_back
+                or (disks_lost[device, number] and 0 <= unmerged <= held_back)
+            ):
                 yield f"the report calls {device} merged in night {number}, and it was not"
 
 

@@ -85,7 +85,7 @@ def retraining_is_bounded(record: Record) -> Breaches:
 def examples_once(record: Record) -> Breaches:
     """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file.
 
-    Only the device knows which lines it holds back. If it holds any, the tokens cannot be counted.
+    The lines that it holds back are the file's last, so they shift none of the others.
     """
     positions, reached = Counter[str](), Counter[tuple[str, str]]()
     for line in record.updates():
@@ -96,7 +96,7 @@ def examples_once(record: Record) -> Breaches:
         file = device, file_of(line)
         examples = record.data[file][reached[file] :][: line["examples"]]
         reached[file] += line["examples"]
-        tokens = line["tokens"] if record.held_back else sum(len(example.ids) for example in examples)
+        tokens = sum(len(example.ids) for example in examples)
         if (len(examples), tokens) != (line["examples"], line["tokens"]):
             yield f"{line['update']} counts other examples or tokens than {file} has there"
 

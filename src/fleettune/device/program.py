@@ -105,6 +105,7 @@ class Device:
             finally:
                 self._link.hang_up()
                 self._save_notes()
+            self._disk.record(self._night, "rested", **self._limits.traffic.report())
         return self._night
 
     @property

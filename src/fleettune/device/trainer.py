@@ -74,15 +74,15 @@ class Trainer:
         return self._credentials.name
 
     def train(
-        self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, Any]], measure: bool = False
+        self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, Any]], measure: bool = True
     ) -> Progress:
         """Waits for an open round, and trains until all is acknowledged or the round is over.
 
         Examples are known by their content, so any that were saved by an earlier call are not trained again. `name`
         is only for messages.
 
-        With `measure`, a few examples are held back, and the call may last until the round has closed, to measure its
-        last version on them. Some of a cluster's devices must do so, or its versions are not released.
+        A few examples are held back, and the call may last until the round has closed, to measure its last version on
+        them. Without `measure` it returns sooner, but a version that no device measures is not released.
         """
         records = examples if isinstance(examples, Sequence) else list(examples)
         source, after = Source(name, lambda: records), 0

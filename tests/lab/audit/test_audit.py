@@ -235,7 +235,7 @@ def test_merges_add_up_after_a_restore_that_lacked_a_blob(tmp_path):
 def test_an_exported_adapter_must_be_the_published_version(run):
     config = ModelConfig.load(SMALL_MODEL)
     export_peft(initial_adapter(config, 4), config, run / "adapters/night-1/c1")
-    assert breaches(run, 1) == ["adapters/night-1/c1 is not that night's last version"]
+    assert breaches(run, 1) == ["adapters/night-1/c1 is not the version released that night"]
 
 
 def spellings():

@@ -69,6 +69,7 @@ def test_every_device_has_an_outcome(nights):
     assert nights[0]["devices"]["whole"] == whole | {
         "outcome": "merged",
         "examples_held_back": 0,
+        "examples_by_cluster": {"c1": 40},
         "bytes_up": 0,
         "bytes_down": 0,
     }

@@ -70,6 +70,7 @@ class Controller:
             await self._wait_for(lambda: not state.round.open, workload.window_s, "has not closed", "coordinator")
             await self._machines.tell(stage=Stage(night, Phase.CLOSED))
             await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
+            await self._machines.tell(stage=Stage(night, Phase.MERGED))
             measure_s = self._share.deployment.coordinator.measure_s
             await self._wait_for(lambda: state.reviewed, measure_s, "has not been reviewed", "coordinator")
         await self._machines.bring_to(Stage(night, Phase.SETTLED))

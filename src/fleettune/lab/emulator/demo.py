@@ -49,9 +49,10 @@ def lessons(workload: Path, run: Path, devices: Mapping[str, Any]) -> Iterator[s
     before = Inference(base, initial_adapter(base.config, 1))
     truth = Truth(workload, encoder)
     for task, (cluster, _, _) in truth.placings(1, devices).items():
-        if cluster is None:
+        if cluster is None or not (folder := run / "adapters" / "night-1" / cluster).is_dir():
+            yield f"\n{task}: no adapter was released. The report says why."
             continue
-        after = Inference(base, import_peft(run / "adapters" / "night-1" / cluster, base.config))
+        after = Inference(base, import_peft(folder, base.config))
         heldout = truth.heldout[task]
         examples = [(np.array(ids), answer) for ids, answer, *_ in encoded(encoder, heldout)]
         ids, answer = examples[0]

@@ -82,7 +82,6 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
         settings, folder = {"machines": [sizing.one_machine(workload, port, options.counts)]}, run
     settings |= {"data": str(run / "servers"), "keys": str(run / "keys")}
     settings.setdefault("coordinator", {}).setdefault("idle_call_s", _IDLE_CALL_S)
-    settings["coordinator"]["held_back"] = 0  # unless --set says otherwise: a whole night merges every usable example
     settings.setdefault("aggregator", {})["ledger_rounds"] = workload.nights + 2  # the audit reads every record
     if options.model:
         settings["model"] = str(as_folder(options.model, Path.home() / ".cache" / "fleettune").resolve())

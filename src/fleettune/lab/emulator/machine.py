@@ -110,8 +110,10 @@ class Machine:
         await self._reach(closed := Stage(night, Phase.CLOSED))
         status_table.announce(closed)
 
-        await self._reach(settled := Stage(night, Phase.SETTLED))
+        await self._reach(Stage(night, Phase.MERGED))
         self._meter.stop()
+
+        await self._reach(settled := Stage(night, Phase.SETTLED))
         status_table.announce(settled)
         # A day passes between two nights, so a fault that would end by itself has ended.
         under_way = [task for task in self._injections.values() if task and task.cancel()]

@@ -13,7 +13,9 @@ class Phase(IntEnum):
     PREPARING = 0
     OPEN = 1
     CLOSED = 2
-    SETTLED = 3
+    MERGED = 3
+    """The night's last versions are published, and are being measured."""
+    SETTLED = 4
 
 
 class Stage(NamedTuple):

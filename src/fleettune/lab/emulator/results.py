@@ -1,4 +1,4 @@
-"""What the controller writes down after each night: the adapters, and `emulation.json` for the report and the audit."""
+"""What the controller writes down after each night: the released adapters, and `emulation.json` for the report and the audit."""
 
 import json
 from collections import Counter, defaultdict
@@ -50,7 +50,7 @@ class Results:
     async def _export_adapters(self, night: int, store: Store, state: State) -> None:
         config = ModelConfig.load(self._share.deployment.model)
         for name, cluster in state.clusters.items():
-            if version := cluster.kept.get(night):
+            if not cluster.ended and (version := cluster.released).weights:
                 adapter = await read_version(store, config, self._share.deployment.recipe, version)
                 folder = self._share.run / "adapters" / f"night-{night}" / name
                 export_peft(adapter, config, folder, str(self._share.deployment.model.resolve()))

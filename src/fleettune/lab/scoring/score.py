@@ -12,7 +12,6 @@ from fleettune.lab.scoring import pooled
 from fleettune.lab.scoring.efficiency import Worth, bracket, worth
 from fleettune.lab.scoring.references import References
 from fleettune.lab.scoring.truth import Truth
-from fleettune.model.arrays import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
 from fleettune.model.tokens import DEFAULT_LIMIT
@@ -70,11 +69,12 @@ def _score_night(
     scores: dict[str, dict[str, Any]] = {}
     for task, placing in references.truth.placings(night, nights[night]).items():
         loss = base_loss = references.base_loss(task)
-        if placing.cluster:
-            adapter = _adapter(run / "adapters" / f"night-{night}" / placing.cluster, base)
-            loss = pooled.heldout_loss(base, adapter, references.heldout[task])
+        folder = run / "adapters" / f"night-{night}" / str(placing.cluster)
+        if folder.is_dir():  # otherwise nothing is released, and devices use the base model
+            loss = pooled.heldout_loss(base, import_peft(folder, base.config), references.heldout[task])
         scores[task] = {
             "cluster": placing.cluster,
+            "released": folder.is_dir(),
             "devices": placing.devices,
             "devices_in_cluster": placing.in_cluster,
             "examples_merged": merged[task],
@@ -99,12 +99,6 @@ def _token_limit(run: Path) -> int:
     return json.loads(path.read_bytes())["settings"]["token_limit"] if path.exists() else DEFAULT_LIMIT
 
 
-def _adapter(folder: Path, base: BaseModel) -> Adapter:
-    if not folder.is_dir():
-        raise UserError(f"{folder} is missing, though report.json names its cluster: score a whole run.")
-    return import_peft(folder, base.config)
-
-
 def table(result: Mapping[str, Any]) -> str:
     lines = ["night  task          cluster  devices        merged  base loss    loss    as pooled  efficiency"]
     for night in result["nights"]:
@@ -112,7 +106,9 @@ def table(result: Mapping[str, Any]) -> str:
             devices = f"{row['devices_in_cluster']}/{row['devices']}"
             line = f"{night['night']:<7}{task:<14}{row['cluster'] or '-':<9}{devices:<11}{row['examples_merged']:>10,}"
             line += f"{row['base_loss']:>11.3f}{row['loss']:>8.3f}"
-            if row.get("basis") == "flat":
+            if not row["released"]:
+                line += "    nothing is released"
+            elif row.get("basis") == "flat":
                 line += "    pooled loss has stopped falling"
             elif "basis" in row:
                 line += f"{row['pooled_examples']:>13,}{row['efficiency']:>12.0%}"

@@ -1,8 +1,8 @@
 """How each device's night went: what it had, what was merged, and why not if not."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from fleettune.ops.transcript import lines
 from fleettune.ops.transcript.history import Event
@@ -15,7 +15,7 @@ class DeviceNight:
     cluster: str | None = None
     last_leg: lines.Leg | None = None
     usable: int = 0
-    merged: int = 0
+    merged_by_cluster: Counter[str] = field(default_factory=Counter)
     unusable: int = 0
     held_back: int = 0
     bytes_up: int = 0
@@ -24,6 +24,10 @@ class DeviceNight:
     excuse: str | None = None
     setback: str | None = None
     called: bool = False
+
+    @property
+    def merged(self) -> int:
+        return self.merged_by_cluster.total()
 
     @property
     def outcome(self) -> str:
@@ -47,7 +51,8 @@ class DeviceNights:
             if isinstance(line, lines.Update):
                 self._saved[line.device].append(line)
                 night = self[line.device, line.trained_for]
-                night.merged += line.examples if line.update in in_a_version else 0
+                if line.update in in_a_version:
+                    night.merged_by_cluster[line.cluster] += line.examples
                 night.finished_at = line.t
             elif isinstance(line, lines.Leg | lines.BacklogReport):
                 night = self[line.device, line.night]

@@ -38,6 +38,7 @@ _CAUSES: dict[type, lines.Cause] = {
     records.OpenRound: "hold",
     records.Release: "rollback",
 }
+_OF_A_LEG = records.BacklogReport | records.Assignment | records.Update
 _ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.OpenRound | records.Release
 
 
@@ -65,6 +66,7 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
     pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
     starts = _starts(state, record)
+    released = {} if isinstance(record, _OF_A_LEG) else {name: each.released for name, each in state.clusters.items()}
     earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
@@ -78,7 +80,14 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
             return list(_saved(state, record, verdict, place))
         return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
     versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
-    return [*_happenings(state, heads, record, place), *versions]
+    releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
+    return [*_happenings(state, heads, record, place), *versions, *releases]
+
+
+def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Released]:
+    for name, cluster in state.clusters.items():
+        if cluster.released != before.get(name, Version(0, 0)):
+            yield lines.Released(name, cluster.released.number, cluster.released.weights, **place)
 
 
 def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:

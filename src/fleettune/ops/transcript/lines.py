@@ -177,6 +177,15 @@ class Review(Line):
     losses: dict[str, dict[str, float]] = {}
 
 
+class Released(Line):
+    """From here on, the cluster's devices are given this version to use."""
+
+    cluster: str
+    version: int
+    blob: str
+    """Empty for the base model alone."""
+
+
 class Rejected(Line):
     """A proposal that changed nothing."""
 
@@ -186,7 +195,7 @@ class Rejected(Line):
 
 _Tagged = (
     Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
-    | Version | Rejected | Named | Review
+    | Version | Rejected | Named | Review | Released
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)

@@ -118,17 +118,14 @@ def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, np.n
     if not exports:
         yield Unchecked("the exported adapters: the run has none")
         return
-    nights = {path: int(path.parents[1].name.removeprefix("night-")) for path in exports}
-    for path, night in nights.items():
-        versions = [line for line in evidence.versions.values() if line.cluster == path.parent.name]
-        candidates = [line for line in versions if line.night <= night][-1:]
-        if night == max(nights.values()):
-            candidates += versions[-1:]  # with what was carried past the last night
-        found = _probe_of_export(path)
-        published = [probes[line.cluster, line.version] for line in candidates]
-        if not any(norm(found - version) <= 1e-4 * norm(version) for version in published):
-            folder = path.parent.relative_to(evidence.run)
-            yield Breach(f"{folder} is not that night's last version", [*candidates])
+    by_blob = {line.blob: probes[key] for key, line in evidence.versions.items()}
+    releases = evidence.ledger.of(lines.Released)
+    for path in exports:
+        night = int(path.parents[1].name.removeprefix("night-"))
+        latest = [line for line in releases if line.cluster == path.parent.name and line.night <= night][-1:]
+        released = by_blob.get(latest[0].blob) if latest else None
+        if released is None or not norm(_probe_of_export(path) - released) <= 1e-4 * norm(released):
+            yield Breach(f"{path.parent.relative_to(evidence.run)} is not the version released that night", [*latest])
     yield Checked("exported adapters", len(exports))
 
 
