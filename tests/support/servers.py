@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from importlib import import_module
 from pathlib import Path
 
@@ -37,11 +37,13 @@ class Servers:
         return Seal(self.trio.authority.seal_key)
 
     async def start(self, role: str, name: str, **settings) -> Context:
-        address = f"127.0.0.1:{reserve_ports(self.trio.claims)}"
+        port = reserve_ports(self.trio.claims)
+        address, peer = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}" if role == "split" else ""
         credentials = self.trio.authority.issue(role, name)
         context = Context(
             credentials, self.seal, address, address, self.store, self.base, self.recipe, 192, asyncio.Event()
         )
+        context = replace(context, peer_address=peer, peer_listen=peer)
         run = import_module(f"fleettune.{role}.server").run
         self.contexts[name] = context
         self.tasks[name] = asyncio.create_task(

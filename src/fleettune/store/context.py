@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Coroutine, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -54,6 +54,10 @@ class Context:
     stopping: asyncio.Event
     """Once it is set, the server finishes the work in hand and returns."""
     joining: Joining | None = None
+    peer_address: str = ""
+    """Where other servers reach a split server: directly, never through a proxy."""
+    peer_listen: str = ""
+    routes: Mapping[str, str] = field(default_factory=dict)
     vitals: Vitals = field(default_factory=Vitals)
     boot: int = field(default_factory=lambda: secrets.randbits(63))
 
@@ -61,7 +65,12 @@ class Context:
     def name(self) -> str:
         return self.credentials.name
 
+    def route(self, peer_address: str) -> str:
+        """The address to dial for a peer: its own, unless a relay stands in between."""
+        return self.routes.get(peer_address, peer_address)
+
     def member(self, **details: Any) -> Member:
+        details["peer_address"] = self.peer_address
         role, draining = self.credentials.role, self.stopping.is_set()
         member = Member(role, self.name, self.address, self.boot, draining, dict(meters.refusals), **details)
         self.vitals.member, self.vitals.beat_at = member, time.monotonic()

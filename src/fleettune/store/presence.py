@@ -23,6 +23,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     draining: bool = False
     refusals: dict[str, int] = {}
     """By reason, since this boot."""
+    peer_address: str = ""
+    """Where other servers reach a split server."""
 
     ledger_time: float = 0.0
     """From a coordinator, for split servers, which do not read the ledger."""

@@ -9,7 +9,7 @@ from fleettune.lab.emulator.faults.cable import Cable
 from fleettune.lab.emulator.faults.schedule import random_faults, victims
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.lab.workloads.spec import DeviceSpec, Fault
-from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 
@@ -59,6 +59,27 @@ async def test_a_cut_holds_bytes_back_until_it_heals(direction, server_hears):
             assert await reader.readline() == b"hello\n"
             writer.close()
         await cable.close()
+
+
+@pytest.mark.parametrize("cut", ["aggregator-1", "split-1"])
+async def test_a_cut_at_either_end_parts_a_server_from_its_peer(cut):
+    async def greet(reader, writer):
+        writer.write(b"hello\n")
+        writer.close()
+
+    with free_ports() as port:
+        cables, servers = {"aggregator-1": Cable(), "split-1": Cable()}, deployment(port).servers
+        caller, callee = [await cables[name].plug_in(deployment(port), servers[name]) for name in cables]
+        async with await asyncio.start_server(greet, "127.0.0.1", callee.port + PEER_PORTS_ABOVE):
+            cables[cut].cut("both")
+            reader, writer = await asyncio.open_connection(*caller.routes[servers["split-1"].peer_address].split(":"))
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(reader.readline(), 0.3)
+            cables[cut].heal()
+            assert await reader.readline() == b"hello\n"
+            writer.close()
+        for cable in cables.values():
+            await cable.close()
 
 
 def test_a_slow_devices_turn_is_its_computing_and_its_link_times_the_slowdown(monkeypatch):

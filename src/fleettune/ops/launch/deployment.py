@@ -25,7 +25,7 @@ LOOPBACK = "127.0.0.1"
 _FIRST_PORT = {"store": 0, "coordinator": 30, "aggregator": 40, "split": 60}
 """Above a machine's `port`. Each role has its own range, so that adding a server moves no other."""
 _PORTS_EACH = {"store": 3}
-_JOIN_PORTS_ABOVE, _MONITORS_ABOVE = 160, 200
+_JOIN_PORTS_ABOVE, _MONITORS_ABOVE, PEER_PORTS_ABOVE = 160, 200, 400
 """Above a server's own port."""
 
 SERVER_ROLES = tuple(_FIRST_PORT)
@@ -46,6 +46,15 @@ class Server:
     def join_port(self) -> int:
         """A coordinator's, for devices that have a token and no certificate yet."""
         return self.port + _JOIN_PORTS_ABOVE
+
+    @property
+    def peer_port(self) -> int:
+        """A split server's, for calls from aggregators and other split servers."""
+        return self.port + PEER_PORTS_ABOVE
+
+    @property
+    def peer_address(self) -> str:
+        return f"{self.host}:{self.peer_port}"
 
     @property
     def monitor_port(self) -> int:
@@ -72,9 +81,10 @@ class _Section(BaseModel):
 class Machines(_Section):
     hosts: list[str] = Field(min_length=1)
     """Machines that run the same servers, by the names or addresses at which devices and servers reach them."""
-    port: int = Field(default=7400, ge=1024, le=65000)
+    port: int = Field(default=7400, ge=1024, le=64000)
     """Store nodes listen from here up, coordinators from 30 higher, aggregators from 40 and split servers from 60.
-    Devices join from 190 higher. Each server has its /metrics and /health 200 above its own port."""
+    Devices join from 190 higher. Each server has its /metrics and /health 200 above its own port. Other servers
+    call a split server 400 above its own."""
     store: int = Field(default=0, ge=0, le=10)
     """Store nodes on each machine. Every three in the file form a group, and the first group holds the ledger."""
     coordinator: int = Field(default=0, ge=0, le=10)

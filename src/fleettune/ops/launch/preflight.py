@@ -37,7 +37,7 @@ async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server
         nodes = ", ".join(deployment.store_addresses[0])
         raise UserError(f"The store does not answer at {nodes}: mend the store, or its addresses.") from None
     try:
-        contexts = [context_of(deployment, server, server.port, store) for server in servers]
+        contexts = [context_of(deployment, server, Wiring(server.port, []), store) for server in servers]
         if any(server.role == "split" for server in servers):
             pool_for(contexts[0], deployment.split)
         terms = await asyncio.to_thread(lambda: contexts[0].terms)

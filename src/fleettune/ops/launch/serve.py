@@ -7,7 +7,7 @@ import resource
 import signal
 import sys
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from importlib import import_module
 from pathlib import Path
@@ -16,7 +16,7 @@ import uvloop
 
 from fleettune.errors import UserError, first_user_error
 from fleettune.model.base import BaseModel
-from fleettune.ops.launch.deployment import Deployment, Server
+from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server
 from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
 from fleettune.ops.launch.vitals import examine_server, examine_store_node
@@ -34,10 +34,11 @@ log = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class Wiring:
-    """Where a server listens and where it dials the store, for when something stands in between."""
+    """Where a server listens and where it dials the store and its peers, for when something stands in between."""
 
     port: int
     store: list[list[str]]
+    routes: dict[str, str] = field(default_factory=dict)
 
 
 def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> None:
@@ -75,7 +76,7 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
             finally:
                 await link.close()
         role = import_module(f"fleettune.{server.role}.server")
-        context = context_of(deployment, server, wiring.port, await Store.connect(wiring.store, keys))
+        context = context_of(deployment, server, wiring, await Store.connect(wiring.store, keys))
         monitor.examine = partial(examine_server, context)
         loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:
@@ -84,13 +85,16 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
             await context.store.close()
 
 
-def context_of(deployment: Deployment, server: Server, port: int, store: Store) -> Context:
+def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: Store) -> Context:
     keys, join_address = deployment.keys_of(server), f"{server.listen_host}:{server.join_port}"
     return Context(
         credentials=Credentials.load(keys),
         seal=Seal(load_seal_key(keys)),
         address=server.address,
-        listen=f"{server.listen_host}:{port}",
+        listen=f"{server.listen_host}:{wiring.port}",
+        peer_address=server.peer_address if server.role == "split" else "",
+        peer_listen=f"{server.listen_host}:{wiring.port + PEER_PORTS_ABOVE}" if server.role == "split" else "",
+        routes=wiring.routes,
         base=BaseModel(deployment.model),
         store=store,
         recipe=deployment.recipe,

@@ -95,8 +95,8 @@ async def supervising(servers: Sequence[Supervised], drain_s: float) -> AsyncIte
 
 def check_ports(servers: Iterable[Server]) -> None:
     for server in servers:
-        join_ports = [server.join_port] if server.role == "coordinator" else []
-        for port in (*range(server.port, server.port + server.ports), *join_ports, server.monitor_port):
+        second_ports = {"coordinator": [server.join_port], "split": [server.peer_port]}.get(server.role, [])
+        for port in (*range(server.port, server.port + server.ports), *second_ports, server.monitor_port):
             try:
                 socket.create_server((server.listen_host, port)).close()
             except OSError as error:

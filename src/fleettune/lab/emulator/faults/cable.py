@@ -9,7 +9,7 @@ from fleettune.ops.launch.deployment import LOOPBACK, Deployment, Server
 from fleettune.ops.launch.serve import Wiring
 from fleettune.store.layout import Address
 
-BEHIND_RELAY = 400
+BEHIND_RELAY = 600
 """A relayed server listens this far above its port, and the relay takes its place."""
 
 
@@ -36,10 +36,13 @@ class Cable:
         """How the server must listen and dial for all its traffic to pass through here."""
         port = server.port + BEHIND_RELAY
         own_host = LOOPBACK if server.listen_host == "0.0.0.0" else server.listen_host
-        for offset in range(server.ports):
+        peer_offsets = [server.peer_port - server.port] if server.role == "split" else []
+        for offset in (*range(server.ports), *peer_offsets):
             listener = socket.create_server((server.listen_host, server.port + offset))
             await self._relay(listener, Address(own_host, port + offset), self._inwards, self._outwards)
-        return Wiring(port, [[await self._towards(node) for node in group] for group in deployment.store_groups])
+        store = [[await self._towards(node) for node in group] for group in deployment.store_groups]
+        peers = deployment.of_role("split") if server.role in ("split", "aggregator") else []
+        return Wiring(port, store, {peer.peer_address: await self._towards_peer(peer) for peer in peers})
 
     async def close(self) -> None:
         for listener in self._listeners:
@@ -53,6 +56,11 @@ class Cable:
         for offset, listener in enumerate(listeners):
             await self._relay(listener, Address(node.host, node.port + offset), self._outwards, self._inwards)
         return f"{LOOPBACK}:{listeners[0].getsockname()[1]}"
+
+    async def _towards_peer(self, peer: Server) -> str:
+        listener = socket.create_server((LOOPBACK, 0))
+        await self._relay(listener, Address(peer.host, peer.peer_port), self._outwards, self._inwards)
+        return f"{LOOPBACK}:{listener.getsockname()[1]}"
 
     async def _relay(self, listener: socket.socket, target: Address, there: asyncio.Event, back: asyncio.Event) -> None:
         async def carry(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

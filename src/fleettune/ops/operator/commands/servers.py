@@ -20,7 +20,7 @@ _ROLES = ("store", "coordinator", "aggregator", "split")
     help="A server machine, as devices will reach it. Give it once for each.  [default: this one, on loopback]",
 )
 @click.option("--cores", type=click.IntRange(min=1), help="Of each server machine.  [default: known only for this one]")
-@click.option("--port", default=7400, show_default=True, help="The first of the 400 that a machine may use.")
+@click.option("--port", default=7400, show_default=True, help="The first of the 600 that a machine may use.")
 @click.option("--model", type=PATH, help="A Hugging Face folder or a GGUF file.  [default: the small model]")
 @click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any deployment file setting.")
 def init(
