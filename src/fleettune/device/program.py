@@ -12,16 +12,13 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.inventory import Finder
 from fleettune.device.examples.sources import Source
-from fleettune.device.from_version_1 import PositionsByFile
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.servers import Servers
-from fleettune.device.training.fingerprint import Fingerprints, upcoming
+from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.device.training.leg import Leg
 from fleettune.device.training.measuring import measure
-from fleettune.device.training.trial import try_adapters
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.heap import map_large_blocks, return_freed_memory
@@ -174,19 +171,14 @@ class Device:
                         pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
                     )
             started = time.monotonic()
-            reply = self._check_in(request := self._describe(backlog, fingerprints))
-            while reply.HasField("trial"):
-                examples = upcoming(backlog.examples, self._inventory.position - backlog.first)
-                request.trial_losses[:] = try_adapters(
-                    self._link, self._base, reply.trial, examples, self._token_limit, self._limits
-                )
-                reply = self._check_in(request)
+            reply = self._check_in(self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
-                self._missing += self._inventory.catch_up(reply.position, self._bookmark_in(reply, backlog))
+                bookmark = Bookmark.decrypt(reply.bookmark, self._bookmark_key)
+                self._missing += self._inventory.catch_up(reply.position, bookmark)
             elif reply.HasField("token_limit"):
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
@@ -199,11 +191,6 @@ class Device:
             if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
                 del backlog  # two at once may not fit
                 backlog = self._read()
-
-    def _bookmark_in(self, reply: pb.CheckInReply, backlog: Backlog) -> Finder | None:
-        if self._notes.positions and not reply.bookmark and not backlog.first:
-            return PositionsByFile.of(self._notes, backlog, reply.position)
-        return Bookmark.decrypt(reply.bookmark, self._bookmark_key)
 
     def _report(self, backlog: Backlog, why: str) -> None:
         if unsure := backlog.counts["unsure"]:
