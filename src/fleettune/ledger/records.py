@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from fleettune.ledger.versioning import RULES, OtherRules, version_of, with_version
+from fleettune.ledger.versioning import check_rules, version_of, with_version
 from fleettune.wire.refusals import Reason
 
 
@@ -111,29 +111,11 @@ class Regroup(Record, frozen=True):
     why: str
 
 
-class Union(Record, frozen=True):
-    """Ends a cluster and moves its devices to another, its *heir*, whose adapter serves them nearly as well."""
+class Retire(Record, frozen=True):
+    """Ends a cluster. Its devices join whichever of the others is nearest."""
 
     cluster: str
-    heir: str
-    share: float
-    """The ended cluster's weight in the mean of the two heads."""
     why: str
-
-
-class Absorption(Record, frozen=True):
-    """A cluster's next version: the weighted mean of its head and that of a cluster which has joined it."""
-
-    cluster: str
-    term: int
-    parent: int
-    weights: str
-    rank: int
-    other: str
-    other_version: int
-    share: float
-    probe: list[float]
-    dropped: float
 
 
 class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -356,7 +338,7 @@ class Restored(Record, frozen=True):
 
 
 AnyRecord = (
-    Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Union | Absorption | Assignment
+    Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Retire | Assignment
     | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip
@@ -371,7 +353,6 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True):
 
 
 _encoder, _decoder = msgspec.msgpack.Encoder(), msgspec.msgpack.Decoder(Envelope)
-_VOID = Envelope(Tick(), 0, 0.0)
 
 
 def encode(envelope: Envelope) -> bytes:
@@ -379,7 +360,6 @@ def encode(envelope: Envelope) -> bytes:
 
 
 def decode(data: bytes) -> Envelope:
-    """Later rules begin at their first record. What an old server wrote after its own had ended changes nothing."""
-    if (rules := version_of(data)) > RULES:
-        raise OtherRules(rules)
-    return _decoder.decode(data[1:]) if rules == RULES else _VOID
+    """Raises `OtherRules` at a record that another release wrote."""
+    check_rules(version_of(data))
+    return _decoder.decode(data[1:])
