@@ -1,4 +1,4 @@
-"""What the controller writes down after each night: the released adapters, and `emulation.json` for the report and the audit."""
+"""What the controller writes after each night: the released adapters, and `emulation.json`."""
 
 import json
 from collections import Counter, defaultdict
