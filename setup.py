@@ -1,9 +1,11 @@
 """Builds the native kernels, once for each instruction set. Without a compiler, Fleettune runs on numpy alone."""
 
+import copy
 import platform
 from pathlib import Path
 
 from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
 
 SOURCE = Path("src/fleettune/model/kernels/native")
 FLAGS = ["-O3", "-fno-wrapv", "-fopenmp-simd", "-ffp-contract=fast", "-fno-math-errno", "-fno-trapping-math"]
@@ -15,7 +17,18 @@ if platform.machine() == "x86_64":
 elif platform.machine() == "aarch64":
     INSTRUCTION_SETS["dotprod"] = ["-march=armv8.2-a+dotprod"]
 
+
+class BuildApart(build_ext):
+    """All builds have one source, so in parallel they would overwrite one another's object file."""
+
+    def build_extension(self, extension: Extension) -> None:
+        own = copy.copy(self)
+        own.build_temp = str(Path(self.build_temp, extension.name))
+        build_ext.build_extension(own, extension)
+
+
 setup(
+    cmdclass={"build_ext": BuildApart},
     ext_modules=[
         Extension(
             f"fleettune.model.kernels._{name}",
@@ -27,5 +40,5 @@ setup(
             optional=True,
         )
         for name, flags in INSTRUCTION_SETS.items()
-    ]
+    ],
 )

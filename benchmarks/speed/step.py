@@ -43,7 +43,10 @@ def stepper(base: BaseModel, half: ServerHalf, passes: int, examples: int, toget
 
     def step() -> None:
         half.load(weights)
-        groups = [half.forward([Pass(layout_of(examples), hidden, b"", Codec.INT8, True) for _ in range(size)], True)[1] for size in sizes]
+        groups = [
+            half.forward([Pass(layout_of(examples), hidden, b"", Codec.INT8, True) for _ in range(size)], True)[1]
+            for size in sizes
+        ]
         for size in sizes:
             half.backward(groups.pop(0), [decode(gradient, shapes[1], Codec.INT8) for _ in range(size)], [1.0] * size)
         encode_flat(half.take_sum(), exact=False)

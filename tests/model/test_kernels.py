@@ -16,9 +16,9 @@ from fleettune.model.kernels import PORTABLE
 from fleettune.model.kernels.compiled import Compiled
 from fleettune.model.kernels.int8 import Int8
 from fleettune.model.kernels.portable import Heads
-from fleettune.model.layer import Layer
 from fleettune.model.projection import Start
 from fleettune.model.rope import rope_angles
+from fleettune.model.stack import Stack
 from tests.support import qemu
 from tests.support.models import WHOLE_BLOCKS, random_adapter, random_model
 
@@ -62,11 +62,10 @@ def noise(*shape):
 def through_a_layer(run, layout, index=1, rank=16, version_rank=32, scale=1.0, base=BASE):
     """The output, the input's gradient, and each factor's."""
     start = Start(base, random_adapter(base.config, version_rank), rank)
-    trained = {key: start.top(*key) for key in start.version if key[0] == index}
-    into = {key: factors._make(np.full_like(x, np.nan) for x in factors) for key, factors in trained.items()}
-    layer = Layer(start, index, trained, run)
-    output, graph = layer.forward(noise(layout.positions, base.config.width) * scale, layout)
-    return [output, layer.backward(graph, noise(*output.shape), into), *(x for pair in into.values() for x in pair)]
+    stack = Stack(start, range(index, index + 1), run)
+    output, graphs = stack.forward(noise(layout.positions, base.config.width) * scale, layout)
+    gradient_TD, gradient = stack.backward(graphs, noise(*output.shape))
+    return [output, gradient_TD, *(x for pair in stack.as_factors(gradient).values() for x in pair)]
 
 
 def assert_close(ours, theirs, share=1e-4):
@@ -106,14 +105,17 @@ def test_a_layer_with_a_window_and_shared_key_heads(native, int8, gemma):
     assert_close(through_a_layer(int8, LAYOUTS[-1], base=gemma), exact, 0.1)
 
 
+@pytest.mark.parametrize("lasting", [False, True])
 @pytest.mark.parametrize("backward", [False, True])
-def test_a_product_holds_outliers_and_the_largest_rows_beside_the_smallest(int8, backward):
+def test_a_product_holds_outliers_and_the_largest_rows_beside_the_smallest(int8, backward, lasting):
     weight = BASE.matrix(1, "down")
     outputs, inputs = weight.shape[:: -1 if backward else 1]
     x = noise(61, inputs) * np.logspace(-12, 12, 61, dtype=np.float32)[:, None]
     x[:, 5] *= 30
-    rest = weight, backward, noise(32, inputs) / 100, noise(32, outputs) / 10, None
-    ours, exact = (run.multiply_adapted(run.operand(x), *rest)[0].astype(np.float64) for run in (int8, PORTABLE))
+    rest = weight, backward, noise(32, inputs) / 100, noise(32, outputs) / 10, lasting
+    ours, exact = (
+        run.multiply_adapted(run.operand(x), run.adapt(*rest), None)[0].astype(np.float64) for run in (int8, PORTABLE)
+    )
     assert np.all(np.linalg.norm(ours - exact, axis=1) < 0.03 * np.linalg.norm(exact, axis=1))
 
 

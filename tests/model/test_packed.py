@@ -23,7 +23,9 @@ def product(folder=SMALL_MODEL, shared=True):
     """Twice, since sparing kernels let the matrix go after each use."""
     run, weight = Int8(kernels.NATIVE["baseline"], shared, sparing=True), BaseModel(folder).matrix(1, "q")
     x = np.random.default_rng(0).standard_normal((4, 128), np.float32)
-    return [run.multiply_adapted(run.operand(x), weight, False, x, 0 * x, None)[0].tolist() for _ in range(2)]
+    return [
+        run.multiply_adapted(run.operand(x), run.adapt(weight, False, x, 0 * x), None)[0].tolist() for _ in range(2)
+    ]
 
 
 def test_every_copy_of_a_model_maps_the_same_file(tmp_path):

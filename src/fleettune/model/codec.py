@@ -29,7 +29,6 @@ class BadTensor(ValueError):
 
 
 _BITS = {Codec.INT8: 8, Codec.INT4: 4}
-_HALF_LEVELS = 32767
 _LEAST_SPREAD = np.float32(1e-3)
 
 
@@ -48,7 +47,7 @@ def encode(array: Floats, codec: Codec) -> bytes:
         return array.astype("<f4", copy=False).tobytes()
     rows = array.astype(np.float32, copy=False).reshape(-1, array.shape[-1])
     with np.errstate(all="ignore"):
-        return _encode_half(rows) if codec == Codec.HALF else _encode_blocks(rows, codec)
+        return kernels.fastest.encode_half(rows) if codec == Codec.HALF else _encode_blocks(rows, codec)
 
 
 def encode_and_round(array: Floats, codec: Codec) -> tuple[bytes, Floats]:
@@ -109,11 +108,6 @@ def _decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> F
         else:
             array = _decode_blocks(bytes(data), math.prod(shape[:-1]), shape[-1], codec)
     return array.reshape(shape)
-
-
-def _encode_half(rows: Floats) -> bytes:
-    scales = np.maximum(np.abs(rows).max(axis=1, keepdims=True) / _HALF_LEVELS, np.float32(1e-30))
-    return scales.astype("<f4").tobytes() + np.rint(rows / scales).astype("<i2").tobytes()
 
 
 def _decode_half(data: bytes | memoryview, rows: int) -> Floats:

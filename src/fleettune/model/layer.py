@@ -35,6 +35,10 @@ class Layer:
         """Uses up the graph, hands over its factors' gradients, and returns the input's."""
         return self._attend_gradient(graph, self._mlp_gradient(graph, gradient_TD, into), into)
 
+    def forget_factors(self) -> None:
+        for projection in self._projections.values():
+            projection.forget()
+
     def _attend(self, input_TD: Floats, layout: Layout, graph: Graph) -> Floats:
         asking = x = self._run.operand(self._normalize("attention_input", input_TD, graph))
         if self._is_last:

@@ -20,7 +20,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, Codec, decode_activations, decode_flat, encode
 from fleettune.model.footprint import server_flops
-from fleettune.model.kernels.portable import Norm, Outer
+from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Graph
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
 from fleettune.model.projection import Start
@@ -31,6 +31,8 @@ if TYPE_CHECKING:
     from fleettune.model.gpu.engine import Gpu
 
 ROUNDING = 1.25
+_SHORTEST = 1e-12
+"""A shorter gradient counts as zero: its squares underflow in float32, so its length cannot be trusted."""
 
 
 class Pass(NamedTuple):
@@ -66,7 +68,7 @@ class ServerHalf:
         self._run = kernels.for_model(base.config, exact)
         version = {key: factors for key, factors in version.items() if key[0] in layers}
         self._rank = len(version[cut, "q"].a_RI)
-        self._stack = Stack(Start(base, version, self._rank), layers, self._run)
+        self._stack = Stack(Start(base, version, self._rank, is_steady=True), layers, self._run)
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._sum: Floats | None = None
         self.group_positions = 512
@@ -79,7 +81,7 @@ class ServerHalf:
     def take_sum(self) -> Floats | None:
         """The gradients added since this was last called, laid out as the weights are."""
         taken, self._sum = self._sum, None
-        return taken
+        return None if taken is None else self._run.rotate_back(taken)
 
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         """A forward pass that no backward pass will follow."""
@@ -126,27 +128,23 @@ class ServerHalf:
         graphs = graphs or self._stack.forward(input_TD, layout)[1]
         gradient_AD = self._run.normalize_gradient(output_AD, self._norm, gradient_AD)
         gradient_TD, outers = self._stack.backward_unsummed(graphs, gradient_AD)
-        replies: list[bytes | BadTensor | None] = []
-        for (each, rows, answers), gradient, weight in zip(_with_rows(passes), gradients, weights, strict=True):
-            own = [Outer(*(x[rows if len(x) == layout.positions else answers] for x in outer)) for outer in outers]
-            if gradient is None:
-                replies.append(None)
-            elif not self._add(own, weight * math.sqrt(len(each.layout.lengths))):
-                replies.append(BadTensor("the gradient of these activations is not finite"))
-            else:
-                replies.append(encode(gradient_TD[rows], each.codec) if each.with_loss else b"")
+        own = self._run.empty(1, len(self._stack.parameters))[0]
+        factors = [factor for pair in self._stack.as_factors(own).values() for factor in pair]
+        replies: list[bytes | BadTensor | None] = [None] * len(passes)
+        for index, (each, rows, answers) in enumerate(_with_rows(passes)):
+            if gradients[index] is None:
+                continue
+            for (thin, x), factor in zip(outers, factors, strict=True):
+                some = rows if len(x) == layout.positions else answers
+                self._run.sum_outer(thin[some], x[some], factor)
+            if not math.isfinite(length := math.sqrt(own @ own)):
+                replies[index] = BadTensor("the gradient of these activations is not finite")
+                continue
+            if length > _SHORTEST:
+                self._sum = np.zeros_like(own) if self._sum is None else self._sum
+                self._run.add_scaled(own, weights[index] * math.sqrt(len(each.layout.lengths)) / length, self._sum)
+            replies[index] = encode(gradient_TD[rows], each.codec) if each.with_loss else b""
         return replies
-
-    def _add(self, outers: list[Outer], length: float) -> bool:
-        gradient = np.empty_like(self._stack.parameters)
-        factors = (factor for pair in self._stack.as_factors(gradient).values() for factor in pair)
-        for outer, out in zip(outers, factors, strict=True):
-            self._run.sum_outer(*outer, out)
-        norm = math.sqrt(gradient @ gradient)
-        if 1e-15 < norm < math.inf:
-            gradient *= length / norm
-            self._sum = gradient if self._sum is None else np.add(self._sum, gradient, out=self._sum)
-        return math.isfinite(norm)
 
     def _head(self, output_AD: Floats) -> Prediction:
         normed_AD = self._run.normalize(output_AD, self._norm)

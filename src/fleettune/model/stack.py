@@ -44,7 +44,7 @@ class Stack:
             for outer, out in zip(outers, gradients[key], strict=True):
                 self._run.sum_outer(*outer, out)
 
-        return self._backward(graphs, gradient_TD, write), gradient
+        return self._backward(graphs, gradient_TD, write), self._run.rotate_back(gradient)
 
     def backward_unsummed(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, list[Outer]]:
         """The same, but each factor's gradient is left for the caller to sum over whichever positions it likes."""
@@ -64,6 +64,8 @@ class Stack:
 
     def write(self, parameters: Floats) -> None:
         self.parameters[:] = parameters
+        for layer in self._layers:
+            layer.forget_factors()
 
     def change(self) -> Adapter:
         return change_between(self._start, self._trained)

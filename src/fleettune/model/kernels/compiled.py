@@ -31,38 +31,47 @@ def _load(name: str) -> ModuleType | None:
 
 class Compiled(Kernels):
     def __init__(self, build: ModuleType) -> None:
-        if not hasattr(build, "softmax_run"):
+        if not hasattr(build, "rotate_back"):
             raise ImportError(f"{build.__file__} was built from older sources: run `make install` again.")
         self._build = build
 
     def normalize(self, x_TD: Floats, norm: Norm) -> Floats:
-        self._build.normalize(x_TD, *norm, out := self._empty(*x_TD.shape))
+        self._build.normalize(x_TD, *norm, out := self.empty(*x_TD.shape))
         return out
 
     def normalize_gradient(self, x_TD: Floats, norm: Norm, gradient_TD: Floats, start: Floats | None = None) -> Floats:
-        self._build.normalize_gradient(x_TD, *norm, gradient_TD, start, out := self._empty(*x_TD.shape))
+        self._build.normalize_gradient(x_TD, *norm, gradient_TD, start, out := self.empty(*x_TD.shape))
         return out
 
     def attend(self, qkv: Sequence[Floats], heads: Heads) -> Floats:
-        self._build.attend(*qkv, *heads, out := self._empty(*qkv[0].shape), None, None, None)
+        self._build.attend(*qkv, *heads, out := self.empty(*qkv[0].shape), None, None, None)
         return out
 
     def attend_gradient(self, qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
-        self._build.attend(*qkv, *heads, gradient, *(gradients := [self._empty(*x.shape) for x in qkv]))
+        self._build.attend(*qkv, *heads, gradient, *(gradients := [self.empty(*x.shape) for x in qkv]))
         return gradients
 
     def _step_factor(self, values_RW: Floats, gradient_RW: Floats, squares: Floats, pace: Pace) -> None:
         self._build.step_factor(values_RW, gradient_RW, squares, *pace)
+
+    def add_scaled(self, x: Floats, scale: float, total: Floats) -> None:
+        self._build.add_scaled(x, scale, total)
+
+    def encode_half(self, rows: Floats) -> bytes:
+        if rows.shape[1] % BLOCK:
+            return super().encode_half(rows)
+        self._build.encode_half(np.ascontiguousarray(rows), data := np.empty(4 * len(rows) + 2 * rows.size, np.uint8))
+        return data.tobytes()
 
     def encode_blocks(self, blocks: Floats, bits: int) -> bytes:
         self._build.encode_blocks(blocks, bits, data := np.empty(len(blocks) * (2 + BLOCK * bits // 8), np.uint8))
         return data.tobytes()
 
     def decode_blocks(self, data: bytes, bits: int) -> Floats:
-        self._build.decode_blocks(data, bits, blocks := self._empty(len(data) // (2 + BLOCK * bits // 8), BLOCK))
+        self._build.decode_blocks(data, bits, blocks := self.empty(len(data) // (2 + BLOCK * bits // 8), BLOCK))
         return blocks
 
-    def _empty(self, rows: int, columns: int) -> Floats:
+    def empty(self, rows: int, columns: int) -> Floats:
         """Starts on a cache line, which numpy's own arrays do not: a vector that straddles two costs two loads."""
         memory = np.empty(rows * columns + _CACHE_LINE, np.float32)
         return np.ndarray((rows, columns), np.float32, memory, 4 * self._build.misalignment(memory))

@@ -4,8 +4,10 @@ Both operands are rotated in blocks of 64 along the summed dimension, as on the 
 Then each row is rounded under one scale. Norms, attention, the residual stream and the factors stay in float32.
 """
 
+import os
 from collections.abc import Callable, Iterator
 from types import ModuleType
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,6 +21,15 @@ _THIN = 32  # as in products.h
 _RUN = 512  # of the head's rows: their logits stay in the cache, and their weights share a scale
 
 
+class _Adapted(NamedTuple):
+    """A matrix and its factors, packed. If `up` is None, their product has been added to the matrix."""
+
+    matrix: packed.Packed
+    down: Floats
+    up: Floats | None
+    up_scales: Floats | None
+
+
 class Int8(Compiled):
     def __init__(self, build: ModuleType, shared: bool, sparing: bool) -> None:
         """If `shared`, the frozen matrices are packed into files, which all the machine's processes map."""
@@ -29,23 +40,33 @@ class Int8(Compiled):
         self._build.operand(x, out := self._empty_operand(*x.shape))
         return out
 
-    def multiply_adapted(
-        self, x: Operand, weight: Weight, backward: bool, down: Floats, up: Floats, start: Floats | None
-    ) -> tuple[Floats, Floats]:
-        matrix = self._packed(weight, self._columns if backward else self._rows)
-        out, thin = self._empty(len(x), up.shape[1]), self._empty(len(x), len(down) + -len(down) % _THIN)
-        self._build.multiply_adapted(x, matrix.words, down, up, start, thin, out)
+    def adapt(self, weight: Weight, backward: bool, down: Floats, up: Floats, lasting: bool = False) -> _Adapted:
+        if lasting and not self._shared and not os.environ.get("NOFOLD"):
+            whole = up.T @ down
+            whole += weight.values.T if backward else weight.values
+            return _Adapted(packed.Packed(self._panels(whole)), self._panels(down), None, None)
+        matrix, rank = self._packed(weight, self._columns if backward else self._rows), _padded(len(down))
+        self._build.pack_upright(up, panels := self.empty(up.shape[1], rank // 4 + 1), scales := self.empty(1, rank))
+        return _Adapted(matrix, self._panels(down), panels, scales)
+
+    def multiply_adapted(self, x: Operand, adapted: _Adapted, start: Floats | None) -> tuple[Floats, Floats]:
+        matrix, down, up, scales = adapted
+        out, thin = self.empty(len(x), len(matrix.words)), self.empty(len(x), len(down))
+        self._build.multiply_adapted(x, matrix.words, down, up, scales, start, thin, out)
         if self._sparing:
             matrix.release()
         return out, thin
 
     def thin(self, x: Operand, down: Floats) -> Floats:
-        thin = self._empty(len(x), len(down) + -len(down) % _THIN)
-        self._build.multiply_adapted(x, None, down, None, None, thin, None)
+        self._build.multiply(x, self._panels(down), None, thin := self.empty(len(x), _padded(len(down))))
         return thin
 
     def sum_outer(self, thin: Floats, x: Operand, out: Floats) -> None:
         self._build.sum_outer(thin, x, out)
+
+    def rotate_back(self, sums: Floats) -> Floats:
+        self._build.rotate_back(sums)
+        return sums
 
     def gate(self, gate_TF: Floats, up_TF: Floats, activation: str) -> tuple[Operand, Floats]:
         self._build.gate(gate_TF, up_TF, *ACTIVATIONS[activation], gate_TF, out := self._empty_operand(*up_TF.shape))
@@ -60,9 +81,9 @@ class Int8(Compiled):
         (answers, width), build, hidden = hidden_AD.shape, self._build, self.operand(hidden_AD)
         to_logits = self._packed(head, self._rows_in_runs).words.reshape(-1, _RUN, width // 4 + 1)
         from_logits = self._packed(head, self._columns_in_runs).words.reshape(-1, width, _RUN // 4 + 1)
-        logits_AV, weights = self._empty(answers, _RUN), self._empty_operand(answers, _RUN)
+        logits_AV, weights = self.empty(answers, _RUN), self._empty_operand(answers, _RUN)
         peak_A, total_A = np.full(answers, -np.inf, np.float32), np.zeros(answers, np.float32)
-        (sum_AD := self._empty(answers, width)).fill(0)
+        (sum_AD := self.empty(answers, width)).fill(0)
         for rows, to_run, from_run in zip(_runs(head.mapped), to_logits, from_logits, strict=True):
             build.multiply(hidden, to_run, None, logits_AV)
             is_half = head.dtype == "F16"
@@ -71,16 +92,18 @@ class Int8(Compiled):
         return sum_AD / total_A[:, None], peak_A + np.log(total_A)
 
     def _empty_operand(self, rows: int, values: int) -> Operand:
-        return self._empty(rows, values // 4 + 2)
+        return self.empty(rows, values // 4 + 2)
+
+    def _panels(self, matrix: Floats) -> Floats:
+        self._build.pack(matrix, words := self.empty(_padded(len(matrix)), matrix.shape[1] // 4 + 1))
+        return words
 
     def _packed(self, weight: Weight, pieces: Callable[[np.ndarray], Iterator[np.ndarray]]) -> packed.Packed:
         """Made once. The pieces, one below another, are the transpose of what operands are multiplied by."""
         if (form := f"{self._build.__name__.rpartition('_')[2]}{pieces.__name__}") not in weight.derived:
 
             def pack() -> Iterator[Floats]:
-                for piece in map(widen, pieces(weight.map())):
-                    self._build.pack(piece, words := self._empty(len(piece), piece.shape[1] // 4 + 1))
-                    yield words
+                return map(self._panels, map(widen, pieces(weight.map())))
 
             weight.derived[form] = packed.in_file(weight, form, pack) if self._shared else packed.in_memory(pack)
         return weight.derived[form]
@@ -100,6 +123,10 @@ class Int8(Compiled):
     @staticmethod
     def _columns_in_runs(stored: np.ndarray) -> Iterator[np.ndarray]:
         return (run.T for run in Int8._rows_in_runs(stored))
+
+
+def _padded(rows: int) -> int:
+    return rows + -rows % _THIN
 
 
 def _runs(matrix: np.ndarray, rows: int = _RUN) -> Iterator[np.ndarray]:

@@ -11,6 +11,8 @@ from fleettune.model.weights import Weight
 
 Operand = Any
 """Rows in the form in which a build multiplies them."""
+Adapted = Any
+"""What `adapt` makes, in a form of the build's own."""
 
 ACTIVATIONS = {"silu": (1.0, 0.0), "gelu_pytorch_tanh": (1.5957691216, 0.0713548163)}
 """Each is x * sigmoid(ax + bx³), with these a and b."""
@@ -54,13 +56,19 @@ class Pace(NamedTuple):
 
 
 class Kernels:
+    def empty(self, rows: int, columns: int) -> Floats:
+        return np.empty((rows, columns), np.float32)
+
     def operand(self, x: Floats) -> Operand:
         return x
 
-    def multiply_adapted(
-        self, x: Operand, weight: Weight, backward: bool, down: Floats, up: Floats, start: Floats | None
-    ) -> tuple[Floats, Floats]:
+    def adapt(self, weight: Weight, backward: bool, down: Floats, up: Floats, lasting: bool = False) -> Adapted:
+        """A matrix and its factors, ready to multiply by. More trouble may be taken over one that is `lasting`."""
+        return weight, backward, down, up
+
+    def multiply_adapted(self, x: Operand, adapted: Adapted, start: Floats | None) -> tuple[Floats, Floats]:
         """start + x @ weight.T + thin @ up, and thin, which is x @ down.T. Backward, the weight is not transposed."""
+        weight, backward, down, up = adapted
         out = (thin := self.thin(x, down)) @ up
         for rows, tile in weight.tiles():
             for some in _runs(len(x), _POSITIONS_AT_ONCE):
@@ -75,8 +83,15 @@ class Kernels:
         return x @ down.T
 
     def sum_outer(self, thin: Floats, x: Operand, out: Floats) -> None:
-        """Fills `out` with the first rows of thin.T @ x."""
+        """Fills `out` with the first rows of thin.T @ x, still rotated if the build's operands are."""
         np.matmul(thin[:, : len(out)].T, x, out=out)
+
+    def rotate_back(self, sums: Floats) -> Floats:
+        """In place. A rotation keeps lengths and sums, so it need be undone only once, after the last addition."""
+        return sums
+
+    def add_scaled(self, x: Floats, scale: float, total: Floats) -> None:
+        total += np.float32(scale) * x
 
     def gate(self, gate_TF: Floats, up_TF: Floats, activation: str) -> tuple[Operand, Any]:
         """activation(gate) * up, and what its gradient needs. The arguments are used up."""
@@ -159,6 +174,11 @@ class Kernels:
         step_RW = gradient_RW / (np.sqrt(rows_R[:, None]) + pace.epsilon)
         columns_W += pace.blend * (np.square(step_RW).mean(axis=0) - columns_W)
         values_RW -= step_RW * (pace.rate / np.sqrt(columns_W + pace.floor))
+
+    def encode_half(self, rows: Floats) -> bytes:
+        """Each row's scale as a float32, and then the levels in 16 bits."""
+        scales = np.maximum(np.abs(rows).max(axis=1, keepdims=True), np.float32(1e-30)) / (2**15 - 1)
+        return scales.astype("<f4").tobytes() + np.rint(rows / scales).astype("<i2").tobytes()
 
     def encode_blocks(self, blocks: Floats, bits: int) -> bytes:
         """Each rotated block's scale as a bfloat16, and then the levels. At 4 bits, a block's halves share bytes."""

@@ -10,7 +10,6 @@
 #define WIDTH (REGISTERS == 32 ? 4 : 2)  /* in vectors */
 
 #ifdef __AVX2__
-#include <immintrin.h>
 #define OFFSET 128u /* added to a panel's levels, since x86 multiplies unsigned bytes by signed ones */
 #else
 #define OFFSET 0u

@@ -29,6 +29,14 @@ KERNEL(normalize_gradient) {
     return NULL;
 }
 
+KERNEL(add_scaled) {
+    const Matrix x = arguments[0], sum = arguments[2];
+    const float scale = *arguments[1].values;
+    REQUIRE(alike(x, sum));
+    EACH(j, x.rows * x.columns) sum.values[j] += scale * x.values[j];
+    return NULL;
+}
+
 /* One factor. Its rows' mean squares come first, and then its columns'. */
 KERNEL(step_factor) {
     const Matrix values = arguments[0], gradient = arguments[1], squares = arguments[2];
@@ -64,7 +72,11 @@ KERNEL(step_factor) {
     DO(operand, "rw")                \
     DO(pack, "rw")                   \
     DO(multiply, "rrrw")             \
-    DO(multiply_adapted, "rrrrrww")  \
+    DO(pack_upright, "rww")          \
+    DO(multiply_adapted, "rrrrrrww") \
+    DO(rotate_back, "w")             \
+    DO(add_scaled, "rnw")            \
+    DO(encode_half, "rW")            \
     DO(sum_outer, "rrw")             \
     DO(gate, "rrnnww")               \
     DO(gate_gradient, "rrnnww")      \

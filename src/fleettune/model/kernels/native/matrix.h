@@ -7,18 +7,30 @@
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
+#ifdef __AVX2__
+#include <immintrin.h>
+#endif
 
 #if defined(__AVX512F__)
 #define LANES 16
 #define ZIP(n) \
     n, 16 + n, 1 + n, 17 + n, 2 + n, 18 + n, 3 + n, 19 + n, 4 + n, 20 + n, 5 + n, 21 + n, 6 + n, 22 + n, 7 + n, 23 + n
+#define BY_LANE(f, n) FOUR(f, n, 0), FOUR(f, n, 4), FOUR(f, n, 8), FOUR(f, n, 12)
+#define EACH_LANE_BIT(DO) DO(8) DO(4) DO(2) DO(1)
 #elif defined(__AVX2__)
 #define LANES 8
 #define ZIP(n) n, 8 + n, 1 + n, 9 + n, 2 + n, 10 + n, 3 + n, 11 + n
+#define BY_LANE(f, n) FOUR(f, n, 0), FOUR(f, n, 4)
+#define EACH_LANE_BIT(DO) DO(4) DO(2) DO(1)
 #else
 #define LANES 4
 #define ZIP(n) n, 4 + n, 1 + n, 5 + n
+#define BY_LANE(f, n) FOUR(f, n, 0)
+#define EACH_LANE_BIT(DO) DO(2) DO(1)
 #endif
+#define FOUR(f, n, lane) f(n, lane), f(n, lane + 1), f(n, lane + 2), f(n, lane + 3)
+#define PARTNER(bit, lane) ((lane) ^ (bit))
+#define SWAPPED(v, bit) SHUFFLE(v, v, BY_LANE(PARTNER, bit)) /* lanes whose numbers differ in that bit change places */
 
 #if defined(__AVX512F__) || defined(__aarch64__)
 #define REGISTERS 32
@@ -103,7 +115,8 @@ INLINE float float_of(uint32_t x) { return (Either){.bits = x}.value; }
 #define ROUNDER 0x1.8p23f /* adding it leaves a small number, rounded, in the low bits */
 
 INLINE float sum_of(Vector v) {
-    UNROLLED(round, __builtin_ctz(LANES)) v = SHUFFLE(v, v, ZIP(0)) + SHUFFLE(v, v, ZIP(LANES / 2));
+#define ADD_PARTNER(bit) v += SWAPPED(v, bit);
+    EACH_LANE_BIT(ADD_PARTNER)
     return v[0];
 }
 
@@ -115,11 +128,24 @@ INLINE float dot(const float *a, const float *b, Index count) {
     return sum;
 }
 
-/* The largest magnitude in whole vectors, and never zero. They are compared as bits, so that a NaN is the largest. */
+/* Magnitudes are compared as bits, so that a NaN is the largest. */
+INLINE Integers larger(Integers a, Integers b) {
+#if LANES == 16
+    return (Integers)_mm512_max_epi32((__m512i)a, (__m512i)b);
+#elif LANES == 8
+    return (Integers)_mm256_max_epi32((__m256i)a, (__m256i)b);
+#else
+    return (a & (a > b)) | (b & (a <= b));
+#endif
+}
+
+/* The largest magnitude in whole vectors, and never zero. */
 INLINE float peak_of(const float *values, Index count) {
-    uint32_t peak = 0;
-    for (Index j = 0; j < (count & -LANES); j++) peak = GREATER(bits_of(values[j]) & 0x7FFFFFFF, peak);
-    return float_of(GREATER(LESSER(peak, 0x7FC00000), bits_of(1e-30f)));
+    Integers peaks = (Integers){0} + (int32_t)bits_of(1e-30f);
+    for (Index j = 0; j < count / LANES; j++) peaks = larger(peaks, ((const Integers *)values)[j] & 0x7FFFFFFF);
+#define TAKE_LARGER(bit) peaks = larger(peaks, SWAPPED(peaks, bit));
+    EACH_LANE_BIT(TAKE_LARGER)
+    return float_of(LESSER(peaks[0], 0x7FC00000));
 }
 
 /* e to the x within 3e-7, in plain arithmetic so that loops around it vectorize. NaN stays NaN. */

@@ -18,47 +18,54 @@ INLINE Matrix as_panels(Matrix m) { return (Matrix){m.values, m.rows / LANES, m.
 
 KERNEL(pack) {
     const Matrix m = arguments[0], out = arguments[1];
-    REQUIRE(m.columns % BLOCK == 0 && out.rows % BLOCK == 0 && out.rows >= m.rows && out.columns == m.columns / 4 + 1);
+    REQUIRE(m.columns % BLOCK == 0 && out.rows % THIN == 0 && out.rows >= m.rows && out.columns == m.columns / 4 + 1);
     return pack_panels(m, as_panels(out));
 }
 
 KERNEL(multiply) {
     const Matrix x = arguments[0], packed = arguments[1], start = arguments[2], out = arguments[3];
-    REQUIRE(x.columns > 2 && out.columns % BLOCK == 0 && out.rows == x.rows && (!start.values || alike(start, out)));
+    REQUIRE(x.columns > 2 && out.columns % THIN == 0 && out.rows == x.rows && (!start.values || alike(start, out)));
     REQUIRE(has_shape(packed, out.columns, depth_of(x) + 1));
     add_products(&(Product){x, as_panels(packed)}, 1, start, out);
     return NULL;
 }
 
+/* Panels for a product with this matrix itself, not its transpose, and the scales of its rows. */
+KERNEL(pack_upright) {
+    const Matrix m = arguments[0], out = arguments[1], scales = arguments[2];
+    const Index rank = rounded_up(m.rows, THIN);
+    REQUIRE(rank > 0 && m.columns % BLOCK == 0 && has_shape(out, m.columns, rank / 4 + 1) && has_shape(scales, 1, rank));
+    SCRATCH(rounded, m.rows, m.columns / 4 + 2);
+    for (Index i = 0; i < m.rows; i++) round_row(row(m, i), m.columns, 127, row(rounded, i));
+    interleave(rounded, as_panels(out), scales.values);
+    return NULL;
+}
+
+/* `up` is None if the factors' product is in the packed matrix already. */
 KERNEL(multiply_adapted) {
-    const Matrix x = arguments[0], packed = arguments[1], down = arguments[2], up = arguments[3], start = arguments[4];
-    const Matrix thin = arguments[5], out = arguments[6];
-    const Index rank = rounded_up(down.rows, THIN), outputs = out.columns;
-    REQUIRE(rank > 0 && is_operand(x, thin.rows, down.columns) && thin.columns == rank && outputs % BLOCK == 0);
-    REQUIRE(!out.values || (has_shape(packed, outputs, depth_of(x) + 1) && has_shape(up, down.rows, outputs)));
-    REQUIRE(!out.values || (out.rows == x.rows && (!start.values || alike(start, out))));
+    const Matrix x = arguments[0], packed = arguments[1], down = arguments[2], up = arguments[3], scales = arguments[4];
+    const Matrix start = arguments[5], thin = arguments[6], out = arguments[7];
+    const Index rank = down.rows, outputs = out.columns;
+    REQUIRE(rank > 0 && rank % THIN == 0 && x.columns > 2 && has_shape(thin, x.rows, rank) && outputs % BLOCK == 0);
+    REQUIRE(has_shape(packed, outputs, depth_of(x) + 1) && down.columns == packed.columns);
+    REQUIRE(!up.values || (has_shape(up, outputs, rank / 4 + 1) && has_shape(scales, 1, rank)));
+    REQUIRE(out.rows == x.rows && (!start.values || alike(start, out)));
     /* A matrix that stays in the cache meets a few rows at a time, and a larger one is read as seldom as may be. */
     const Index most = packed.rows * packed.columns <= 1 << 16 ? 48 : 512, blocks = x.rows / most + 1;
     const Index height = rounded_up(x.rows / blocks + 1, HEIGHT);
-    SCRATCH(down_panels, rank / LANES, (depth_of(x) + 1) * LANES);
-    SCRATCH(up_rounded, down.rows, outputs / 4 + 2);
-    SCRATCH(up_panels, outputs / LANES, (rank / 4 + 1) * LANES);
     SCRATCH(weights, height, rank / 4 + 2);
-    SCRATCH(spare, 2, rank);
-    REQUIRE(pack_panels(down, down_panels) == NULL);
-    for (Index i = 0; i < down.rows; i++) round_row(out.values ? row(up, i) : NULL, outputs, 127, row(up_rounded, i));
-    interleave(up_rounded, up_panels, row(spare, 0));
+    SCRATCH(spare, 1, rank);
     for (Index i = 0; i < x.rows; i += height) {
-        const Product products[] = {{rows_of(x, i, height), as_panels(packed)}, {weights, up_panels}};
-        add_products(&(Product){products[0].operand, down_panels}, 1, NONE, rows_of(thin, i, height));
-        if (!out.values) continue;
-        round_weights(rows_of(thin, i, height), row(spare, 0), weights, row(spare, 1));
-        add_products(products, 2, rows_of(start, i, height), rows_of(out, i, height));
+        const Product products[] = {{rows_of(x, i, height), as_panels(packed)}, {weights, as_panels(up)}};
+        add_products(&(Product){products[0].operand, as_panels(down)}, 1, NONE, rows_of(thin, i, height));
+        if (up.values) round_weights(rows_of(thin, i, height), scales.values, weights, spare.values);
+        add_products(products, up.values ? 2 : 1, rows_of(start, i, height), rows_of(out, i, height));
     }
     return NULL;
 }
 
-/* Positions differ much in the size of their gradients, so only a run of them shares a scale. */
+/* Positions differ much in the size of their gradients, so only a run of them shares a scale.
+   The result is left rotated, as `x` is. */
 KERNEL(sum_outer) {
     enum { RUN = 128 };
     const Matrix thin = arguments[0], x = arguments[1], out = arguments[2];
@@ -76,7 +83,13 @@ KERNEL(sum_outer) {
         round_weights((Matrix){turned.values, out.rows, count, RUN}, scales, weights, spare);
         add_products(&(Product){weights, panels}, 1, first ? out : NONE, out);
     }
-    rotate(out.values, out.values, out.rows * out.columns, true);
+    return NULL;
+}
+
+KERNEL(rotate_back) {
+    const Matrix x = arguments[0];
+    REQUIRE(x.columns % BLOCK == 0);
+    rotate(x.values, x.values, x.rows * x.columns, true);
     return NULL;
 }
 

@@ -9,23 +9,25 @@
 #define SIGNS_16(j) SIGNS_4(j), SIGNS_4(j + 4), SIGNS_4(j + 8), SIGNS_4(j + 12)
 static const float SIGNS[BLOCK] = {SIGNS_16(0), SIGNS_16(16), SIGNS_16(32), SIGNS_16(48)};
 
-/* Signs and then Hadamard's matrix, or back. Every round sets the sums of the two halves between their differences. */
+/* Signs and then Hadamard's matrix, or back. Each round turns pairs of values into their sum and difference. */
 INLINE void rotate(const float *from, float *to, Index count, bool back) {
     enum { COUNT = BLOCK / LANES };
     const Vector *signs = (const Vector *)SIGNS;
     for (Index j = 0; j < count; j += BLOCK) {
-        Vector block[COUNT], next[COUNT];
+        Vector block[COUNT];
         UNROLLED(v, COUNT) block[v] = ((const Vector *)(from + j))[v];
         if (!back)
             UNROLLED(v, COUNT) block[v] *= signs[v];
-        UNROLLED(round, __builtin_ctz(BLOCK)) {
-            UNROLLED(v, COUNT / 2) {
-                const Vector first = block[v], second = block[v + COUNT / 2];
-                next[2 * v] = SHUFFLE(first + second, first - second, ZIP(0));
-                next[2 * v + 1] = SHUFFLE(first + second, first - second, ZIP(LANES / 2));
+#define SIDE(bit, lane) ((lane) & (bit) ? -1 : 1)
+#define WITHIN_VECTORS(bit) \
+    UNROLLED(v, COUNT) block[v] = SWAPPED(block[v], bit) + block[v] * (Vector){BY_LANE(SIDE, bit)};
+        EACH_LANE_BIT(WITHIN_VECTORS)
+        UNROLLED(round, __builtin_ctz(COUNT))
+            UNROLLED(v, COUNT) {
+                if (v >> round & 1) continue;
+                const Vector first = block[v], second = block[v + (1 << round)];
+                block[v] = first + second, block[v + (1 << round)] = first - second;
             }
-            UNROLLED(v, COUNT) block[v] = next[v];
-        }
         if (back)
             UNROLLED(v, COUNT) block[v] *= signs[v];
         UNROLLED(v, COUNT) {
@@ -67,6 +69,18 @@ KERNEL(decode_blocks) {
         const int8_t *levels = bits == 8 ? next : halves;
         EACH(j, BLOCK) block[j] = levels[j] * float_of((uint32_t)scale << 16);
         rotate(block, row(blocks, i), BLOCK, true);
+    }
+    return NULL;
+}
+
+/* Rows of int16, each under its own scale. */
+KERNEL(encode_half) {
+    const Matrix x = arguments[0], data = arguments[1];
+    REQUIRE(x.columns % BLOCK == 0 && data.columns == x.rows * (4 + 2 * x.columns));
+    int16_t *levels = (int16_t *)(data.values + x.rows);
+    for (Index i = 0; i < x.rows; i++, levels += x.columns) {
+        const float inverse = 1 / (data.values[i] = peak_of(row(x, i), x.columns) / 32767);
+        EACH(j, x.columns) levels[j] = (int16_t)bits_of(row(x, i)[j] * inverse + ROUNDER);
     }
     return NULL;
 }
