@@ -4,7 +4,17 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from fleettune.model.adapter import initial_adapter, of_layers, pack, packed_size, unpack
-from fleettune.model.codec import BadTensor, Codec, decode, decode_activations, encode, encode_activations, encoded_size
+from fleettune.model.codec import (
+    BadTensor,
+    Codec,
+    decode,
+    decode_activations,
+    decode_flat,
+    encode,
+    encode_activations,
+    encode_flat,
+    encoded_size,
+)
 from fleettune.model.config import ModelConfig
 from tests.support.models import random_adapter
 from tests.support.reference import distance, products
@@ -99,3 +109,20 @@ def test_a_few_huge_columns_do_not_drown_the_others_at_four_bits(rows):
     plain = decode(encode(hidden_TD, Codec.INT4), hidden_TD.shape, Codec.INT4)
     standardized = decode_activations(*encode_activations(hidden_TD, Codec.INT4), hidden_TD.shape, Codec.INT4)
     assert np.std((standardized - hidden_TD)[:, 6:]) < 0.15 < np.std((plain - hidden_TD)[:, 6:])
+
+
+@pytest.mark.parametrize("count", [0, 1, 64, 1000])
+@pytest.mark.parametrize("scale", [1e-20, 1.0, 1e30])
+def test_a_flat_vector_keeps_fifteen_bits_at_any_scale(build, count, scale):
+    x = (np.random.default_rng(0).uniform(-1, 1, count) * scale).astype(np.float32)
+    assert np.array_equal(decode_flat(encode_flat(x, True), True), x)
+    assert len(data := encode_flat(x, False)) < 2.1 * count + 140
+    np.testing.assert_allclose(decode_flat(data, False), x, atol=scale * 2**-15)
+
+
+@pytest.mark.parametrize("exact", [True, False])
+def test_a_flat_vector_that_is_cut_short_or_not_finite_is_refused(build, exact):
+    x = np.ones(200, np.float32)
+    for data in encode_flat(x, exact)[:-1], encode_flat(x * np.nan, exact), encode_flat(x * np.inf, exact):
+        with pytest.raises(BadTensor):
+            decode_flat(data, exact)

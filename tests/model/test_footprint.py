@@ -101,7 +101,7 @@ def test_a_server_holds_what_it_budgets(folder, cut):
         passes.append(forward(half, keep_graph))
         marks.append(held())
     between_passes, without_graph, with_graph = np.diff(marks)
-    share = (config.layers - cut) / (config.layers - 1)
+    share = 3 / 5 * (config.layers - cut) / (config.layers - 1)  # nothing is packed, and no pass is running
     assert footprint.replica_bytes(config, VERSION_RANK) * share == pytest.approx(between_passes, rel=0.1)
     assert footprint.pass_bytes(config, layout.positions) == pytest.approx(without_graph, rel=0.1)
     assert footprint.graph_bytes(config, cut, layout.positions) == pytest.approx(with_graph - without_graph, rel=0.1)

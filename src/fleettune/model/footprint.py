@@ -43,8 +43,8 @@ def graph_bytes(config: ModelConfig, cut: int, positions: int) -> int:
 
 
 def replica_bytes(config: ModelConfig, rank: int) -> int:
-    """What a worker holds of a replica: its weights, a step's sum, and one pass's gradient."""
-    return _FLOAT * (config.layers - 1) * 3 * rank * _direction(config)
+    """What a worker holds of a replica: the version, the weights plain and packed, the sum, and a pass's gradient."""
+    return _FLOAT * (config.layers - 1) * 5 * rank * _direction(config)
 
 
 def version_bytes(config: ModelConfig, rank: int) -> int:

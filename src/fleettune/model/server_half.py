@@ -31,6 +31,8 @@ if TYPE_CHECKING:
     from fleettune.model.gpu.engine import Gpu
 
 ROUNDING = 1.25
+_GROUP_FLOPS = 2e11
+"""About half a second of a core."""
 _SHORTEST = 1e-12
 """A shorter gradient counts as zero: its squares underflow in float32, so its length cannot be trusted."""
 
@@ -71,8 +73,9 @@ class ServerHalf:
         self._stack = Stack(Start(base, version, self._rank, is_steady=True), layers, self._run)
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._sum: Floats | None = None
-        self.group_positions = 512
-        """How many positions one forward call should have."""
+        self.group_positions = min(max(int(_GROUP_FLOPS / server_flops(base.config, cut, self._rank, 0.2)), 128), 1024)
+        """How many positions one forward call should have. With fewer, reading the matrices is most of its time, and
+        with more, its tensors leave the cache."""
 
     def load(self, parameters: bytes) -> None:
         """Sets the weights from `encode_flat`'s bytes. No forward call may still be waiting for its backward one."""

@@ -4,7 +4,6 @@ Both operands are rotated in blocks of 64 along the summed dimension, as on the 
 Then each row is rounded under one scale. Norms, attention, the residual stream and the factors stay in float32.
 """
 
-import os
 from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import NamedTuple
@@ -41,7 +40,8 @@ class Int8(Compiled):
         return out
 
     def adapt(self, weight: Weight, backward: bool, down: Floats, up: Floats, lasting: bool = False) -> _Adapted:
-        if lasting and not self._shared and not os.environ.get("NOFOLD"):
+        """A small matrix takes in its factors' product, which saves each pass a third of their arithmetic."""
+        if lasting and not self._shared:
             whole = up.T @ down
             whole += weight.values.T if backward else weight.values
             return _Adapted(packed.Packed(self._panels(whole)), self._panels(down), None, None)
