@@ -1,33 +1,39 @@
-"""Turns a cycle's updates into the cluster's next version: stack, add Nesterov momentum, recompress."""
+"""Merges devices' updates into the layers below the cut: stack them, recompress to the version's rank, and step."""
 
 import math
 from dataclasses import dataclass
 
 import numpy as np
 
-from fleettune.aggregator.lowrank import StackedSum, product, truncate
-from fleettune.model.adapter import ROW_NORM, VERSION_CODEC, Adapter, Factors, pack, unpack
+from fleettune.model.adapter import VERSION_CODEC, pack, unpack
+from fleettune.model.arrays import Adapter, Factors
 from fleettune.model.config import ModelConfig
-from fleettune.model.probe import SIZE, probe, probe_matrix
+from fleettune.model.muon import Muon, flatten, unflatten
+from fleettune.model.probe import SIZE, probe
 
+MOST_EXAMPLES = 1024
+"""An update's size is the root of its examples, up to this many, whatever its device sent."""
+SPEED = 0.15
+"""How far these layers move for each token, against the replica's. Their gradients are a leg old."""
+LONGEST_STEP = 0.01
+MEMORY = 0.01
+"""The share of all tokens since the merge began over which its momentum fades."""
+STACKED_RANK = 256
 ROUNDING = 1e-5
 """A generous bound on a probe's float32 rounding, relative to the size of all that was summed."""
 
 
 @dataclass(frozen=True)
 class Arithmetic:
-    """Probes of the real matrices of one merge. Within the tolerances:
+    """Probes of the real matrices of one merge, of the lower layers only. Within the tolerances:
 
-    sum = SUM weights[i] * probe(update i)
-    velocity = momentum * the last merge's velocity + sum
-    version + residual = the parent's version + sum + momentum * velocity
+    sum = SUM factor[i] * probe(update i), with the factors that `Merge.add` returned
+    version = the parent's version + step
     """
 
     sum: np.ndarray
-    momentum: float
-    velocity: np.ndarray
-    residual: np.ndarray
-    """What recompression cut off."""
+    step: np.ndarray
+    """What the optimizer made of the sum, with the rounding to a version's 16 bits."""
     version: np.ndarray
     sum_tolerance: float
     state_tolerance: float
@@ -36,62 +42,84 @@ class Arithmetic:
 @dataclass(frozen=True)
 class Merged:
     version: bytes
+    """The lower layers, packed. The upper layers' bytes follow them in a whole version."""
     arithmetic: Arithmetic
-    dropped: float
-    """The share of the norm that recompression cut off."""
 
 
 class Merge:
-    """One cluster's merges, cycle after cycle. It can begin again from any version, and loses only its velocity."""
+    """One cluster's merges. It can begin again from any version, and loses only its optimizer's state."""
 
-    def __init__(self, config: ModelConfig, version: Adapter) -> None:
-        self.version = version
-        self._config = config
-        self._sums = {key: StackedSum(*config.shape(key[1])) for key in version}
-        self._velocity: dict[tuple[int, str], np.ndarray] = {}
-        self._summed_size = 0.0
+    def __init__(self, config: ModelConfig, lower_layers: Adapter, tokens_so_far: int = 0) -> None:
+        self.version = lower_layers
+        """The lower layers as last published."""
+        self._config, self._optimizer = config, Muon(lower_layers)
+        self._parameters = flatten(lower_layers)
+        self._gradient, self._momentum = np.zeros_like(self._parameters), np.zeros_like(self._parameters)
+        self._stack: list[Adapter] = []
+        self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
+        self._first_tokens = self._tokens = tokens_so_far
 
-    def add(self, change: Adapter, weight: float) -> None:
-        for key, factors in change.items():
-            self._sums[key].add(factors, weight)
-        self._summed_size += weight * math.sqrt(sum(map(_row_energy, change.values())))
+    def add(self, change: Adapter, examples: int, weight: float = 1.0) -> float:
+        """Stacks an update, and returns what it was multiplied by. That is 0 if it is empty."""
+        size, wanted = _size(change), weight * math.sqrt(min(examples, MOST_EXAMPLES))
+        if not (size > 1e-30 and wanted > 0):
+            return 0.0
+        self._stack.append({key: _scaled(factors, wanted / size) for key, factors in change.items()})
+        self._summed_size += wanted * math.sqrt(1e3)
+        if sum(len(next(iter(each.values())).a_RI) for each in self._stack) >= STACKED_RANK:
+            self._recompress()
+        return wanted / size
 
-    def finish(self, momentum: float) -> Merged:
-        """Closes the cycle, and begins the next."""
-        sum_probe, velocity_probe, target_probe = np.zeros((3, SIZE))
-        version: Adapter = {}
-        target_energy = kept_energy = 0.0
-        for key, stacked in self._sums.items():
-            parent, matrix_OI = self.version[key], stacked.take()
-            sum_probe += probe_matrix(key, matrix_OI)
-            velocity_OI = self._velocity[key] = np.float32(momentum) * self._velocity.get(key, 0) + matrix_OI
-            velocity_probe += probe_matrix(key, velocity_OI)
-            matrix_OI += np.float32(momentum) * velocity_OI
-            matrix_OI += product(parent)
-            target_probe += probe_matrix(key, matrix_OI)
-            a_RI, b_RO = truncate(matrix_OI, parent.a_RI)
-            version[key] = Factors(a_RI * ROW_NORM, b_RO / ROW_NORM)
-            target_energy += float(np.vdot(matrix_OI, matrix_OI))
-            kept_energy += float(np.vdot(b_RO, b_RO))
-
-        packed = pack(version, VERSION_CODEC)
-        self.version = unpack(packed, self._config, range(self._config.layers), len(a_RI), VERSION_CODEC)
+    def finish(self, rate: float, tokens: int) -> Merged:
+        """Steps on what was stacked since the last call. `rate` and `tokens` are the replica's."""
+        self._recompress()
+        parent_probe = probe(self.version)
+        if self._summed_size:
+            self._step(rate, tokens)
+        packed = pack(unflatten(self._parameters, self.version), VERSION_CODEC)
+        layers, rank = range(max(self.version)[0] + 1), len(self.version[0, "q"].a_RI)
+        self.version = unpack(packed, self._config, layers, rank, VERSION_CODEC)
         version_probe, rounding = probe(self.version), ROUNDING * math.sqrt(SIZE)
-        sum_tolerance, self._summed_size = rounding * self._summed_size, 0.0
-        arithmetic = Arithmetic(
-            sum=sum_probe,
-            momentum=momentum,
-            velocity=velocity_probe,
-            residual=target_probe - version_probe,
-            version=version_probe,
-            sum_tolerance=sum_tolerance,
-            state_tolerance=sum_tolerance + rounding * math.sqrt(target_energy),
-        )
-        dropped = math.sqrt(max(0.0, 1 - kept_energy / target_energy)) if target_energy else 0.0
-        return Merged(packed, arithmetic, dropped)
+        tolerances = rounding * self._summed_size, rounding * _size(self.version)
+        arithmetic = Arithmetic(self._sum_probe, version_probe - parent_probe, version_probe, *tolerances)
+        self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
+        return Merged(packed, arithmetic)
+
+    def _recompress(self) -> None:
+        """Keeps the part of the stack's product that the version's rank can follow, and never multiplies it out."""
+        if not self._stack:
+            return
+        gradients = unflatten(self._gradient, self.version)
+        for key, (a_RI, b_RO) in unflatten(self._parameters, self.version).items():
+            a_KI, b_KO = (np.concatenate(parts) for parts in zip(*(each[key] for each in self._stack), strict=True))
+            gradients[key].a_RI[:] -= b_RO @ b_KO.T @ a_KI
+            gradients[key].b_RO[:] -= a_RI @ a_KI.T @ b_KO
+            self._sum_probe += probe({key: Factors(a_KI, b_KO)})
+        self._stack.clear()
+
+    def _step(self, rate: float, tokens: int) -> None:
+        """Time is counted in the replica's tokens, so it matters little how often this is called."""
+        passed, self._tokens = max(tokens - self._tokens, 1), max(tokens, self._tokens)
+        self._optimizer.observe(self._gradient)
+        self._momentum *= math.exp(-passed / (MEMORY * max(self._tokens - self._first_tokens, 1)))
+        self._momentum += self._gradient
+        self._parameters -= min(SPEED * rate * passed, LONGEST_STEP) * self._optimizer.direction(self._momentum)
+        self._gradient[:] = 0
 
 
-def _row_energy(factors: Factors) -> float:
-    """The squared norm that the product would have if its directions did not overlap."""
-    a_R, b_R = (np.vecdot(factor, factor).astype(np.float64) for factor in factors)
-    return float(a_R @ b_R)
+def _scaled(factors: Factors, scale: float) -> Factors:
+    """The product times the scale, with rows of `a` of length one, so that no value leaves float32's range."""
+    a_RI, b_RO = (factor.astype(np.float64) for factor in factors)
+    lengths_R1 = np.linalg.norm(a_RI, axis=1, keepdims=True)
+    a_RI, b_RO = a_RI / np.maximum(lengths_R1, 1e-300), b_RO * (lengths_R1 * scale)
+    return Factors(a_RI.astype(np.float32), b_RO.astype(np.float32))
+
+
+def _size(adapter: Adapter) -> float:
+    """The products' norm. Huge rows that cancel would still flood the sum with rounding, so they count too."""
+    energy = 0.0
+    for factors in adapter.values():
+        a_RI, b_RO = (factor.astype(np.float64) for factor in factors)
+        overlaps_RR = (a_RI @ a_RI.T) * (b_RO @ b_RO.T)
+        energy += max(float(overlaps_RR.sum()), 1e-3 * float(overlaps_RR.trace()))
+    return math.sqrt(energy)

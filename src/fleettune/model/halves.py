@@ -3,17 +3,14 @@
 A half that need not be `exact` multiplies in int8, if its processor gains by that. Each half decides for itself.
 """
 
-import math
-
 import numpy as np
 
 from fleettune.model import kernels
 from fleettune.model.adapter import Adapter
-from fleettune.model.arrays import Floats
+from fleettune.model.arrays import Factors, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.layer import Graph
-from fleettune.model.optimizer import Optimizer
 from fleettune.model.prediction import Prediction
 from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
@@ -25,12 +22,19 @@ class DeviceHalf:
     _batch: Batch
     _graphs: list[Graph]
 
-    def __init__(self, base: BaseModel, version: Adapter, cut: int, rank: int, rate: float, exact: bool = True) -> None:
+    def __init__(
+        self, base: BaseModel, version: Adapter, cut: int, rank: int, exact: bool = True, seed: int = 0
+    ) -> None:
+        """It trains `rank` of the version's directions. Each leg gives another `seed`, so that all get trained."""
         if not 1 <= cut < base.config.layers:
             raise ValueError(f"cannot cut {base.config.layers} layers at {cut}")
         self._base = base
+        directions = len(version[0, "q"].a_RI)
+        if seed and rank < directions:
+            order_R = np.random.default_rng(seed).permutation(directions)
+            version = {key: Factors(a[order_R], b[order_R]) for key, (a, b) in version.items() if key[0] < cut}
         self._stack = Stack(Start(base, version, rank), range(cut), kernels.for_model(base.config, exact, sparing=True))
-        self._optimizer = Optimizer(self._stack.parameters, self._stack.widths, rate)
+        self._sum = np.zeros_like(self._stack.parameters)
 
     def forward(self, batch: Batch, keep_graph: bool = True) -> Floats:
         self._batch = batch
@@ -50,9 +54,30 @@ class DeviceHalf:
         weights_A1 = self._batch.scored_A[:, None] / np.float32(len(mean_row_AD))
         return (mean_row_AD - self._base.head.rows(self._batch.labels_A)) * weights_A1
 
-    def backward(self, gradient_TD: Floats, most_rate: float = math.inf) -> None:
-        """Takes one optimizer step."""
-        self._optimizer.step(self._stack.backward(self._graphs, gradient_TD)[1], most_rate)
+    def backward(self, gradient_TD: Floats) -> None:
+        """Adds to the leg's gradient, each token alike. The weights stay the version's."""
+        self._sum += len(self._batch.labels_A) * self._stack.backward(self._graphs, gradient_TD)[1]
 
     def change(self) -> Adapter:
-        return self._stack.change()
+        """The leg's one step, of `update_rank`. Only its direction counts: the merge sets its length."""
+        trained, gradients = self._stack.as_factors(self._stack.parameters), self._stack.as_factors(self._sum)
+        return {key: _steepest_descent(trained[key], gradients[key]) for key in trained}
+
+
+def _steepest_descent(trained: Factors, gradient: Factors) -> Factors:
+    """Minus the whole matrix's gradient, projected on the changes that these directions can make.
+
+    It does not depend on how the product is split into factors, so it stacks with updates of any rank or version.
+    """
+    turn_a_RR, turn_b_RR = _orthonormalizer(trained.a_RI), _orthonormalizer(trained.b_RO)
+    inputs_RI, outputs_RO = turn_a_RR @ trained.a_RI, turn_b_RR @ trained.b_RO
+    along_inputs_RO, along_outputs_RI = turn_a_RR @ gradient.b_RO, turn_b_RR @ gradient.a_RI
+    along_outputs_RI -= along_outputs_RI @ inputs_RI.T @ inputs_RI  # the other term has that part
+    return Factors(np.vstack([inputs_RI, -along_outputs_RI]), np.vstack([-along_inputs_RO, outputs_RO]))
+
+
+def _orthonormalizer(x_RW: Floats) -> Floats:
+    """The matrix that makes these rows orthonormal, and drops directions that they hardly span."""
+    values_R, vectors_RR = np.linalg.eigh(x_RW.astype(np.float64) @ x_RW.T)
+    is_spanned_R = values_R > 1e-6 * values_R[-1] + 1e-20
+    return (vectors_RR * is_spanned_R / np.sqrt(np.where(is_spanned_R, values_R, 1))).T.astype(np.float32)

@@ -1,72 +1,120 @@
-"""The server half's optimizer: Muon on each LoRA factor, with its columns brought to a like size.
+"""The fleet's optimizer: Muon on each LoRA factor, in coordinates where its gradients have no correlations.
 
-A factor has only `rank` rows, so orthogonalizing it needs only their small Gram matrix, and costs little at any width.
-The arrays may be PyTorch's, so only what both libraries spell alike is used.
+A factor has only `rank` rows, so orthogonalizing it needs only their small Gram matrix. Its columns are whitened in
+blocks, and a few blocks are refreshed in each step, so that no step takes much longer than another.
 """
-
-import math
-from collections.abc import Sequence
-from itertools import accumulate, pairwise
-from typing import Any
 
 import numpy as np
 
-from fleettune.model.arrays import Floats
+from fleettune.model.arrays import Adapter, Factors, Floats
 
-MOMENTUM = 0.6
+BLOCK = 128
+REFRESH_STEPS = 20
 DECAY = 0.98
-FLOOR = 0.01
-"""Added to a column's mean square, which is 1 on average, so that one with next to no gradient is not blown up."""
-A_OVER_B = 1.5
-"""How much further a step moves the first factor than the second."""
+FLOOR = 1e-3
+"""Added to each variance, as a share of their mean, so that a direction with next to no gradient is not blown up."""
+POWER = 0.5
 NEWTON_SCHULZ = 3.4445, -4.7750, 2.0315
 ITERATIONS = 5
 
 
+def flatten(adapter: Adapter) -> Floats:
+    """The factors end to end, in the adapter's order."""
+    return np.concatenate([factor.ravel() for factors in adapter.values() for factor in factors], dtype=np.float32)
+
+
+def unflatten(flat: Floats, like: Adapter) -> Adapter:
+    """Views of `flat` with the shapes of `like`."""
+    parts = iter(np.split(flat, np.cumsum([factor.size for factors in like.values() for factor in factors])))
+    return {key: Factors(*(next(parts).reshape(x.shape) for x in factors)) for key, factors in like.items()}
+
+
 class Muon:
-    def __init__(self, parameters: Floats, layers: int, widths: Sequence[int], arrays: Any = np) -> None:
-        """The parameters are layers of the same shape, end to end. Each is factors of one rank and these widths."""
-        self._layers, self._widths, self._arrays = layers, widths, arrays
-        self._factors = self._split(parameters)
-        self.momentum = arrays.zeros_like(parameters)
-        self._squares = [arrays.zeros_like(factor_LRW[:, :1]) for factor_LRW in self._factors]
+    """Turns gradients into directions in which each factor's values have a root mean square of one."""
+
+    def __init__(self, adapter: Adapter) -> None:
+        """Gradients are laid out as this adapter, flattened."""
+        self._layers = len({layer for layer, _ in adapter})
+        shapes = [x.shape for factors in list(adapter.values())[: len(adapter) // self._layers] for x in factors]
+        self._rank, self._ends = shapes[0][0], np.cumsum([rank * width for rank, width in shapes])[:-1]
+        self._factors = [_Whitener(self._layers, *shape) for shape in shapes]
         self._steps = 0
 
-    def step(self, gradient: Floats, rate: float) -> None:
-        """Moves the parameters in place, each value by about the rate. Uses up the gradient."""
+    def observe(self, gradient: Floats) -> None:
+        """Learns the gradients' correlations."""
         self._steps += 1
-        blend = (1 - DECAY) / (1 - DECAY**self._steps)
-        self.momentum *= MOMENTUM
-        self.momentum += gradient
-        parts = zip(self._factors, self._split(gradient), self._split(self.momentum), self._squares, strict=True)
-        for index, (factor_LRW, step_LRW, momentum_LRW, squares_L1W) in enumerate(parts):
-            squares_L1W += blend * (self._arrays.einsum("lrw,lrw->lw", step_LRW, step_LRW)[:, None] - squares_L1W)
-            scale_L1W = (squares_L1W / (squares_L1W.mean(axis=2, keepdims=True) + 1e-30) + FLOOR) ** -0.25
-            step_LRW += MOMENTUM * momentum_LRW
-            step_LRW *= scale_L1W
-            step_LRW = _orthogonalized(step_LRW, self._arrays)
-            step_LRW *= scale_L1W
-            step_LRW *= rate * (1.0 if index % 2 else A_OVER_B) / (_root_mean_square(step_LRW, self._arrays) + 1e-20)
-            factor_LRW -= step_LRW
+        blend = max(1 - DECAY, 1 / (self._steps + 1))
+        for index, (factor, gradient_LRW) in enumerate(zip(self._factors, self._split(gradient), strict=True)):
+            factor.observe(gradient_LRW, blend)
+            turn = (self._steps + index * self._layers) % REFRESH_STEPS
+            factor.refresh(slice(turn, None, REFRESH_STEPS))
+
+    def direction(self, gradient: Floats) -> Floats:
+        direction = np.empty_like(gradient)
+        for factor, x_LRW, out_LRW in zip(self._factors, self._split(gradient), self._split(direction), strict=True):
+            out_LRW[:] = factor.direction(x_LRW)
+        return direction
 
     def _split(self, flat: Floats) -> list[Floats]:
-        by_layer = flat.reshape(self._layers, -1)
-        rank = by_layer.shape[1] // sum(self._widths)
-        ends = accumulate((rank * width for width in self._widths), initial=0)
-        return [by_layer[:, first:last].reshape(self._layers, rank, -1) for first, last in pairwise(ends)]
+        parts = np.split(flat.reshape(self._layers, -1), self._ends, axis=1)
+        return [part.reshape(self._layers, self._rank, -1) for part in parts]
 
 
-def _orthogonalized(x_LRW: Floats, arrays: Any) -> Floats:
-    gram_LRR = x_LRW @ x_LRW.mT
-    squared_norm_L11 = arrays.einsum("lrr->l", gram_LRR)[:, None, None] + 1e-30
-    gram_LRR /= squared_norm_L11
-    identity_RR = arrays.eye(x_LRW.shape[1], dtype=x_LRW.dtype, device=x_LRW.device)
-    turn_LRR, (a, b, c) = identity_RR / arrays.sqrt(squared_norm_L11), NEWTON_SCHULZ
+class _Whitener:
+    """One factor of every layer: the covariance of its gradient's rows, and of each block of its columns."""
+
+    def __init__(self, layers: int, rank: int, width: int) -> None:
+        self._block = block = max(size for size in range(1, BLOCK + 1) if width % size == 0)
+        self._rows_LRR, self._row_root_LRR = np.tile(np.eye(rank, dtype=np.float32), (2, layers, 1, 1))
+        shape = 2, layers, width // block, 1, 1
+        self._columns_LNBB, self._column_root_LNBB = np.tile(np.eye(block, dtype=np.float32), shape)
+
+    def observe(self, gradient_LRW: Floats, blend: float) -> None:
+        """Each side is measured with the other whitened, as in KL-Shampoo."""
+        gradient_LRW = _normalized(gradient_LRW)
+        x_LNRB = self._in_blocks(self._row_root_LRR @ (self._row_root_LRR @ gradient_LRW))
+        self._columns_LNBB *= 1 - blend
+        self._columns_LNBB += (x_LNRB.mT * np.float32(blend / x_LNRB.shape[2])) @ x_LNRB
+        y_LRW = self._whiten_columns(gradient_LRW)
+        self._rows_LRR += blend * (y_LRW @ y_LRW.mT / y_LRW.shape[2] - self._rows_LRR)
+
+    def refresh(self, layers: slice) -> None:
+        if len(self._rows_LRR[layers]):
+            self._row_root_LRR[layers] = _inverse_root(self._rows_LRR[layers], 0.25)
+            self._column_root_LNBB[layers] = _inverse_root(self._columns_LNBB[layers], POWER)
+
+    def direction(self, gradient_LRW: Floats) -> Floats:
+        gradient_LRW = _normalized(gradient_LRW)
+        root_LRR, white_LRW = self._row_root_LRR, self._whiten_columns(gradient_LRW)
+        turn_LRR = _orthogonalizer(root_LRR @ (white_LRW @ gradient_LRW.mT) @ root_LRR)
+        return _normalized(root_LRR @ turn_LRR @ root_LRR @ white_LRW)
+
+    def _whiten_columns(self, x_LRW: Floats) -> Floats:
+        white_LRW = np.empty(x_LRW.shape, np.float32)
+        np.matmul(self._in_blocks(x_LRW), self._column_root_LNBB, out=self._in_blocks(white_LRW))
+        return white_LRW
+
+    def _in_blocks(self, x_LRW: Floats) -> Floats:
+        return x_LRW.reshape(*x_LRW.shape[:2], -1, self._block).swapaxes(1, 2)
+
+
+def _inverse_root(covariance: Floats, power: float) -> Floats:
+    values, vectors = np.linalg.eigh(covariance)
+    values = np.abs(values) + FLOOR * values.mean(-1, keepdims=True) + 1e-6
+    return (vectors * values[..., None, :] ** -power) @ vectors.mT
+
+
+def _orthogonalizer(gram_LRR: Floats) -> Floats:
+    """In proportion to the matrix that makes rows with this Gram matrix nearly orthonormal."""
+    gram_LRR = gram_LRR / (np.einsum("lrr->l", gram_LRR)[:, None, None] + 1e-30)
+    turn_LRR = identity_RR = np.eye(gram_LRR.shape[1], dtype=np.float32)
+    a, b, c = NEWTON_SCHULZ
     for _ in range(ITERATIONS):
         factor_LRR = a * identity_RR + (b * identity_RR + c * gram_LRR) @ gram_LRR
         turn_LRR, gram_LRR = factor_LRR @ turn_LRR, factor_LRR @ gram_LRR @ factor_LRR
-    return turn_LRR @ x_LRW
+    return turn_LRR
 
 
-def _root_mean_square(x_LRW: Floats, arrays: Any) -> Floats:
-    return arrays.sqrt(arrays.einsum("lrw,lrw->l", x_LRW, x_LRW) / math.prod(x_LRW.shape[1:]))[:, None, None]
+def _normalized(x_LRW: Floats) -> Floats:
+    mean_square_L = np.einsum("lrw,lrw->l", x_LRW, x_LRW) / x_LRW[0].size
+    return x_LRW / (np.sqrt(mean_square_L)[:, None, None] + 1e-20)

@@ -1,0 +1,75 @@
+"""A cluster's one copy of the layers above the cut: their weights, the optimizer, and the mean that is published."""
+
+import math
+from itertools import product
+
+import numpy as np
+
+from fleettune.model.arrays import Adapter, Floats
+from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.muon import Muon, flatten, unflatten
+from fleettune.model.recipe import Recipe
+
+TUNED_WIDTH = 128
+"""A step moves every value about as far, so the same length moves a wider model's outputs further."""
+MOMENTUM = 0.8
+WARM_STEPS = 10
+AGE_POWER = 0.25
+RECENCY_TONIGHT, RECENCY_EVER = 3, 6
+"""The mean forgets at these multiples of a step's share of the replica's own tokens, and of all tokens so far."""
+SLOW_WEIGHT = 1.0
+
+
+class Replica:
+    """It starts from a published version and needs nothing else, so it can be made anew at any time."""
+
+    def __init__(
+        self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: int, rate: float = Recipe.rate
+    ) -> None:
+        self._shapes = {key: version[key] for key in product(range(cut, config.layers), PROJECTIONS)}
+        self.parameters = flatten(self._shapes)
+        """Laid out as `Stack.parameters`. Steps move them in place."""
+        self.tokens = tokens_so_far
+        """The scored tokens behind these weights, from all nights."""
+        self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
+        self._optimizer = Muon(self._shapes)
+        self._momentum, self._mean = np.zeros_like(self.parameters), self.parameters.copy()
+        self._steps = self._own_tokens = 0
+        self._usual_tokens = 1.0
+        """The size of the step that the average token was in. A long tail of small steps hardly moves it."""
+
+    @property
+    def rate(self) -> float:
+        """How far a step of the usual size moves each value, for each of its tokens."""
+        age = max(self.tokens, WARM_STEPS * self._usual_tokens)
+        return self._base_rate / math.sqrt(self._usual_tokens) / age**AGE_POWER
+
+    def step(self, gradient: Floats, tokens: int, passes: int) -> None:
+        """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""
+        if tokens > 0:
+            self._steps += 1
+            self._optimizer.observe(gradient)
+            self._momentum *= MOMENTUM
+            self._momentum += gradient
+            self._move(gradient + MOMENTUM * self._momentum, tokens, 1.0)
+
+    def add_slow_step(self, gradient: Floats, tokens: int, passes: int) -> None:
+        """Merges the one step of a slow replica, whose gradient was computed at earlier parameters."""
+        if tokens > 0:
+            self._move(gradient, tokens, SLOW_WEIGHT)
+
+    def published(self) -> Adapter:
+        """The running mean of the weights. It holds less noise than the latest, so the rate need never decay to zero."""
+        return unflatten(self._mean.copy(), self._shapes)
+
+    def _move(self, gradient: Floats, tokens: int, weight: float) -> None:
+        self.tokens += tokens
+        self._own_tokens += tokens
+        self._usual_tokens += tokens / self._own_tokens * (tokens - self._usual_tokens)
+        # Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one.
+        length = self.rate * min(tokens, math.sqrt(tokens * self._usual_tokens))
+        self.parameters -= (
+            weight * length * min(1.0, max(self._steps, 1) / WARM_STEPS) * self._optimizer.direction(gradient)
+        )
+        forgetting = RECENCY_TONIGHT * tokens / self._own_tokens + RECENCY_EVER * tokens / self.tokens
+        self._mean += -math.expm1(-forgetting) * (self.parameters - self._mean)
