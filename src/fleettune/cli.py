@@ -11,7 +11,7 @@ COMMANDS = {
     "archive": "fleettune.ops.console.commands",
     "audit": "fleettune.lab.commands",
     "dashboard": "fleettune.ops.console.commands",
-    "leakage": "fleettune.lab.commands",
+    "leakage": "fleettune.lab.leakage.commands",
     "references": "fleettune.lab.commands",
     "score": "fleettune.lab.commands",
     "demo": "fleettune.lab.emulator.commands",

@@ -1,4 +1,4 @@
-"""The commands that judge a run: its promises, what it learned, and what leaks."""
+"""The commands that judge a run: its promises, and what it learned."""
 
 import json
 import os
@@ -123,51 +123,3 @@ def _references_for(optimizer: str, cache: Path | None) -> Any:
         return References(workload, base, token_limit, Method(rank, optimizer), cache or default_cache(), say)
 
     return references_for
-
-
-@click.command(context_settings={"show_default": True})
-@click.argument("data", type=click.Path(path_type=Path))
-@click.option("--model", type=click.Path(path_type=Path), help="A model's folder.  [default: the small model]")
-@click.option("--cut", "cuts", type=int, multiple=True, help="The device's layers.  [default: each number in turn]")
-@click.option("--codec", type=click.Choice(["exact", "half", "int8", "int4"]), default="int8")
-@click.option("--examples", type=click.IntRange(min=1), default=128, help="The length of the leg.")
-@click.option("--fingerprints", is_flag=True, help="Attack only the fingerprints.")
-@click.option("--trials", type=click.IntRange(min=1), default=1000, help="Of the attack on the fingerprints.")
-@click.option("--json", "as_json", is_flag=True, help="Print the first attack's figures for a script.")
-def leakage(
-    data: Path,
-    model: Path | None,
-    cuts: tuple[int, ...],
-    codec: str,
-    examples: int,
-    fingerprints: bool,
-    trials: int,
-    as_json: bool,
-) -> None:
-    """Run two attacks on the examples in DATA, a JSONL file.
-
-    A curious split server sees one leg and rebuilds what it can, with no text of its own.
-
-    A reader of a device's fingerprints, for 30 nights, knows all of its examples but one word, and tells that word from
-    a decoy. The guarantee is that it is right at most 59.9% of the time.
-    """
-    from fleettune.lab.leakage.curious_server import leakage_by_cut, usable_examples
-    from fleettune.lab.leakage.fingerprint_attack import guess_words
-    from fleettune.model.base import SMALL_MODEL, BaseModel
-    from fleettune.model.codec import Codec
-
-    base = BaseModel(model or SMALL_MODEL)
-    usable = usable_examples(data, base, examples)
-    guesses = guess_words(base, usable, trials)
-    rows = () if fingerprints else leakage_by_cut(base, usable, cuts, Codec[codec.upper()])
-    if as_json:
-        click.echo(json.dumps([row._asdict() for row in (guesses if fingerprints else rows)]))
-        return
-    if not fingerprints:
-        click.echo("rebuilt exactly\ncut  prompt tokens  completion tokens  whole examples")
-    for cut, prompt_tokens, completion_tokens, whole_examples in rows:
-        click.echo(f"{cut:>3}{prompt_tokens:>15.1%}{completion_tokens:>19.1%}{whole_examples:>16.1%}")
-    click.echo(f"a word told from a decoy by fingerprints, give or take {trials**-0.5:.1%}")
-    click.echo("examples on the device  as they are sent  without their noise")
-    for size, right, right_without_noise in guesses:
-        click.echo(f"{size:>22}{right:>18.1%}{right_without_noise:>21.1%}")
