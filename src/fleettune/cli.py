@@ -17,6 +17,7 @@ COMMANDS = {
     "demo": "fleettune.lab.emulator.commands",
     "emulate": "fleettune.lab.emulator.commands",
     "status": "fleettune.ops.console.commands",
+    "check": "fleettune.ops.operator.commands.data",
     "device": "fleettune.device.commands",
     "fetch": "fleettune.device.commands",
     **dict.fromkeys(("init", "keys", "rekey", "up", "reload", "restart"), "fleettune.ops.operator.commands.servers"),

@@ -42,7 +42,7 @@ class Machine:
     def night(self, most: int = 10**9) -> list[int]:
         """As `Device` runs it, in one leg."""
         ledger, self.inventory = self.ledger, Inventory.from_bytes(self.inventory.to_bytes())
-        sources = [Source(name, lambda x=x: [(str(n), "") for n in x]) for name, x in self.files.items()]
+        sources = [Source(name, lambda x=x: [(str(n), "x") for n in x]) for name, x in self.files.items()]
         backlog, self.missing = Backlog(self.inventory, sources, Numbers()), 0
         if self.inventory.position != len(ledger.trained):
             self.missing = self.inventory.catch_up(len(ledger.trained), Bookmark.decrypt(ledger.bookmark, self.key))

@@ -24,7 +24,8 @@ _COUNT = click.IntRange(min=1)
     required=True,
     metavar="FOLDER",
     type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help='Holds .jsonl files of {"messages": ...}, {"prompt": ..., "completion": ...} or {"text": ...}.',
+    help='Holds, at any depth, .jsonl or .json files of {"messages": ...}, '
+    '{"prompt": ..., "completion": ...} or {"text": ...}. Try `fleettune check` on it.',
 )
 @click.option(
     "--state",

@@ -200,8 +200,8 @@ class Device:
                 "To train them, start once with --retrain-unsure.",
                 unsure,
             )
-        if not backlog.counts["usable"] and backlog.counts["broken"] + backlog.counts["skipped"]:
-            why = "none of its new lines could be used"
+        if not backlog.counts["usable"] and sum(backlog.counts[kind] for kind in ("broken", "skipped", "unread")):
+            why = "none of its new data could be used, and `fleettune check` says why"
         left = backlog.total - self._inventory.position + unsure
         held = f", {count} held back to measure with," if (count := backlog.counts["held_back"]) else ""
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)

@@ -78,6 +78,7 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     repeated: int = 0
     missing: int = 0
     held_back: int = 0
+    unread: int = 0
 
 
 class BacklogReport(Record, frozen=True):

@@ -11,7 +11,6 @@ from fleettune.ledger.records import (
     Assignment,
     BacklogReport,
     Concurrency,
-    LineCounts,
     Measurement,
     ReplicaUpdate,
     Review,
@@ -210,9 +209,15 @@ class Device(Struct, gc=False):
 
     @property
     def is_blocked_by_data(self) -> bool:
-        """It has examples that are not saved and that it will not train, or new lines of which it could use none."""
-        lines = self.backlog_report.lines if self.backlog_report else LineCounts()
-        return bool(lines.unsure or (not lines.usable and lines.broken + lines.skipped))
+        """It has examples that are not saved and that it will not train, or it found no usable one."""
+        return bool(self.backlog_report and self.backlog_report.lines.unsure) or self.found_nothing_usable
+
+    @property
+    def found_nothing_usable(self) -> bool:
+        """It could use none of its new data, or has never had any. One that only has nothing new is not meant."""
+        if (seen := self.backlog_report) is None or seen.lines.usable or seen.pause or seen.excuse:
+            return False
+        return bool(seen.lines.broken + seen.lines.skipped + seen.lines.unread) or not seen.total
 
 
 class Invitation(Struct):

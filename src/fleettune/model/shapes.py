@@ -1,4 +1,4 @@
-"""The shapes that an example may have: those that TRL's `SFTTrainer` takes."""
+"""The shapes that an example may have: those that TRL's `SFTTrainer` takes, and a text with its label."""
 
 import json
 from collections.abc import Mapping
@@ -8,18 +8,34 @@ Example = dict[str, Any]
 """Either `prompt` and `completion`; or `text`; or `messages`, of which the first `prompt_turns` are not scored."""
 Message = Mapping[str, Any]
 
-SHAPES = '"messages" with an assistant\'s turn, or "prompt" and "completion", or "text"'
+SHAPES = '"messages" with an assistant\'s turn, or "prompt" and "completion", or "text" with or without a "label"'
 _SHAREGPT_ROLES = {"human": "user", "gpt": "assistant"}
+_ANSWER_FIELDS = ("answer", "category", "class", "labels", "output", "response", "summary", "target")
+"""Beside a `text`, any of these is probably what the model should learn to say."""
+
+
+class Broken(Exception):
+    """Why a line is not an example. It never quotes the line."""
+
+
+def parse_example(record: object) -> Example:
+    """The fields that are trained on, and the `id` if there is one. A source yields a `Broken` for a bad line."""
+    match record:
+        case Broken():
+            raise record
+        case [prompt, completion]:
+            return _pair(prompt, completion)
+        case Mapping():
+            return _trained_fields(record) | ({"id": str(record["id"])} if "id" in record else {})
+    raise Broken("it is neither a mapping nor a pair of a prompt and a completion")
 
 
 def example_of(record: object) -> Example | None:
-    """The fields that are trained on, and the `id` if there is one. None if the record is not an example."""
-    if isinstance(record, tuple | list) and len(record) == 2:
-        record = {"prompt": record[0], "completion": record[1]}
-    if not isinstance(record, Mapping):
+    """None if the record is not an example."""
+    try:
+        return parse_example(record)
+    except Broken:
         return None
-    example = _trained_fields(record)
-    return example | {"id": str(record["id"])} if example and "id" in record else example
 
 
 def texts_of(example: Example) -> tuple[str, str]:
@@ -31,35 +47,77 @@ def texts_of(example: Example) -> tuple[str, str]:
     return "\n".join(texts[:last]), texts[last]
 
 
-def _trained_fields(record: Mapping[str, Any]) -> Example | None:
+def _trained_fields(record: Mapping[str, Any]) -> Example:
     match record:
-        case {"prompt": str(prompt), "completion": str(completion)}:
-            return {"prompt": prompt, "completion": completion}
+        case {"prompt": _, "completion": _, "label": False}:
+            raise Broken('its "label" is false, which marks an answer that should not be learnt')
         case {"prompt": list(prompt), "completion": list(completion)}:
             return _conversation(prompt, completion, record)
+        case {"prompt": str(prompt), "completion": str(completion)}:
+            return _pair(prompt, completion)
         case {"messages": list(messages)} | {"conversations": list(messages)}:
             return _conversation([], messages, record)
-        case {"text": str(text)} if text:
+        case {"prompt": prompt, "completion": completion} if (prompt, completion) != (None, None):
+            return _pair(prompt, completion)
+        case {"text": text, "label_text": str(label)} | {"text": text, "label": label}:
+            if not isinstance(text, str) or not isinstance(label, str | int | float):
+                raise Broken('"text" must be a string, and "label" one string, number or boolean')
+            return _pair(text, label if isinstance(label, str) else json.dumps(label))
+        case {"text": str(text)}:
+            if field := next((name for name in ("completion", *_ANSWER_FIELDS) if record.get(name) is not None), None):
+                raise Broken(f'"text" would be trained without its "{field}" (rename that to "label", or remove it)')
+            if not text.strip():
+                raise Broken("its text is empty")
             return {"text": text}
-    return None
+        case {"prompt": _}:
+            raise Broken('it has a "prompt" and no "completion"')
+        case {"completion": _}:
+            raise Broken('it has a "completion" and no "prompt"')
+    raise Broken(f"it has no known shape (give it {SHAPES})")
 
 
-def _conversation(prompt: list[Any], rest: list[Any], record: Mapping[str, Any]) -> Example | None:
-    messages = [message for turn in prompt + rest if (message := _message(turn))]
-    if len(messages) < len(prompt + rest) or all(turn["role"] != "assistant" for turn in messages[len(prompt) :]):
-        return None
+def _pair(prompt: object, completion: object) -> Example:
+    if not isinstance(prompt, str):
+        raise Broken("its prompt is not a string")
+    if not isinstance(completion, str):
+        raise Broken("its completion is not a string")
+    if not completion.strip():
+        raise Broken("its answer is empty")
+    return {"prompt": prompt, "completion": completion}
+
+
+def _conversation(prompt: list[Any], rest: list[Any], record: Mapping[str, Any]) -> Example:
+    messages = list(map(_message, prompt + rest))
+    if not (answers := [turn for turn in messages[len(prompt) :] if turn["role"] == "assistant"]):
+        raise Broken('it has no turn of the role "assistant" to learn from')
+    if not all(turn.get("tool_calls") or (turn.get("content") or "").strip() for turn in answers):
+        raise Broken("an assistant's turn is empty")
+    if any(turn.get("weight") == 0 for turn in answers):
+        raise Broken('a turn has a "weight" of 0 (put the turns that are not to be learnt in "prompt")')
     tools, options = record.get("tools"), record.get("chat_template_kwargs") or {}
     try:
         options = {"tools": (json.loads(tools) if isinstance(tools, str) else tools) or None, **options}
     except (ValueError, TypeError):
-        return None
+        raise Broken('its "tools" or "chat_template_kwargs" cannot be read') from None
     return {"messages": messages, "prompt_turns": len(prompt), "options": options}
 
 
-def _message(turn: Any) -> Message | None:
+def _message(turn: Any) -> Message:
     match turn:
-        case {"role": str(), "content": str() | list()} | {"role": "assistant", "tool_calls": list()}:
+        case {"role": str(), "content": list(parts)}:
+            # Most templates would print the list itself.
+            return {**turn, "content": "".join(map(_text_of_part, parts))}
+        case {"role": str(), "content": str()}:
+            return dict(turn)
+        case {"role": "assistant", "tool_calls": list()} if turn.get("content") is None:
             return dict(turn)
         case {"from": str(role), "value": str(content)}:
             return {"role": _SHAREGPT_ROLES.get(role, role), "content": content}
-    return None
+    raise Broken('a turn lacks its "role" or its "content"')
+
+
+def _text_of_part(part: object) -> str:
+    match part:
+        case {"text": str(text)} | str(text):
+            return text
+    raise Broken("a turn has a part that is not text")

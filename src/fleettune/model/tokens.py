@@ -132,8 +132,8 @@ class Encoder:
         added = self._tokenizer.get_added_tokens_decoder()
         return {self._eos_id, *[each for each in self._ids(text.rpartition("!")[2]) if each in added][:1]}
 
-    def decode(self, ids: list[int]) -> str:
-        return self._tokenizer.decode(ids)
+    def decode(self, ids: list[int], special: bool = False) -> str:
+        return self._tokenizer.decode(ids, skip_special_tokens=not special)
 
     def _ids(self, text: str) -> list[int]:
         return self._tokenizer.encode(text, add_special_tokens=False).ids

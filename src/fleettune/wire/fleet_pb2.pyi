@@ -710,6 +710,7 @@ class LineCounts(_message.Message):
     REPEATED_FIELD_NUMBER: _builtins.int
     MISSING_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
+    UNREAD_FIELD_NUMBER: _builtins.int
     usable: _builtins.int
     broken: _builtins.int
     """not an example"""
@@ -725,6 +726,8 @@ class LineCounts(_message.Message):
     """saved under its name without its knowledge, and not found in its files"""
     held_back: _builtins.int
     """kept out of training to measure with, and not among the usable"""
+    unread: _builtins.int
+    """files, not lines: data files that it cannot read"""
     def __init__(
         self,
         *,
@@ -736,10 +739,11 @@ class LineCounts(_message.Message):
         repeated: _builtins.int = ...,
         missing: _builtins.int = ...,
         held_back: _builtins.int = ...,
+        unread: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "held_back", b"held_back", "missing", b"missing", "repeated", b"repeated", "skipped", b"skipped", "trimmed", b"trimmed", "unsure", b"unsure", "usable", b"usable"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "held_back", b"held_back", "missing", b"missing", "repeated", b"repeated", "skipped", b"skipped", "trimmed", b"trimmed", "unread", b"unread", "unsure", b"unsure", "usable", b"usable"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

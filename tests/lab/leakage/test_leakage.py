@@ -5,12 +5,11 @@ from click.testing import CliRunner
 
 from fleettune.device.training import fingerprint
 from fleettune.errors import UserError
-from fleettune.lab import commands
-from fleettune.lab.leakage import eavesdropper, fingerprint_attack
+from fleettune.lab.leakage import commands, eavesdropper, fingerprint_attack
 
 
-def leakage(path, *options):
-    result = CliRunner().invoke(commands.leakage, [str(path), "--json", *options], catch_exceptions=False)
+def leakage(path, *options, attack="server"):
+    result = CliRunner().invoke(commands.leakage, [attack, str(path), "--json", *options], catch_exceptions=False)
     return json.loads(result.stdout)
 
 
@@ -43,7 +42,7 @@ def test_bad_input_is_refused(secrets):
 
 def test_a_word_is_hidden_by_the_noise_and_by_nothing_else(secrets):
     """The bound is 59.9%, and 400 trials stray from it by 2.5%."""
-    rows = leakage(secrets, "--fingerprints", "--trials", "400")
+    rows = leakage(secrets, "--trials", "400", attack="fingerprints")
     assert [row["examples"] for row in rows] == [1, 20]
     assert all(row["right"] < 0.7 and row["right_without_noise"] == 1 for row in rows)
 
@@ -51,4 +50,4 @@ def test_a_word_is_hidden_by_the_noise_and_by_nothing_else(secrets):
 def test_the_attack_wins_if_noise_is_drawn_afresh_every_night(secrets, monkeypatch):
     monkeypatch.setattr(fingerprint_attack, "SIZES", [1])
     monkeypatch.setattr(fingerprint, "replace_file", lambda *_: None)
-    assert leakage(secrets, "--fingerprints", "--trials", "60")[0]["right"] > 0.7
+    assert leakage(secrets, "--trials", "60", attack="fingerprints")[0]["right"] > 0.7

@@ -57,7 +57,7 @@ def site(tmp_path_factory):
 def test_a_device_with_only_its_own_dependencies_trains_and_holds_only_its_own_layers(site):
     site.write("bare/good.jsonl", 150)
     site.write("bare/more.jsonl", 150)
-    (site.folder / "bare/folder.jsonl").mkdir()
+    (site.folder / "bare/table.csv").write_text("prompt,completion\n")
     (site.folder / "bare/gone.jsonl").symlink_to("nowhere")
     site.device("bare", "--nights", 1, command=[sys.executable, "-c", BARE])
     assert site.processes["bare"].wait(300) == 0
@@ -84,7 +84,7 @@ def test_any_iterable_is_trained_once_even_by_a_device_that_lost_its_disk(site, 
         assert trainer.train("day", iter([*sums(20), {"prompt": "a", "completion": "b"}, ("half",), 7])) == (21, 21)
         with pytest.raises(UserError, match="Another process"):
             Trainer(folder)
-    assert "left out 2" in caplog.text
+    assert "2 left out as broken" in caplog.text and "day:22, day:23" in caplog.text
 
     shutil.rmtree(folder)
     before = site.metric("coordinator-1", "fleettune_examples")
@@ -119,6 +119,21 @@ def test_a_device_that_could_use_none_of_its_lines_is_not_done(site):
     said = site.run("status", "--device", "misshapen")
     assert "data that cannot be trained" in said and "12 broken" in said
     assert site.metric("coordinator-1", "fleettune_devices", state="unusable") >= 1
+
+
+def test_status_names_the_devices_that_found_nothing_and_subfolders_are_trained(site):
+    for name in ("empty", "tabular", "dated/2027-01-05"):
+        (site.folder / name).mkdir(parents=True)
+    (site.folder / "tabular/day.csv").write_text("prompt,completion\n")
+    (site.folder / "dated/2027-01-05/train.json").write_text(json.dumps([{"text": a, "label": b} for a, b in sums(8)]))
+    stages = {}
+    for name in ("empty", "tabular", "dated"):
+        with Trainer(site.folder / name / "state", site.run("enroll", name)) as trainer:
+            trainer.train_nightly(site.folder / name, nights=1)
+        said = json.loads(site.run("status", "--device", name, "--json"))
+        stages[name] = said["stage"], said["examples_saved"]
+    assert stages == {"empty": ("unusable", 0), "tabular": ("unusable", 0), "dated": ("done", 8)}
+    assert re.search(r"found no usable example: [^.]*empty, tabular", " ".join(site.run("status").split()))
 
 
 def test_a_download_resumes_and_a_damaged_part_is_fetched_again(site):

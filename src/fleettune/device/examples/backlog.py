@@ -1,7 +1,9 @@
 """Reads a device's sources against its inventory: what is new is tokenized and queued, and the rest is counted."""
 
 import logging
+import sys
 from array import array
+from bisect import bisect
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -9,11 +11,12 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.held_back import how_many
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.lines import Lines, Status, digest_of, is_saved, is_settled, new_lines
-from fleettune.device.examples.sources import Source, warn_unreadable
-from fleettune.model.shapes import SHAPES, Example, example_of
+from fleettune.device.examples.sources import Source, why_unreadable
+from fleettune.model.shapes import Broken, Example, example_of, parse_example
 from fleettune.model.tokens import Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
 
@@ -34,6 +37,8 @@ class _Scan(NamedTuple):
     lines: Lines
     broken: array
     """For each broken line, how many sound ones come before it."""
+    reasons: list[str]
+    """Why each of those is broken."""
 
 
 class Backlog:
@@ -51,7 +56,7 @@ class Backlog:
         for file, scan in enumerate(scans):
             self._queue(file, scan, encoder)
         self.counts.update(usable=self.total - self.first, unsure=inventory.count(Status.UNSURE))
-        self.counts.update(held_back=len(self.held_back))
+        self.counts.update(held_back=len(self.held_back), unread=len(sources) - len(scans))
 
     @property
     def is_spent(self) -> bool:
@@ -75,7 +80,7 @@ class Backlog:
         }
 
     def _queue(self, file: int, scan: _Scan, encoder: Encoder) -> None:
-        lines, rows, why = self._inventory.files[file], list[int](), ""
+        lines, rows, broken, skipped = self._inventory.files[file], list[int](), Findings(), Findings()
         # Bad lines that lie before a trained one were counted on an earlier night.
         passed = 1 + int(np.flatnonzero(is_settled(lines)).max(initial=-1))
         for row, example in _new_examples(scan.source, lines):
@@ -83,7 +88,9 @@ class Backlog:
             try:
                 encoded = encoder.encode_or_explain(example)
             except Unusable as unusable:
-                lines["status"][row], why = Status.SKIPPED, str(unusable)
+                lines["status"][row] = Status.SKIPPED
+                if row >= passed:
+                    skipped.add(str(unusable), scan.source.name, 1 + row + bisect(scan.broken, row))
                 continue
             if self._to_queue < 0 and self.total + len(rows) > self.first:
                 self._inventory.hold_back(file, row)
@@ -93,29 +100,29 @@ class Backlog:
             self.counts["trimmed"] += encoded.trimmed
             if self.examples.tokens < HELD_TOKENS:
                 self.examples.add(encoded)
-        broken = sum(before >= passed for before in scan.broken)
-        skipped = int((lines["status"][passed:] == Status.SKIPPED).sum())
-        if broken:
-            log.warning("%s: left out %d broken lines. An example has %s.", scan.source.name, broken, SHAPES)
-        if skipped:
-            log.warning("%s: skipped %d examples, the last because %s.", scan.source.name, skipped, why)
-        self.counts.update(broken=broken, skipped=skipped)
+        for index, (before, why) in enumerate(zip(scan.broken, scan.reasons, strict=True)):
+            if before >= passed:
+                broken.add(why, scan.source.name, 1 + before + index)
+        for words in (*broken.in_words("left out as broken, because"), *skipped.in_words("skipped because")):
+            log.warning("%s", words)
+        self.counts.update(broken=broken.total(), skipped=skipped.total())
         self._inventory.queue(file, rows, self.total)
         self.total += len(rows)
 
 
 def _scan(source: Source) -> _Scan | None:
-    digests, broken = array("Q"), array("q")
+    digests, broken, reasons = array("Q"), array("q"), []
     try:
-        for example in map(example_of, source.read()):
-            if example is None:
+        for record in source.read():
+            try:
+                digests.append(digest_of(parse_example(record)))
+            except Broken as why:
                 broken.append(len(digests))
-            else:
-                digests.append(digest_of(example))
+                reasons.append(sys.intern(str(why)))
     except OSError as error:
-        warn_unreadable(source.name, error)
+        _warn_unreadable(source.name, error)
         return None
-    return _Scan(source, new_lines(digests), broken)
+    return _Scan(source, new_lines(digests), broken, reasons)
 
 
 def _new_examples(source: Source, lines: Lines) -> Iterator[tuple[int, Example]]:
@@ -130,4 +137,8 @@ def _new_examples(source: Source, lines: Lines) -> Iterator[tuple[int, Example]]
                     return
                 yield row, example
     except OSError as error:
-        warn_unreadable(source.name, error)
+        _warn_unreadable(source.name, error)
+
+
+def _warn_unreadable(name: str, error: OSError) -> None:
+    log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(name, error))

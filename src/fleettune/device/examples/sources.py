@@ -1,19 +1,29 @@
-"""Where a device's examples come from: files of JSON lines, or any iterable."""
+"""Where a device's examples come from: files of JSON, or any iterable."""
 
 import gzip
 import json
 import logging
+import os
 import re
 import zlib
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
+from io import BufferedIOBase
 from pathlib import Path
+
+from fleettune.model.shapes import Broken
+from fleettune.wire.identity import CERTIFICATE_FILE
 
 log = logging.getLogger(__name__)
 
 MAX_LINE_BYTES = 1 << 20
-_FILE_NAME = re.compile(r".*\.jsonl([.-][\d_.-]+)?(\.gz)?")
-"""Also as logrotate leaves it: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
+MAX_DOCUMENT_BYTES = 8 << 20
+"""A file that is one JSON array has to be parsed whole, which takes several times its size."""
+_ROTATED = r"([.-][\d_.-]+)?"
+"""As logrotate leaves a name: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
+_JSON_FILE = re.compile(rf".*\.(jsonl?|ndjson){_ROTATED}(\.gz)?", re.IGNORECASE)
+_OTHER_DATA_FILE = re.compile(rf".*\.(csv|tsv|parquet|arrow|xlsx|zip|tar|bz2|xz|zst){_ROTATED}(\.gz)?", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -21,47 +31,95 @@ class Source:
     name: str
     """For messages. Examples are known by their content, never by this."""
     read: Callable[[], Iterable[object]]
-    """Yields the records, oldest first. It is called more than once."""
+    """Yields the records, oldest first, or raises `OSError`. It is called more than once."""
 
 
-def jsonl_source(path: Path) -> Source:
-    return Source(path.name, lambda: _read_jsonl(path))
+def jsonl_source(path: Path, name: str = "") -> Source:
+    return Source(name or path.name, lambda: _read(path))
 
 
 def folder_sources(folder: Path) -> list[Source]:
-    """The file that was written longest ago comes first."""
-    found = []
-    for path in folder.iterdir():
+    """Its data files at any depth, the one that was written longest ago first. Reading those of other formats fails."""
+    paths = sorted(filter(is_data_file, files_in(folder)), key=lambda path: (_written_at(path), path))
+    if not paths:
+        log.warning("%s has no .jsonl or .json file to train on.", folder)
+    return [jsonl_source(path, str(path.relative_to(folder))) for path in paths]
+
+
+def files_in(folder: Path) -> list[Path]:
+    """All but hidden files and a device's own state. A folder that cannot be listed stands for its files."""
+    found, seen = list[Path](), set[Path]()
+    walk = os.walk(folder, onerror=lambda error: found.append(Path(error.filename)), followlinks=True)
+    for root, folders, files in walk:
+        here = Path(root)
+        if here.resolve() in seen or os.access(here / "keys" / CERTIFICATE_FILE, os.F_OK):
+            folders.clear()
+            continue
+        seen.add(here.resolve())
+        folders[:] = sorted(name for name in folders if not name.startswith(".") and name != "lost+found")
+        found += [here / name for name in sorted(files) if not name.startswith(".")]
+    return found
+
+
+def is_data_file(path: Path) -> bool:
+    return bool(_JSON_FILE.fullmatch(path.name) or _OTHER_DATA_FILE.fullmatch(path.name) or os.path.isdir(path))  # noqa: PTH112
+
+
+def why_unreadable(name: str, error: OSError) -> str:
+    return f"Cannot read {name} ({error.strerror or error})"
+
+
+def _written_at(path: Path) -> int:
+    with suppress(OSError):  # reading it will say what is wrong
+        return path.stat().st_mtime_ns
+    return 0
+
+
+def _read(path: Path) -> Iterator[object]:
+    """One record for each line, or for each item of a JSON array."""
+    if _OTHER_DATA_FILE.fullmatch(path.name):
+        raise OSError("devices read only JSON, so write it with one example on each line")
+    with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
         try:
-            if _FILE_NAME.fullmatch(path.name):
-                found.append((path.stat().st_mtime_ns, path))
-        except OSError as error:
-            warn_unreadable(path.name, error)
-    if not found:
-        log.warning("%s has no .jsonl file to train on.", folder)
-    return [jsonl_source(path) for _, path in sorted(found)]
-
-
-def warn_unreadable(name: str, error: OSError) -> None:
-    log.warning("Cannot read %s (%s): mend that, and it is trained in a later round.", name, error.strerror or error)
-
-
-def _read_jsonl(path: Path) -> Iterator[object]:
-    """None for a line that is not a JSON object."""
-    with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file:
-        try:
-            while line := file.readline(MAX_LINE_BYTES):
-                oversized = False
-                while len(line) == MAX_LINE_BYTES and not line.endswith(b"\n"):
-                    line, oversized = file.readline(MAX_LINE_BYTES), True
-                yield None if oversized else _parse(line)
+            records = _document(file)
+            file.seek(0)
+            yield from map(_object, _lines(file) if records is None else records)
         except (EOFError, zlib.error) as error:
             raise OSError(error) from None
 
 
-def _parse(line: bytes) -> object:
-    try:
-        record = json.loads(line)
-    except (ValueError, RecursionError):
+def _document(file: BufferedIOBase) -> list[object] | None:
+    """The records of a file that is one array of objects, or one object on several lines. None if it is JSON lines."""
+    start = file.read(256).decode("utf-8-sig", errors="ignore")
+    if not (opening := re.match(r"\s*(?:(\[)\s*[{\]]|\{\s*\n)", start)):
         return None
-    return record if isinstance(record, dict) else None
+    file.seek(0)
+    data = file.read(MAX_DOCUMENT_BYTES)
+    with suppress(ValueError, RecursionError):
+        return whole if isinstance(whole := json.loads(data), list) else [whole]
+    if opening[1] and len(data) == MAX_DOCUMENT_BYTES:
+        raise OSError(f"it is a JSON array of over {MAX_DOCUMENT_BYTES >> 20} MB, so write one example on each line")
+    return None
+
+
+def _lines(file: BufferedIOBase) -> Iterator[object]:
+    while line := file.readline(MAX_LINE_BYTES):
+        oversized = False
+        while len(line) == MAX_LINE_BYTES and not line.endswith(b"\n"):
+            line, oversized = file.readline(MAX_LINE_BYTES), True
+        yield Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB") if oversized else _parse(line)
+
+
+def _parse(line: bytes) -> object:
+    if not line.strip():
+        return Broken("it is blank")
+    try:
+        return json.loads(line.decode("utf-8-sig"))
+    except UnicodeDecodeError:
+        return Broken("it is not UTF-8")
+    except (ValueError, RecursionError):
+        return Broken("it is not valid JSON")
+
+
+def _object(record: object) -> object:
+    return record if isinstance(record, dict | Broken) else Broken("it is not a JSON object")

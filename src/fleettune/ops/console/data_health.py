@@ -3,6 +3,7 @@
 from heapq import nlargest
 
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from fleettune.ledger.records import LineCounts
 from fleettune.ledger.state import State
@@ -15,8 +16,10 @@ PROBLEMS = {
     "unsure": "left out as perhaps trained before",
     "repeated": "trained though equal to a deleted one",
     "missing": "saved earlier and not found since a lost, old or cloned state folder",
+    "unread": "that cannot be read",
+    "nothing_usable": "found no usable example",
 }
-"""By the field of `LineCounts`."""
+"""By the field of `LineCounts`, but for the last. That counts devices, and `unread` counts files."""
 NAMED = 5
 
 
@@ -29,13 +32,13 @@ class Problem(Struct):
 
 def problems(state: State) -> dict[str, Problem]:
     said = {
-        name: each.backlog_report.lines
+        name: asdict(each.backlog_report.lines) | {"nothing_usable": int(each.found_nothing_usable)}
         for name, each in state.devices.items()
         if each.backlog_report and not each.revoked
     }
     found = {}
     for kind in PROBLEMS:
-        if counts := {name: number for name, lines in said.items() if (number := getattr(lines, kind))}:
+        if counts := {name: number for name, lines in said.items() if (number := lines[kind])}:
             worst = dict(nlargest(NAMED, counts.items(), key=lambda item: item[1]))
             found[kind] = Problem(sum(counts.values()), len(counts), worst)
     return found
@@ -44,9 +47,15 @@ def problems(state: State) -> dict[str, Problem]:
 def fleet_in_words(kind: str, problem: Problem) -> str:
     worst = ", ".join(f"{name} ({number:,})" for name, number in problem.worst.items())
     more = f" and {problem.devices - NAMED:,} more" if problem.devices > NAMED else ""
-    return f"{plural(problem.examples, 'example')} {PROBLEMS[kind]}, on {worst}{more}."
+    if kind == "nothing_usable":
+        names = f"{', '.join(problem.worst)}{more}"
+        return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. `fleettune check` says why."
+    return f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."
 
 
 def device_in_words(lines: LineCounts) -> list[str]:
-    said = [f"{number:,} {words}" for kind, words in PROBLEMS.items() if (number := getattr(lines, kind))]
-    return [f"Of its examples in this round: {'; '.join(said)}."] if said else []
+    said = [
+        f"{n:,} {PROBLEMS[kind]}" for kind, n in asdict(lines).items() if n and kind in PROBLEMS.keys() - {"unread"}
+    ]
+    files = [f"It has {plural(lines.unread, 'data file')} {PROBLEMS['unread']}."] if lines.unread else []
+    return [f"Of its examples in this round: {'; '.join(said)}.", *files] if said else files

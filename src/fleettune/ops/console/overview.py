@@ -25,7 +25,7 @@ STAGES: dict[Stage, str] = {
     "waiting": "waiting for a slot",
     "silent": "silent past the end of a leg",
     "paused": "paused by its application",
-    "unusable": "left with data that cannot be trained",
+    "unusable": "left with no data, or data that cannot be trained",
     "refused": "refused for this round",
     "unheard": "not heard from in this round",
 }

@@ -1,0 +1,106 @@
+"""What a device would make of some files, for `fleettune check`."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from itertools import groupby
+from typing import Any
+
+from fleettune.device.examples.findings import Findings
+from fleettune.device.examples.sources import Source, why_unreadable
+from fleettune.model.shapes import Broken, Example, parse_example
+from fleettune.model.tokens import Encoded, Encoder, Unusable
+
+SCORED = "⟦{}⟧"
+
+
+@dataclass
+class Preview:
+    encoder: Encoder
+    to_show: int
+    usable: int = 0
+    tokens: int = 0
+    scored_tokens: int = 0
+    shown: dict[str, str] = field(default_factory=dict)
+    """The first examples by their places, with the scored tokens marked."""
+    broken: Findings = field(default_factory=Findings)
+    skipped: Findings = field(default_factory=Findings)
+    cut: Findings = field(default_factory=Findings)
+    unused_fields: Counter[str] = field(default_factory=Counter)
+    unreadable: list[str] = field(default_factory=list)
+
+    def read(self, sources: Iterable[Source]) -> None:
+        for source in sources:
+            try:
+                # A device trains none of a file that it cannot read to its end.
+                sum(1 for _ in source.read())
+                for line, record in enumerate(source.read(), 1):
+                    self._add(record, source.name, line)
+            except OSError as error:
+                self.unreadable.append(why_unreadable(source.name, error))
+
+    @property
+    def is_sound(self) -> bool:
+        """Whether there is something to train, and nothing would be left out."""
+        return bool(self.usable) and not (self.broken.total() or self.skipped.total() or self.unreadable)
+
+    def in_words(self) -> Iterator[str]:
+        if self.shown:
+            yield f"The first examples as the model sees them. It learns to write what is in {SCORED.format(' ')}.\n"
+        for place, text in self.shown.items():
+            yield "\n  ".join([place, *text.split("\n")]) + "\n"
+        yield f"{self.usable:,} usable, with {self.tokens:,} tokens, of which {self.scored_tokens:,} are scored."
+        yield from self.cut.in_words("cut because")
+        yield from self.skipped.in_words("skipped because")
+        yield from self.broken.in_words("broken because")
+        yield from (f"{why}." for why in self.unreadable)
+        if unused := [f'"{name}" ({count:,})' for name, count in self.unused_fields.most_common(8)]:
+            yield f"Fields that are not trained on: {', '.join(unused)}."
+
+    def as_json(self) -> dict[str, Any]:
+        plain = ("usable", "tokens", "scored_tokens", "shown", "unused_fields", "unreadable")
+        return {name: getattr(self, name) for name in plain} | {
+            name: {what: {"count": count, "first": each.places[what]} for what, count in each.counts.items()}
+            for name, each in vars(self).items()
+            if isinstance(each, Findings)
+        }
+
+    def _add(self, record: object, source: str, line: int) -> None:
+        try:
+            example = parse_example(record)
+            encoded = self.encoder.encode_or_explain(example)
+        except Broken as why:
+            return self.broken.add(str(why), source, line)
+        except Unusable as why:
+            return self.skipped.add(str(why), source, line)
+        self.usable += 1
+        self.tokens += len(encoded.ids)
+        self.scored_tokens += encoded.scored
+        if encoded.trimmed:
+            lost = "end" if "text" in example else "beginning"
+            self.cut.add(f"it is over {self.encoder.limit} tokens, and loses its {lost}", source, line)
+        if isinstance(record, Mapping):
+            self.unused_fields.update(_unused_fields(record, example))
+        if len(self.shown) < self.to_show:
+            self.shown[f"{source}:{line}"] = _marked(encoded, self.encoder)
+
+
+def _unused_fields(record: Mapping[str, Any], example: Example) -> Iterator[str]:
+    """Those without which the example would be the same."""
+    for name in record.keys() - example.keys():
+        try:
+            if parse_example({key: value for key, value in record.items() if key != name}) == example:
+                yield name
+        except Broken:
+            continue
+
+
+def _marked(encoded: Encoded, encoder: Encoder) -> str:
+    start = len(encoded.ids) - encoded.answer
+    scored = set(range(start, len(encoded.ids))) - {start + place for place in encoded.ignored}
+    text, stop = "", 0
+    for is_scored, run in groupby(range(len(encoded.ids)), scored.__contains__):
+        first, stop = stop, stop + len(list(run))
+        piece = encoder.decode(encoded.ids[first:stop], special=True)
+        text += SCORED.format(piece) if is_scored else piece
+    return text

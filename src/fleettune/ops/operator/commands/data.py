@@ -1,0 +1,58 @@
+"""`fleettune check`, which needs only what a device installs unless it reads a deployment file."""
+
+import json
+from pathlib import Path
+
+import click
+
+
+@click.command()
+@click.argument("path", type=click.Path(exists=True, path_type=Path))
+@click.option(
+    "--cluster",
+    "deployment_file",
+    type=click.Path(path_type=Path),
+    envvar="FLEETTUNE_CLUSTER",
+    help="The deployment file, for its model and settings.  [default: cluster.toml, if it is here]",
+)
+@click.option(
+    "--model",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="A Hugging Face folder.  [default: the deployment's; or a device's, in PATH/.fleettune; or the small model]",
+)
+@click.option("--token-limit", type=click.IntRange(min=2), help="[default: the deployment's, or 192]")
+@click.option("--show", type=click.IntRange(min=0), default=3, show_default=True, help="Examples to print.")
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def check(
+    path: Path, deployment_file: Path | None, model: Path | None, token_limit: int | None, show: int, as_json: bool
+) -> None:
+    """Show what a device would train from PATH, a file or a data folder, and what it would leave out.
+
+    The exit status is 1 if anything would be left out, or if there is nothing to train.
+    """
+    from fleettune.device.examples.preview import Preview
+    from fleettune.device.examples.sources import files_in, folder_sources, is_data_file, jsonl_source
+    from fleettune.model.base import SMALL_MODEL
+    from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
+
+    if deployment_file or Path("cluster.toml").exists():
+        from fleettune.ops.launch.deployment import Deployment
+
+        deployment = Deployment.load(deployment_file or Path("cluster.toml"))
+        model, token_limit = model or deployment.model, token_limit or deployment.token_limit
+    downloaded = path / ".fleettune" / "model"
+    model = model or (downloaded if (downloaded / "tokenizer.json").exists() else SMALL_MODEL)
+    preview = Preview(Encoder(model, token_limit or DEFAULT_LIMIT), show)
+    preview.read(folder_sources(path) if path.is_dir() else [jsonl_source(path)])
+    passed_over = (
+        [str(each.relative_to(path)) for each in files_in(path) if not is_data_file(each)] if path.is_dir() else []
+    )
+    if as_json:
+        click.echo(json.dumps(preview.as_json() | {"model": str(model), "passed_over": passed_over}))
+    else:
+        click.echo(f"With the tokenizer of {'the small model' if model == SMALL_MODEL else model}.")
+        click.echo("\n".join(preview.in_words()))
+        if passed_over:
+            more = f" and {len(passed_over) - 5:,} more" if len(passed_over) > 5 else ""
+            click.echo(f"Not read, since they are not .jsonl or .json files: {', '.join(passed_over[:5])}{more}.")
+    raise SystemExit(int(not preview.is_sound))
