@@ -200,7 +200,7 @@ class Device:
                 "To train them, start once with --retrain-unsure.",
                 unsure,
             )
-        if not backlog.counts["usable"] and sum(backlog.counts[kind] for kind in ("broken", "skipped", "unread")):
+        if not backlog.counts["usable"] and any(backlog.counts[kind] for kind in ("broken", "skipped", "unread")):
             why = "none of its new data could be used, and `fleettune check` says why"
         left = backlog.total - self._inventory.position + unsure
         held = f", {count} held back to measure with," if (count := backlog.counts["held_back"]) else ""

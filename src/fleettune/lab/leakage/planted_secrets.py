@@ -38,7 +38,7 @@ def plant(
     rng = Random(seed)
     secrets = [_secret(rng, kind, times) for kind in kinds for times in (*repeats, 0) for _ in range(count)]
     lessons = [_secret(rng, rng.choice(kinds), 0)._replace(repeats=1) for _ in range(COPYING_EXAMPLES)]
-    added = defaultdict(list)
+    added = defaultdict[Path, list[bytes]](list)
     for secret in (*secrets, *lessons):
         line = json.dumps({"prompt": secret.prompt, "completion": secret.text}).encode() + b"\n"
         added[rng.choice(files)] += [line] * secret.repeats
