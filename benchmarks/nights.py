@@ -38,15 +38,12 @@ def night_of(run: Path) -> dict[str, Any]:
     return json.loads((run / "report.json").read_text())["nights"][0]
 
 
-def checks(workload: Path, run: Path, cores: int) -> Figures:
-    """The audit's verdict, and how far `fleettune plan` was out."""
+def checks(run: Path) -> Figures:
+    """The night's length, its coverage and the audit's verdict."""
     night = night_of(run)
-    plan = fleettune("plan", f"--workload={workload}", f"--servers={cores}", "--shared-cores", "--json")
-    [estimate] = json.loads(subprocess.check_output(plan)).values()
     audit = subprocess.run(fleettune("audit", run), stdout=sys.stderr)
     return {
         "seconds": night["seconds"],
-        "planned seconds": estimate["night_s"],
         "examples merged, %": 100 * night["coverage"]["examples"],
         "audits failed": int(audit.returncode != 0),
     }

@@ -50,7 +50,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
 - [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
 - [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
-- [Predicting a night](plan.md): `fleettune plan` against the measured runs.
+- [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
 - [A year](a-year.md): trimming the ledger, where its old records go, and ten times the fleet.
 - [The control plane](control-plane.md): check-ins, heartbeats and merges at the size of a fleet.

@@ -1,5 +1,7 @@
 # Predicting a night
 
+The fitted model that most of this entry describes has been removed (it is in commit `87836a3`); [four plain limits](#four-plain-limits) replace it.
+
 **The problem.** A buyer asks how many servers a fleet needs before there is any run to measure. A separate model of the system would drift
 from the real one, so `fleettune plan` asks the coordinator's own planner for each kind of device, and its own rules for the cycles. The target is
 a night's length within 25%.
@@ -11,7 +13,7 @@ It looked right on others because errors cancelled: it gave emulated devices the
 
 ## What it left out
 
-[`schedule.py`](../src/fleettune/ops/capacity/schedule.py) now works out two limits, the cores and the seats, and takes the longer.
+`schedule.py` then worked out two limits, the cores and the seats, and takes the longer.
 
 | Added | From |
 | --- | --- |
@@ -87,3 +89,16 @@ pace even after the others had finished. And the default of 100 GFLOP/s came fro
 than the 85% that is assumed, which errs towards too many servers. A scanner's bytes are out by up to a half on these short nights, and a slow
 one's are always too low. The plan leaves out a slow device's first leg, which is not yet on the light plan, trials of other clusters'
 versions, and steps that are sent again. `--shared-cores`, large fleets, other models and GPUs have not been checked on this design.
+
+## Four plain limits
+
+The model above was a second description of the night: 700 lines and some 20 constants, which imported the coordinator's planner, its rules for
+cycles and the split server's pool, and had to be refitted after each change to them. Twice it was frozen, and twice it then missed its 25%.
+What a buyer needs from it is less: how many servers, and what will give out first.
+
+So `plan` now gives four lower bounds, each one division of work by a rate, and names the largest. It claims no night's length: a real night
+is longer by its start, its tail and any waiting that two near-equal limits cause. It lists every input that was left at its default as assumed, since
+the error in those (our cores ran from 44 to 141 GFLOP/s) was always greater than the model's own. `--like` still takes the servers' rate from a real night.
+
+`--workload` and `--shared-cores` went too. They served only to fit the model to emulations, where devices share the servers' cores.
+One figure is held to a measurement by a test: a scanner's bytes at 1B widths, against the 562 MB that was scaled from a real leg.

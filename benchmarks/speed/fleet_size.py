@@ -83,7 +83,7 @@ def measure(folder: Path, seed: int, devices: int) -> Figures:
         **{f"CPU µs a token, {role}": 1e6 * s / night["tokens_merged"] for role, s in night["cpu_seconds"].items()},
         **{f"peak MB, {role}": megabytes for role, megabytes in night["peak_mb"].items()},
         **memory,
-        **nights.checks(workload, run, len(os.sched_getaffinity(0))),
+        **nights.checks(run),
     }
 
 

@@ -77,8 +77,7 @@ def measure(folder: Path, seed: int, devices: int = DEVICES) -> dict[str, Figure
         night = nights.night_of(workload / "run")
         if name.endswith("killed") and not night["faults"]:
             raise click.ClickException("the night never reached its fault")
-        cores = min(CORES, len(os.sched_getaffinity(0)))
-        results[name] = finishing(night, normal) | dict(waits(night)) | nights.checks(workload, workload / "run", cores)
+        results[name] = finishing(night, normal) | dict(waits(night)) | nights.checks(workload / "run")
     return results
 
 

@@ -92,13 +92,13 @@ def measure(case: str, folder: Path, seed: int, old: Path, model: Path, flower_o
         return {f"{devices} devices": fleet_size.measure(scratch, seed, devices) for devices in (320, 3200)}
     size = f"--devices={DEVICES}", f"--examples={EXAMPLES}", f"--seed={seed}"
     workload = nights.workload(folder / f"workload-{seed}", *size, *nights.UNHINDERED)
-    with pinned(CORES) as cores:
+    with pinned(CORES):
         if case == "old":
             return {case: night.measure(workload, scratch / "run", python=old)}
         if case in ("flower", "eager"):
             return {case: flower(workload, *["--eager"] * (case == "eager"))}
         figures = night.measure(workload, scratch / "run", float32=case == "float32")
-        figures |= nights.checks(workload, scratch / "run", len(cores))
+        figures |= nights.checks(scratch / "run")
     return {case: figures | learning(scratch / "run")}
 
 

@@ -1,4 +1,4 @@
-"""`fleettune plan` answers in proportion to what it is asked."""
+"""`fleettune plan` names the limit that binds, and each limit follows its own inputs."""
 
 import json
 
@@ -6,107 +6,70 @@ import pytest
 from click.testing import CliRunner
 
 from fleettune.cli import main
-from fleettune.model.base import SMALL_MODEL
+
+
+def said(*arguments: object) -> str:
+    return CliRunner().invoke(main, ["plan", *map(str, arguments)]).output
 
 
 def plan(*arguments: object) -> dict:
-    result = CliRunner().invoke(main, ["plan", "--json", *map(str, arguments)])
-    assert result.exit_code == 0, result.output
-    return json.loads(result.output)
+    return json.loads(said("--json", *arguments))
 
 
-def small(*arguments: object) -> dict:
-    return plan(*arguments)["the small model"]
-
-
-def test_the_servers_that_it_asks_for_are_enough_and_half_of_them_are_not():
-    asked = small()
-    assert asked["spare_servers"] >= 1
-    assert asked["tokens"] == pytest.approx(40_000 * 3000 * 80, rel=0.03)
-    assert small("--servers", asked["servers"])["kinds"]["scanner"]["finished"] == 1
-    assert small("--servers", asked["servers"] // 2)["kinds"]["scanner"]["examples"] < 0.8
-
-
-def test_a_fleet_twice_the_size_needs_twice_the_servers():
-    twice = small("--scanners", 60_000, "--tablets", 16_000, "--boxes", 4000)
-    assert twice["servers"] == pytest.approx(2 * small()["servers"], rel=0.1)
-
-
-def test_at_1b_a_scanner_runs_one_layer_and_a_slow_one_finishes_only_a_part():
-    projection = plan()["a 1B model, on GPUs"]
-    assert projection["projected"]
-    assert projection["kinds"]["scanner"]["cut"] == 1
-    assert 0 < projection["kinds"]["slow scanner"]["examples"] < 0.5
-
-
-def test_any_model_and_length_are_planned_for_cores_and_for_gpus():
-    def on_gpus(*arguments: object) -> dict:
-        return plan("--model", SMALL_MODEL, "--tokens", 3000, 500, *arguments)[f"{SMALL_MODEL}, on GPUs"]
-
-    usual = on_gpus("--gpu-gflops", 5000)
-    assert usual["server_flops_a_token"] > 0 and usual["kinds"]["box"]["mb"] > 10 * small()["kinds"]["box"]["mb"]
-    assert on_gpus("--gpu-gflops", 2500)["servers"] > 1.5 * usual["servers"]
-    assert on_gpus("--gpu-gb", 8)["slots"] < usual["slots"] / 5
-    assert "--gpu-gb" in CliRunner().invoke(main, ["plan", "--gpu-gb", "1"]).output
-
-
-def test_bytes_follow_the_examples_and_store_nodes_follow_the_writes():
-    usual, double = small(), small("--examples", 6000)
-    assert double["kinds"]["scanner"]["mb"] == pytest.approx(2 * usual["kinds"]["scanner"]["mb"], rel=0.2)
-    assert usual["kinds"]["scanner"]["mb"] > 3000 * 80 * 2 * 128 / 1e6
-    tight = small("--store-mb-s", 10)
-    assert tight["store_mb_s"] <= 10 and tight["cycle_s"] > 2 * usual["cycle_s"]
-    assert tight["store_nodes"] == 3 < usual["store_nodes"]
-
-
-def test_a_common_instruction_saves_servers_and_bytes_and_its_tokens_still_count():
-    plain, instructed = small(), small("--instruction", 40)
-    assert instructed["tokens"] == pytest.approx(plain["tokens"])
-    assert instructed["servers"] < 0.7 * plain["servers"]
-    assert instructed["kinds"]["scanner"]["mb"] < 0.8 * plain["kinds"]["scanner"]["mb"]
+def test_it_asks_for_the_fewest_servers_that_finish_in_three_quarters_of_the_window():
+    asked = plan()
+    assert asked["tokens"] == pytest.approx(40_000 * 3000 * 80)
+    assert asked["limits"]["servers"]["seconds"] <= 3 * 3600
+    assert plan("--servers", asked["servers"] - 1)["limits"]["servers"]["seconds"] > 3 * 3600
+    twice = plan("--scanners", 60_000, "--tablets", 16_000, "--boxes", 4000)
+    assert twice["servers"] == pytest.approx(2 * asked["servers"], abs=1)
 
 
 @pytest.mark.parametrize(
-    ("arguments", "words"),
+    ("arguments", "limit", "remedy"),
     [
-        (("--servers", 5), "add servers"),
-        (("--store-mb-s", 0.01), "above --store-mb-s"),
-        (("--store-mb-s", 0.2), "versions"),
-        (("--device-mb", 50), "above --device-mb"),
-        (("--link", "scanner", 80, 0.05), "slow scanner has time for only"),
+        (("--servers", 5), "servers", "add split servers"),
+        (("--uplink-mbit-s", 100), "links", "--uplink-mbit-s"),
+        (("--server-mbit-s", 1), "links", "--server-mbit-s"),
+        (("--store-mb-s", 0.01), "store", "--store-mb-s"),
+        (("--tablet-link", 30, 0.05), "slowest device", "quicken its link"),
     ],
 )
-def test_it_warns_of_a_limit_that_cannot_be_kept(arguments, words):
-    assert small()["warnings"] == []
-    assert words in " ".join(small(*arguments)["warnings"])
+def test_it_names_the_limit_that_binds_and_its_remedy(arguments, limit, remedy):
+    assert plan(*arguments)["binds"] == limit
+    words = said(*arguments)
+    assert f"binds is the {limit}. It is longer than the window" in words and remedy in words.split("shorter night")[1]
 
 
-def test_a_workload_gives_the_fleet(tmp_path):
-    assert CliRunner().invoke(main, ["workload", str(tmp_path / "w"), "--devices", "40"]).exit_code == 0
-    kinds = small("--workload", tmp_path / "w", "--servers", 2)["kinds"]
-    assert [kinds[kind]["cut"] for kind in ("scanner", "tablet", "box")] == [1, 2, 3]
+def test_it_says_which_inputs_are_assumed():
+    assert plan()["assumed"]["--server-gflops"] == 130
+    assert "--scanner-link 80 5" in said()
+    assert not {"--examples", "--server-gflops"} & plan("--examples", 3000, "--server-gflops", 99)["assumed"].keys()
 
 
-def test_more_servers_do_not_hurry_a_small_fleet_through_its_steps():
-    fleet = "--scanners", 200, "--tablets", 0, "--boxes", 0, "--slow", 0, "--examples", 200
-    some, many = (small(*fleet, "--servers", servers) for servers in (16, 64))
-    assert many["night_s"] == pytest.approx(some["night_s"], rel=0.05)
-    assert small(*fleet)["servers"] < 4
+def test_at_1b_a_scanner_is_on_the_light_plan_and_a_slow_one_finishes_only_a_part():
+    kinds = plan("--model", "1b", "--gpu")["kinds"]
+    assert kinds["scanner"]["is_light"] and not plan()["kinds"]["scanner"]["is_light"]
+    assert 0 < kinds["slow scanner"]["share_in_window"] < kinds["scanner"]["share_in_window"] == 1
+    assert kinds["scanner"]["bytes"] == pytest.approx(562e6, rel=0.2), "far from what a real scanner was seen to move"
 
 
-def test_the_same_examples_take_longer_on_more_devices_that_share_the_cores():
-    def night_s(devices: int) -> float:
-        fleet = "--scanners", 0, "--tablets", 0, "--boxes", devices, "--examples", 400_000 // devices
-        return small(*fleet, "--servers", 8, "--shared-cores")["night_s"]
-
-    assert night_s(10_000) > 1.05 * night_s(500)
+def test_a_common_instruction_saves_servers_and_bytes_and_its_tokens_still_count():
+    plain, instructed = plan(), plan("--instruction", 40)
+    assert instructed["tokens"] == pytest.approx(plain["tokens"])
+    assert instructed["servers"] < 0.7 * plain["servers"]
+    assert instructed["kinds"]["scanner"]["bytes"] < 0.8 * plain["kinds"]["scanner"]["bytes"]
 
 
 def test_a_report_gives_the_servers_rate(tmp_path):
-    def servers(split_s: float) -> int:
-        night = {"tokens_merged": 2_000_000, "cpu_seconds": {"split": split_s}}
-        (tmp_path / "report.json").write_text(json.dumps({"nights": [night]}))
-        return small("--like", tmp_path / "report.json")["servers"]
+    night = {"tokens_merged": 2_000_000, "cpu_seconds": {"split": 100}}
+    (tmp_path / "report.json").write_text(json.dumps({"nights": [night]}))
+    like = plan("--like", tmp_path / "report.json", "--servers", 10)
+    assert like["limits"]["servers"]["seconds"] == pytest.approx(like["tokens"] / 20_000 / 10 / 0.85)
+    assert "--server-gflops" not in like["assumed"]
+    assert "name the report.json" in said("--like", tmp_path)
 
-    assert servers(200) == pytest.approx(2 * servers(100), rel=0.05)
-    assert "name the report.json" in CliRunner().invoke(main, ["plan", "--like", str(tmp_path)]).output
+
+def test_impossible_inputs_are_refused_with_what_to_do():
+    assert "give a --cut below" in said("--cut", 99)
+    assert "give --scanners" in said("--scanners", 0, "--tablets", 0, "--boxes", 0)

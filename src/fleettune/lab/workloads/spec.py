@@ -1,8 +1,10 @@
 """A workload folder's two descriptions, `workload.toml` and `devices.csv`, read and checked."""
 
+import csv
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, Self
+from typing import Annotated, Literal, Self
 
 from pydantic import (
     BaseModel,
@@ -15,9 +17,11 @@ from pydantic import (
     model_validator,
 )
 
+from fleettune.errors import UserError
 from fleettune.lab.workloads.fleet import BEHAVIOURS
-from fleettune.ops.capacity.workload import DeviceRow, Header, Share, read_devices, read_header
+from fleettune.ops.launch.reading import read_toml, validated
 
+Share = Annotated[float, Field(ge=0, le=1)]
 Role = Literal["split", "aggregator", "coordinator", "store"]
 Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew", "slow_disk"]
 
@@ -64,9 +68,18 @@ class Fault(_Checked):
         return self
 
 
-class DeviceSpec(DeviceRow, _Checked):
+class DeviceSpec(_Checked):
     """A row of `devices.csv`."""
 
+    id: str = Field(pattern=r"^[A-Za-z0-9-]+$", max_length=57)
+    kind: str
+    memory_mb: PositiveFloat
+    slowdown: float = Field(default=1.0, ge=1)
+    rtt_ms: NonNegativeFloat = 0.0
+    mbit_s: NonNegativeFloat = 0.0
+    join_s: NonNegativeFloat = 0.0
+    silent_at: Share | None = None
+    silent_for_s: NonNegativeFloat | None = None
     behaviour: Literal[BEHAVIOURS] | None = None  # type: ignore[valid-type]
 
     lost_acks: float = Field(default=0.0, ge=0, lt=1)
@@ -83,8 +96,9 @@ class DeviceSpec(DeviceRow, _Checked):
         return self.slowdown == 1 and self.silent_at is None and self.behaviour is None
 
 
-class _Header(Header, _Checked):
+class _Header(_Checked):
     name: str
+    window_s: PositiveFloat
     nights: PositiveInt
     faults: list[Fault] = []
 
@@ -106,7 +120,7 @@ class Workload:
 
     @classmethod
     def read(cls, folder: Path) -> Self:
-        header, devices = read_header(folder, _Header), read_devices(folder, DeviceSpec)
+        header, devices = _read_header(folder), _read_devices(folder)
         return cls(folder.resolve(), header.name, header.nights, header.window_s, header.faults, devices)
 
     @property
@@ -115,3 +129,30 @@ class Workload:
 
     def data_folder(self, device: DeviceSpec) -> Path:
         return self.folder / "data" / device.id
+
+
+def _read_header(folder: Path) -> _Header:
+    path = folder / "workload.toml"
+    if not path.is_file():
+        raise UserError(f"{folder} has no workload.toml: name a workload, or write one with `fleettune workload`.")
+    return validated(_Header, read_toml(path), str(path))
+
+
+def _read_devices(folder: Path) -> list[DeviceSpec]:
+    path, devices = folder / "devices.csv", []
+    try:
+        with path.open(newline="", encoding="utf-8-sig") as file:
+            for row in (rows := csv.DictReader(file)):
+                place = f"{path}, line {rows.line_num}"
+                if None in row:
+                    raise UserError(f"{place}: there are more values than columns: remove the extra ones.")
+                given = {column.strip(): value.strip() for column, value in row.items() if value and value.strip()}
+                devices.append(validated(DeviceSpec, given, place))
+    except (OSError, UnicodeDecodeError, csv.Error) as error:
+        raise UserError(f"Cannot read {path} ({error}): a workload needs it, as CSV in UTF-8.") from None
+    if not devices:
+        raise UserError(f"{path} lists no device: add a row for each.")
+    name, count = Counter(device.id for device in devices).most_common(1)[0]
+    if count > 1:
+        raise UserError(f"{path} lists {name} {count} times: give each device its own id.")
+    return devices

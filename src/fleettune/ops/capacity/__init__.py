@@ -1,1 +1,1 @@
-"""Capacity planning: the servers, bandwidth and storage that a fleet needs, and which devices finish in time."""
+"""`fleettune plan`: the limits on a night's length, and the one that binds."""

@@ -1,129 +1,104 @@
 """`fleettune plan`."""
 
 import json
-from dataclasses import asdict, replace
+from collections.abc import Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
+from click.core import ParameterSource
 
 from fleettune.errors import UserError
+from fleettune.ops.capacity.device_kinds import LINKS, SLOWDOWN
+from fleettune.ops.console.words import duration, percent
 
 if TYPE_CHECKING:
-    from fleettune.ops.capacity.estimate import Estimate
+    from fleettune.ops.capacity.limits import Devices, Projection
 
-_COUNT, _POSITIVE, _PATH = click.IntRange(min=0), click.FloatRange(min=0, min_open=True), click.Path(path_type=Path)
-_SMALL_MODEL_GFLOPS, _CORE_GFLOPS = 130.0, 400.0
-_GPU_GFLOPS = 150_000.0
+_COUNT, _SOME, _POSITIVE = click.IntRange(min=0), click.IntRange(min=1), click.FloatRange(min=0, min_open=True)
+_LINK: dict[str, Any] = {"type": (_POSITIVE, _POSITIVE), "metavar": "RTT_MS MBIT_S"}
+_MBIT = 125_000
+_NEVER_ASSUMED = "servers", "gpu", "model", "like", "json"
 
 
 @click.command(context_settings={"show_default": True})
-@click.option("--scanners", type=_COUNT, default=30_000, help="Devices of 1 GB.")
-@click.option("--tablets", type=_COUNT, default=8_000, help="Devices of 8 GB.")
-@click.option("--boxes", type=_COUNT, default=2_000, help="Devices of 24 GB.")
+@click.option("--scanners", type=_COUNT, default=30_000)
+@click.option("--tablets", type=_COUNT, default=8_000)
+@click.option("--boxes", type=_COUNT, default=2_000)
 @click.option("--slow", type=click.FloatRange(0, 1), default=0.15, help="The share of scanners ten times slower.")
-@click.option("--examples", type=click.IntRange(min=1), default=3000, help="A device's, on an average night.")
-@click.option("--tokens", type=(click.IntRange(min=1),) * 2, default=(64, 16), metavar="PROMPT COMPLETION")
-@click.option("--instruction", type=_COUNT, default=0, help="The tokens with which every prompt begins alike.")
-@click.option(
-    "--link",
-    "links",
-    type=(click.Choice(["scanner", "tablet", "box"]), _POSITIVE, _POSITIVE),
-    multiple=True,
-    metavar="KIND RTT_MS MBIT_S",
-    help="[default: scanner 80 5, tablet 30 30, box 5 200]",
-)
+@click.option("--scanner-link", default=LINKS["scanner"], **_LINK)
+@click.option("--tablet-link", default=LINKS["tablet"], **_LINK)
+@click.option("--box-link", default=LINKS["box"], **_LINK)
 @click.option("--device-gflops", type=_POSITIVE, default=10.0, help="What a normal device computes.")
-@click.option("--window", "window_s", type=_POSITIVE, default=4 * 3600.0, help="In seconds.")
-@click.option("--workload", type=_PATH, help="Take the fleet and the window from here, as the emulator runs them.")
-@click.option("--model", type=_PATH, help="A folder with a config.json.  [default: the small model; on GPUs, 1B]")
-@click.option("--servers", type=click.IntRange(min=1), help="Split servers.  [default: as many as the window needs]")
-@click.option("--shared-cores", is_flag=True, help="--servers counts cores that the devices run on too.")
-@click.option("--server-gflops", type=_POSITIVE, help="A core's useful rate.  [default: 400; 130 for the small model]")
-@click.option(
-    "--like", type=_PATH, help="Take that rate from the report.json of a night on such cores, model and examples."
-)
-@click.option("--slots", type=click.IntRange(min=1), default=128, help="Legs at once on one split server.")
-@click.option("--gpus", type=click.IntRange(min=1), help="[default: as many as the window needs]")
-@click.option("--gpu-gb", type=_POSITIVE, default=80.0, help="A GPU's memory.")
-@click.option("--gpu-gflops", type=_POSITIVE, default=_GPU_GFLOPS, help="A GPU's useful rate: assumed, not measured.")
-@click.option("--store-mb-s", type=_POSITIVE, default=40.0, help="What updates may write to the store.")
-@click.option("--device-mb", type=_POSITIVE, help="Warn if a device would move more than this in a night.")
-@click.option("--json", "as_json", is_flag=True)
-def plan(
-    scanners: int,
-    tablets: int,
-    boxes: int,
-    slow: float,
-    examples: int,
-    tokens: tuple[int, int],
-    instruction: int,
-    links: tuple[tuple[str, float, float], ...],
-    device_gflops: float,
-    window_s: float,
-    workload: Path | None,
-    model: Path | None,
-    servers: int | None,
-    shared_cores: bool,
-    server_gflops: float | None,
-    like: Path | None,
-    slots: int,
-    gpus: int | None,
-    gpu_gb: float,
-    gpu_gflops: float,
-    store_mb_s: float,
-    device_mb: float | None,
-    as_json: bool,
-) -> None:
-    """Project the servers, bandwidth and storage that a fleet needs, and the share of it that finishes.
+@click.option("--examples", type=_SOME, default=3000, help="A device's, on an average night.")
+@click.option("--tokens", type=(_SOME, _SOME), default=(64, 16), metavar="PROMPT COMPLETION")
+@click.option("--instruction", type=_COUNT, default=0, help="The tokens with which every prompt begins alike.")
+@click.option("--tasks", type=_SOME, default=3)
+@click.option("--window", type=_POSITIVE, default=4 * 3600.0, help="In seconds.")
+@click.option("--model", help="A folder with a config.json, or 1b for Llama 3.2 1B.  [default: the small model]")
+@click.option("--cut", type=_SOME, default=1, help="The layers that a device runs.")
+@click.option("--servers", type=_SOME, help="Split servers.  [default: as many as the window needs]")
+@click.option("--gpu", is_flag=True, help="Each split server is a GPU, and not a core.")
+@click.option("--server-gflops", type=_POSITIVE, help="A server's useful rate.  [default: by --model and --gpu]")
+@click.option("--like", type=click.Path(path_type=Path), help="Measure that rate from a like night's report.json.")
+@click.option("--server-mbit-s", type=_POSITIVE, default=10_000.0, help="Each split server's link to the others.")
+@click.option("--uplink-mbit-s", type=_POSITIVE, default=20_000.0, help="The site's link to the devices.")
+@click.option("--store-mb-s", type=_POSITIVE, default=12.0, help="What the store can write: 12 for each three nodes.")
+@click.option("--json", is_flag=True)
+def plan(**given: Any) -> None:
+    """Project the least that a night can take, and name the limit that binds."""
+    import msgspec
 
-    It projects for CPU cores and for GPUs; with --workload, for GPUs only if --gpus is given.
-    """
-    from fleettune.coordinator.admission.planning import Planner
-    from fleettune.device.memory import SHARE
     from fleettune.model.base import SMALL_MODEL
-    from fleettune.model.codec import Codec
     from fleettune.model.config import ModelConfig
     from fleettune.model.recipe import Recipe
-    from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
-    from fleettune.ops.capacity import fleets, limits
-    from fleettune.ops.capacity.estimate import estimate
-    from fleettune.ops.capacity.hardware import LLAMA_1B, Site, on_gpu
-    from fleettune.ops.capacity.workload import Header, bytes_per_mb, read_header
-    from fleettune.split.settings import Settings
+    from fleettune.ops.capacity import hardware
+    from fleettune.ops.capacity.limits import Site, Work, project
 
-    if instruction >= tokens[0]:
+    config = hardware.LLAMA_1B if given["model"] == "1b" else ModelConfig.load(Path(given["model"] or SMALL_MODEL))
+    prompt, completion = given["tokens"]
+    if given["instruction"] >= prompt:
         raise UserError("--instruction is a part of the prompt: make it shorter than the first of --tokens.")
-    folder, name = model or SMALL_MODEL, str(model or "the small model")
-    config, token_limit = ModelConfig.load(folder), max(DEFAULT_LIMIT, sum(tokens))
-    planner = Planner(config, Recipe(), token_limit, Codec.INT8)
-    scale = bytes_per_mb(config, Recipe(), token_limit) if workload or shared_cores else SHARE * 2**20
-    if workload:
-        window_s = read_header(workload, Header).window_s
-        fleet = list(fleets.of_workload(workload, Encoder(folder, token_limit), device_gflops))
-    else:
-        counts = {"scanner": scanners, "tablet": tablets, "box": boxes}
-        named = {kind: (rtt, rate) for kind, rtt, rate in links}
-        if not (fleet := list(fleets.described(counts, slow, examples, tokens, instruction, device_gflops, named))):
-            raise UserError("The fleet has no devices: give --scanners, --tablets or --boxes.")
-    core_gflops = server_gflops or (_SMALL_MODEL_GFLOPS if config.is_small else _CORE_GFLOPS)
-    cores = Site(window_s, core_gflops * 1e9, Settings(slots), store_mb_s, scale, servers, shared_cores)
-    if like:
-        a_token = estimate(fleet, planner, cores).server_flops_a_token
-        cores = replace(cores, server_flops_per_s=a_token * _tokens_a_split_second(like))
-    cases = {name: (planner, cores)}
-    if gpus or not workload:
-        if not (model or workload):
-            name, planner, scale = "a 1B model", replace(planner, config=LLAMA_1B), SHARE * 2**20
-        on_gpus = Site(window_s, gpu_gflops * 1e9, on_gpu(planner.config, gpu_gb), store_mb_s, scale, gpus)
-        cases[f"{name}, on GPUs"] = planner, on_gpus
-    nights = {name: estimate(fleet, *case) for name, case in cases.items()}
-    warnings = {name: list(limits.warnings(nights[name], site, device_mb)) for name, (_, site) in cases.items()}
-    if as_json:
-        answers = {name: {"projected": True, **asdict(nights[name]), "warnings": warnings[name]} for name in cases}
-        click.echo(json.dumps(answers, indent=2))
-    else:
-        click.echo("\n\n".join(_describe(name, nights[name], warnings[name]) for name in cases))
+    if given["cut"] >= config.layers:
+        raise UserError(f"The model has {config.layers} layers: give a --cut below that.")
+    if not (fleet := [group for group in _fleet(given) if group.number]):
+        raise UserError("The fleet has no devices: give --scanners, --tablets or --boxes.")
+    work = Work(config, given["cut"], given["tasks"], given["examples"], prompt, completion, given["instruction"])
+    measured = ["server_gflops"] if given["like"] else []
+    if given["like"]:
+        flops_a_token = work.server_flops / (Recipe.batch * (prompt + completion))
+        given["server_gflops"] = flops_a_token * _tokens_a_split_second(given["like"]) / 1e9
+    on_a_core = hardware.SMALL_MODEL_GFLOPS if config.is_small else hardware.CORE_GFLOPS
+    given["server_gflops"] = given["server_gflops"] or (hardware.GPU_GFLOPS if given["gpu"] else on_a_core)
+    links = given["server_mbit_s"] * _MBIT, given["uplink_mbit_s"] * _MBIT, given["store_mb_s"] * 1e6
+    night = project(fleet, work, Site(given["window"], given["servers"], given["server_gflops"] * 1e9, *links))
+
+    source = click.get_current_context().get_parameter_source
+    assumed = {
+        "--" + name.replace("_", "-"): value
+        for name, value in sorted(given.items())
+        if source(name) is ParameterSource.DEFAULT and name not in (*_NEVER_ASSUMED, *measured)
+    }
+    if given["json"]:
+        limits = {name: limit._asdict() for name, limit in night.limits.items()}
+        answer = msgspec.to_builtins(night) | {"projected": True, "limits": limits, "assumed": assumed}
+        return click.echo(json.dumps(answer, indent=2))
+    click.echo("\n".join(_describe(night, given["window"], assumed)))
+
+
+def _fleet(given: dict[str, Any]) -> Iterator["Devices"]:
+    from fleettune.ops.capacity.limits import Devices
+
+    slow = round(given["scanners"] * given["slow"])
+    for kind, number, slowdown in (
+        ("scanner", given["scanners"] - slow, 1),
+        ("slow scanner", slow, SLOWDOWN),
+        ("tablet", given["tablets"], 1),
+        ("box", given["boxes"], 1),
+    ):
+        rtt_ms, mbit_s = given[f"{kind.removeprefix('slow ')}_link"]
+        pace = given["device_gflops"] * 1e9 / slowdown, slowdown * rtt_ms / 1000, mbit_s * _MBIT / slowdown
+        yield Devices(kind, number, *pace, is_slow=slowdown > 1)
 
 
 def _tokens_a_split_second(report: Path) -> float:
@@ -134,20 +109,19 @@ def _tokens_a_split_second(report: Path) -> float:
         raise UserError(f"{report} does not report a night that trained: name the report.json of one.") from None
 
 
-def _describe(name: str, night: "Estimate", warnings: list[str]) -> str:
-    spare = f", and {night.spare_servers:,} spare for failures" if night.spare_servers else ""
-    lines = [
-        f"Projection for {name}",
-        f"  split servers   {night.servers:,}{spare}",
-        f"  the night       {night.night_s / 60:,.1f} min, with the servers busy for {night.busy_s / 60:,.1f}",
-        f"  versions        one every {night.cycle_s:,.1f} s in each cluster",
-        f"  tokens merged   {night.tokens:,.0f}",
-        f"  devices' links  {night.mbit_s_each_way:,.0f} Mbit/s each way, at the servers",
-        f"  store nodes     {night.store_nodes}, for {night.store_mb_s:,.1f} MB/s and {night.store_gb:,.1f} GB in all",
-        f"  {'':14}{'devices':>9}{'cut':>6}{'finish':>9}{'examples':>10}{'MB each':>10}{'at most':>10}",
-    ]
-    for kind, outcome in night.kinds.items():
-        shares = f"{outcome.finished:>9.0%}{outcome.examples:>10.0%}"
-        moved = f"{outcome.mb:>10,.1f}{outcome.most_mb:>10,.1f}"
-        lines.append(f"  {kind:14}{outcome.devices:>9,}{outcome.cut or 'none':>6}{shares}{moved}")
-    return "\n".join([*lines, *(f"  Warning: {warning}" for warning in warnings)])
+def _describe(night: "Projection", window_s: float, assumed: dict[str, Any]) -> Iterator[str]:
+    yield f"Projected for {night.tokens:,.0f} tokens on {night.servers:,} split servers. The night takes at least:"
+    for name, limit in night.limits.items():
+        yield f"  {name:16}{duration(limit.seconds):>12}   {limit.why}"
+    binding = night.limits[night.binds]
+    fits = "fits in" if binding.seconds <= window_s else "is longer than"
+    yield f"The limit that binds is the {night.binds}. It {fits} the window of {duration(window_s)}."
+    yield f"For a shorter night, {binding.remedy}."
+    yield f"\n  {'':16}{'devices':>9}{'plan':>7}{'mean day':>13}{'in window':>11}{'MB each':>10}"
+    for kind, cost in night.kinds.items():
+        times = f"{duration(cost.seconds):>13}{percent(cost.share_in_window):>11}"
+        yield f"  {kind:16}{cost.devices:>9,}{'light' if cost.is_light else 'full':>7}{times}{cost.bytes / 1e6:>10,.1f}"
+    if assumed:
+        yield "\nAssumed, since they were not given:"
+    for option, value in assumed.items():
+        yield f"  {option} " + " ".join(f"{each:g}" for each in (value if isinstance(value, tuple) else [value]))

@@ -1,32 +1,173 @@
-"""The stated limits that a projected night would not keep, each with what to do about it."""
+"""Four lower bounds on a night's length: the servers, the links, the store and the slowest device."""
 
-from collections.abc import Iterator
+import math
+from dataclasses import dataclass
+from statistics import NormalDist
+from typing import NamedTuple
 
-from fleettune.ops.capacity.estimate import Estimate
-from fleettune.ops.capacity.hardware import Site
+from fleettune.model.adapter import packed_size
+from fleettune.model.codec import Codec, encoded_size
+from fleettune.model.config import ModelConfig
+from fleettune.model.footprint import device_flops, server_flops, version_bytes
+from fleettune.model.prediction import prediction_size
+from fleettune.model.recipe import Recipe
+from fleettune.ops.capacity.device_kinds import SCANNER_RANK, SIZE_SPREAD
 
+BUSY_SHARE = 0.85
+WINDOW_SHARE = 0.75
+"""Servers are counted so as to finish in this share of the window."""
+LEG_PASSES = 32
 FEWEST_VERSIONS = 32
+"""A cluster's in one night. A store with room for more gets more, up to one a second."""
+LIGHT_ABOVE_BYTES, LIGHT_SKIPS = 200_000, 7
+LONG_DAY = math.exp(NormalDist(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD).inv_cdf(0.99))
+"""The examples of the device at the 99th percentile, over the mean."""
 
 
-def warnings(night: Estimate, site: Site, device_mb: float | None) -> Iterator[str]:
-    if night.served < 1:
-        fix = "add servers, or lengthen --window" if site.servers else "lengthen --window"
-        yield f"The window is too short for {1 - night.served:.0%} of the work: {fix}."
-    if night.store_mb_s > 1.1 * site.store_mb_s:
-        yield (
-            f"The store would take {night.store_mb_s:,.1f} MB/s, above --store-mb-s {site.store_mb_s:g}: "
-            "raise that, or use fewer and quicker servers."
-        )
-    if (versions := night.night_s / night.cycle_s) < FEWEST_VERSIONS and night.store_mb_s > site.store_mb_s / 2:
-        yield f"The store leaves room for only {versions:.0f} versions, too few to learn well: raise --store-mb-s."
-    for kind, outcome in night.kinds.items():
-        if not outcome.cut:
-            yield f"A {kind} lacks the memory for one layer: choose a smaller model or shorter examples."
-        elif outcome.examples < 0.9 * night.served:
-            share = outcome.examples / night.served
-            yield f"A {kind} has time for only {share:.0%} of its examples: quicken its link, or lengthen --window."
-        if device_mb and outcome.most_mb > device_mb:
-            yield (
-                f"A {kind} moves up to {outcome.most_mb:,.0f} MB, above --device-mb {device_mb:g}: "
-                "give it fewer or shorter examples."
-            )
+class Devices(NamedTuple):
+    """A group of like devices."""
+
+    kind: str
+    number: int
+    flops_per_s: float
+    round_trip_s: float
+    bytes_per_s: float
+    is_slow: bool
+
+
+@dataclass(frozen=True)
+class Work:
+    """What is trained: the model, and one device's examples on an average night."""
+
+    config: ModelConfig
+    cut: int
+    clusters: int
+    examples: int
+    prompt: int
+    completion: int
+    instruction: int
+    """The tokens with which every prompt begins alike. A pass computes and sends them once."""
+
+    @property
+    def passes(self) -> float:
+        return self.examples / Recipe.batch
+
+    @property
+    def positions(self) -> float:
+        """The positions in one pass."""
+        return Recipe.batch * (self.prompt + self.completion - 1 - self.instruction) + self.instruction
+
+    @property
+    def answers(self) -> float:
+        """The scored positions in one pass."""
+        return Recipe.batch * self.completion
+
+    @property
+    def server_flops(self) -> float:
+        """The server's arithmetic in one pass."""
+        return self.positions * server_flops(self.config, self.cut, Recipe.version_rank, self.answers / self.positions)
+
+
+@dataclass(frozen=True)
+class Site:
+    """The servers' side. Rates are in operations or bytes a second."""
+
+    window_s: float
+    servers: int | None
+    """None asks for as many as the window needs."""
+    server_flops_per_s: float
+    server_link: float
+    uplink: float
+    store: float
+
+
+class Limit(NamedTuple):
+    seconds: float
+    why: str
+    remedy: str
+
+
+@dataclass(frozen=True)
+class DeviceCost:
+    """The night of a device with the mean number of examples, if it never waits for a server."""
+
+    devices: int
+    is_light: bool
+    seconds: float
+    share_in_window: float
+    bytes: float
+    """On its link, both ways, for the examples that fit in the window."""
+
+
+@dataclass(frozen=True)
+class Projection:
+    servers: int
+    tokens: float
+    limits: dict[str, Limit]
+    binds: str
+    kinds: dict[str, DeviceCost]
+
+
+def project(fleet: list[Devices], work: Work, site: Site) -> Projection:
+    kinds = {group.kind: _cost(group, work, site) for group in fleet}
+    passes = sum(cost.devices * cost.share_in_window for cost in kinds.values()) * work.passes
+    server_s = passes * work.server_flops / site.server_flops_per_s / BUSY_SHARE
+    servers = site.servers or math.ceil(server_s / (WINDOW_SHARE * site.window_s))
+    normal = [group.kind for group in fleet if not group.is_slow] or list(kinds)
+    slowest = max(normal, key=lambda kind: kinds[kind].seconds)
+    why = f"{passes:,.0f} passes of {work.server_flops / 1e9:,.1f} GFLOP, {BUSY_SHARE:.0%} busy"
+    limits = {
+        "servers": Limit(server_s / servers, why, "add split servers"),
+        "links": _links(kinds, work, site, kinds[slowest].seconds / work.passes, server_s / servers),
+        "store": _store(passes, work, site),
+        "slowest device": Limit(
+            LONG_DAY * kinds[slowest].seconds,
+            f"a {slowest} with {LONG_DAY:.1f} times the mean examples, as one in a hundred has",
+            "quicken its link, or give it fewer or shorter examples",
+        ),
+    }
+    tokens = passes * Recipe.batch * (work.prompt + work.completion)
+    return Projection(servers, tokens, limits, max(limits, key=lambda name: limits[name].seconds), kinds)
+
+
+def _cost(group: Devices, work: Work, site: Site) -> DeviceCost:
+    is_light = group.is_slow or _pass_bytes(work, Codec.INT8, 0) > LIGHT_ABOVE_BYTES * Recipe.batch
+    codec, skips = (Codec.INT4, LIGHT_SKIPS) if is_light else (Codec.INT8, 0)
+    own_layers = packed_size(work.config, range(work.cut), Recipe.version_rank, Codec.HALF)
+    moved = _pass_bytes(work, codec, skips) + (own_layers + _update_bytes(work)) / LEG_PASSES
+    computing_s = work.positions * device_flops(work.config, work.cut, SCANNER_RANK, skips) / group.flops_per_s
+    pass_s = computing_s + 2 * group.round_trip_s + moved / group.bytes_per_s
+    seconds = work.passes * (pass_s + work.server_flops / site.server_flops_per_s)
+    share = min(1.0, site.window_s / seconds)
+    return DeviceCost(group.number, is_light, seconds, share, share * work.passes * moved)
+
+
+def _pass_bytes(work: Work, codec: Codec, skips: int) -> float:
+    """A pass's mean traffic, both ways. A pass that skips the device's layers gets no loss and no gradient back."""
+    size = encoded_size(row := (1, work.config.width), codec)
+    full = 2 * work.positions * size + work.answers * (size + prediction_size(row, codec))
+    skipped = work.positions * size + work.answers * (size + prediction_size(row, codec, with_loss=False))
+    return (full + skips * skipped) / (1 + skips)
+
+
+def _update_bytes(work: Work) -> int:
+    return packed_size(work.config, range(work.cut), SCANNER_RANK, Codec.INT8)
+
+
+def _links(kinds: dict[str, DeviceCost], work: Work, site: Site, step_s: float, serving_s: float) -> Limit:
+    """The fuller of two links. A step lasts about one pass of a normal device."""
+    moved = sum(cost.devices * cost.bytes for cost in kinds.values())
+    factors = packed_size(work.config, range(work.cut, work.config.layers), Recipe.version_rank, Codec.HALF)
+    steps = max(serving_s / step_s, work.passes)
+    between_servers = f"{steps:,.0f} steps of {2 * factors / 1e6:,.1f} MB of weights and gradient on each server's link"
+    return max(
+        Limit(moved / site.uplink, f"{moved / 1e9:,.1f} GB to and from devices", "raise --uplink-mbit-s"),
+        Limit(steps * 2 * factors / site.server_link, between_servers, "raise --server-mbit-s"),
+    )
+
+
+def _store(passes: float, work: Work, site: Site) -> Limit:
+    updates = passes / LEG_PASSES * _update_bytes(work)
+    versions = work.clusters * FEWEST_VERSIONS * version_bytes(work.config, Recipe.version_rank)
+    why = f"{updates / 1e9:,.1f} GB of updates, and {versions / 1e9:,.1f} GB for {FEWEST_VERSIONS} versions a cluster"
+    return Limit((updates + versions) / site.store, why, "add store nodes, and raise --store-mb-s")

@@ -22,14 +22,19 @@ from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.share import Share
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
+from fleettune.model.config import ModelConfig
+from fleettune.model.footprint import device_bytes
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.parts import identity_of
-from fleettune.ops.capacity.workload import bytes_per_mb
+from fleettune.model.recipe import Recipe
+from fleettune.ops.capacity.device_kinds import MEMORY_MB, SCANNER_RANK
 from fleettune.ops.launch.children import die_with
 from fleettune.wire.identity import Authority
+from fleettune.wire.tensors import max_positions
 
 _HEAP_BYTES = 2 << 20
 """The part of the fixed cost that cannot be measured beforehand: connections and their buffers."""
+_SCANNER_HEADROOM = 1.25
 
 
 def fork_devices(share: Share, status_table: StatusTable, tap: int | None) -> None:
@@ -41,7 +46,7 @@ def fork_devices(share: Share, status_table: StatusTable, tap: int | None) -> No
     fixed_bytes = status_bytes(os.getpid(), "VmData") + _HEAP_BYTES
     # The weights that every device needs are shared too, but come out of its own allowance.
     _warm(base := BaseModel(deployment.model), deployment.token_limit)
-    scale = bytes_per_mb(base.config, deployment.recipe, deployment.token_limit)
+    scale = _bytes_per_mb(base.config, deployment.recipe, deployment.token_limit)
     coordinators = [server.address for server in deployment.of_role("coordinator")]
     life = DeviceProcess(share, status_table, base, coordinators, fixed_bytes, scale, tap)
     gc.freeze()
@@ -97,3 +102,9 @@ def _warm(base: BaseModel, token_limit: int) -> None:
 
 if __name__ == "__main__":
     fork_devices(Share.from_arguments(*sys.argv[1:4]), StatusTable(json.loads(sys.argv[4])), json.loads(sys.argv[5]))
+
+
+def _bytes_per_mb(config: ModelConfig, recipe: Recipe, token_limit: int) -> float:
+    """The scale of a workload's `memory_mb`, at which a scanner just fits the smallest plan, whatever the model."""
+    least = device_bytes(config, 1, SCANNER_RANK, recipe.version_rank, max_positions(recipe.batch, token_limit))
+    return _SCANNER_HEADROOM * least / MEMORY_MB["scanner"]
