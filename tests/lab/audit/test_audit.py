@@ -193,7 +193,7 @@ def breaches(run, promise):
 
 def test_a_right_run_passes_and_says_what_was_not_checked(run):
     causes = {line.cause for line in eventful_run().lines if isinstance(line, lines.Version)}
-    assert causes == set(lines.Cause.__args__) - {"union"}  # which test_unions.py audits
+    assert causes == set(lines.Cause.__args__)
     result = CliRunner().invoke(main, ["audit", str(run)])
     assert result.exit_code == 0, result.output
     assert "not checked: what devices sent: the run has no capture of it" in result.output
@@ -235,7 +235,7 @@ def test_merges_add_up_after_a_restore_that_lacked_a_blob(tmp_path):
 def test_an_exported_adapter_must_be_the_published_version(run):
     config = ModelConfig.load(SMALL_MODEL)
     export_peft(initial_adapter(config, 4), config, run / "adapters/night-1/c1")
-    assert breaches(run, 1) == ["adapters/night-1/c1 is not that night's last version"]
+    assert breaches(run, 1) == ["adapters/night-1/c1 is not the version released that night"]
 
 
 def spellings():

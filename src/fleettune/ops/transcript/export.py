@@ -30,7 +30,6 @@ _Origin = tuple[str, int] | None
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
     records.Publish: "merge",
-    records.Absorption: "union",
     records.Republish: "republish",
     records.Rollback: "rollback",
     records.Revoke: "revoke",
@@ -38,6 +37,7 @@ _CAUSES: dict[type, lines.Cause] = {
     records.OpenRound: "hold",
     records.Release: "rollback",
 }
+_OF_A_LEG = records.BacklogReport | records.Assignment | records.Update
 _ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.OpenRound | records.Release
 
 
@@ -65,6 +65,7 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
     pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
     starts = _starts(state, record)
+    released = {} if isinstance(record, _OF_A_LEG) else {name: each.released for name, each in state.clusters.items()}
     earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
@@ -78,7 +79,14 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
             return list(_saved(state, record, verdict, place))
         return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
     versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
-    return [*_happenings(state, heads, record, place), *versions]
+    releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
+    return [*_happenings(state, heads, record, place), *versions, *releases]
+
+
+def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Released]:
+    for name, cluster in state.clusters.items():
+        if cluster.released != before.get(name, Version(0, 0)):
+            yield lines.Released(name, cluster.released.number, cluster.released.weights, **place)
 
 
 def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
@@ -86,7 +94,7 @@ def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
     match record:
         case records.Rollback(name, number) | records.Release(name, number) if name in state.clusters:
             pairs = [(other, version) for other, each in state.clusters.items() for version in each.versions]
-            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))  # heirs go back to their own
+            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))
             return {"": None} | {version.weights: _origin(state, other, version.number) for other, version in pairs}
         case records.OpenRound():
             clusters = state.clusters.items()
@@ -157,8 +165,8 @@ def _happenings(
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)
-        case records.Union(cluster, heir, _, why):
-            yield lines.Regrouped([], [cluster], f"it joins {heir}, since {why}", state.centres, heir, **place)
+        case records.Retire(cluster, why):
+            yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
             steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
             carried = not state.round.open
@@ -196,9 +204,6 @@ def _versions(
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
-            line.dropped = record.dropped
-        elif isinstance(record, records.Absorption):
-            line.absorbed = lines.Absorbed(record.other, record.other_version, record.share, [*record.probe])
             line.dropped = record.dropped
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.

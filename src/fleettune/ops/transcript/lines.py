@@ -46,8 +46,6 @@ class Regrouped(Line):
     ended: list[str]
     why: str
     centres: dict[str, list[bytes]]
-    heir: str | None = None
-    """The cluster that the ended one has joined, with all its devices."""
 
 
 class Leg(Line):
@@ -127,15 +125,7 @@ class Arithmetic(msgspec.Struct):
     state_tolerance: float | None
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "union"]
-
-
-class Absorbed(msgspec.Struct):
-    cluster: str
-    version: int
-    share: float
-    probe: list[float | None]
-    """Of the mean, as it was published."""
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold"]
 
 
 class Version(Line):
@@ -153,7 +143,6 @@ class Version(Line):
     dropped: float | None = None
     why: str = ""
     """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
-    absorbed: Absorbed | None = None
 
     @property
     def merged(self) -> list[str]:
@@ -177,6 +166,15 @@ class Review(Line):
     losses: dict[str, dict[str, float]] = {}
 
 
+class Released(Line):
+    """From here on, the cluster's devices are given this version to use."""
+
+    cluster: str
+    version: int
+    blob: str
+    """Empty for the base model alone."""
+
+
 class Rejected(Line):
     """A proposal that changed nothing."""
 
@@ -186,7 +184,7 @@ class Rejected(Line):
 
 _Tagged = (
     Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
-    | Version | Rejected | Named | Review
+    | Version | Rejected | Named | Review | Released
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)
