@@ -68,6 +68,7 @@ judged in float32 (`benchmarks/int8_learning.py` in commit `44784fd`; [raw](../b
 | the test model, damage notes | 64,000 | 0.612, 0.610, 0.610 | 0.616, 0.616, 0.614 | 96%, 95%, 97% |
 
 So int8 costs up to a twentieth of the examples, for 2.6 to 4.8 times float32's speed. AVX2's 7 bits were not trained in pairs.
+A third run on SmolLM2 was killed before it gave a figure.
 
 ## Shared text
 

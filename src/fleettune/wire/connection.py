@@ -2,6 +2,8 @@
 
 The grpcio client starts a pool of threads and spends most of a call handing work between them. A device makes one call
 at a time, so it speaks HTTP/2 from its own thread instead. `journal/transport.md` has the figures.
+
+A call waits for as long as the server shows signs of life, so no caller has to guess how long a reply may take.
 """
 
 import math
@@ -17,14 +19,18 @@ from hpack import Decoder, HPACKError
 
 from fleettune.wire import frames
 from fleettune.wire.frames import frame
-from fleettune.wire.traffic import Traffic, socket_bytes
+from fleettune.wire.traffic import Traffic, delivered_bytes, socket_bytes
 
 MAX_REPLY_BYTES = 256 << 20
+SILENCE_S = 8
+"""A server that shows no sign of life for this long is given up. It is sent a ping halfway through."""
 
 _PREFIX = struct.Struct(">?I")  # whether the message is compressed, and its length
 _SETTINGS = {frames.ENABLE_PUSH: 0, frames.INITIAL_WINDOW_SIZE: frames.LARGEST_WINDOW, frames.MAX_FRAME_SIZE: 1 << 20}
 _OPENING = frames.PREFACE + frame(frames.SETTINGS, 0, 0, b"".join(frames.SETTING.pack(*x) for x in _SETTINGS.items()))
 _UNKNOWN = 2
+_PING = frame(frames.PING, 0, 0, bytes(8))
+_PING_BYTES = len(_PING) + 22  # in a TLS record
 
 
 class Response(NamedTuple):
@@ -33,19 +39,35 @@ class Response(NamedTuple):
     message: bytes
 
 
+class Silence(TimeoutError):
+    """The server, or its machine, has stopped answering without closing the connection."""
+
+
 class Connection:
     """Any failure is an `OSError`, after which the connection is of no more use."""
 
-    def __init__(self, address: str, server_name: str, tls: ssl.SSLContext, deadline: float, traffic: Traffic) -> None:
+    def __init__(
+        self,
+        address: str,
+        server_name: str,
+        tls: ssl.SSLContext,
+        deadline: float,
+        traffic: Traffic,
+        dial_s: float = SILENCE_S,
+    ) -> None:
         self.address = address
         self._traffic, self._counted = traffic, (0, 0)
         self._server_name = server_name
         host, _, port = address.rpartition(":")
-        with socket.create_connection((host.strip("[]"), int(port)), _until(deadline)) as plain:
-            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            plain.settimeout(_until(deadline))
-            self._socket = tls.wrap_socket(plain, server_hostname=server_name)
-        self._decoder, self._received, self._due = Decoder(), bytearray(), [_OPENING]
+        try:
+            with socket.create_connection((host.strip("[]"), int(port)), min(dial_s, _until(deadline))) as plain:
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                plain.settimeout(min(SILENCE_S, _until(deadline)))
+                self._socket = tls.wrap_socket(plain, server_hostname=server_name)
+        except TimeoutError:
+            raise Silence("it did not pick up") from None
+        self._decoder, self._received, self._due = Decoder(), bytearray(), bytearray(_OPENING)
+        self._delivered = self._quiet_s = 0
         self._stream, self._frame_bytes, self._receiving_room = -1, frames.FIRST_FRAME_BYTES, frames.FIRST_WINDOW
         self._connection_room = self._each_stream_room = frames.FIRST_WINDOW
         self._stream_credit = 0
@@ -86,17 +108,17 @@ class Connection:
                 headers.update(self._decoder.decode(bytes(block), raw=True))
                 block.clear()
         if unsent:  # it answered without reading
-            self._due.append(frame(frames.RESET, 0, self._stream, bytes(4)))
+            self._due += frame(frames.RESET, 0, self._stream, bytes(4))
         self._receiving_room -= len(body)
         details = unquote(headers.get(b"grpc-message", b""))
         return Response(int(headers.get(b"grpc-status", _UNKNOWN)), details, bytes(memoryview(body)[_PREFIX.size :]))
 
     def _begin(self, headers: bytes) -> None:
         if self._receiving_room < 2 * MAX_REPLY_BYTES:
-            self._due.append(frame(frames.WINDOW_UPDATE, 0, 0, (4 * MAX_REPLY_BYTES).to_bytes(4)))
+            self._due += frame(frames.WINDOW_UPDATE, 0, 0, (4 * MAX_REPLY_BYTES).to_bytes(4))
             self._receiving_room += 4 * MAX_REPLY_BYTES
         self._stream, self._stream_credit = self._stream + 2, 0
-        self._due.append(frame(frames.HEADERS, frames.END_HEADERS, self._stream, headers))
+        self._due += frame(frames.HEADERS, frames.END_HEADERS, self._stream, headers)
 
     def _queue(self, unsent: memoryview) -> memoryview:
         """As much of the request as the server has room for. Returns the rest."""
@@ -105,7 +127,7 @@ class Connection:
             if room <= 0:
                 break
             piece, unsent = bytes(unsent[:room]), unsent[room:]
-            self._due.append(frame(frames.DATA, 0 if unsent else frames.END_STREAM, self._stream, piece))
+            self._due += frame(frames.DATA, 0 if unsent else frames.END_STREAM, self._stream, piece)
             self._connection_room -= len(piece)
             self._stream_credit -= len(piece)
         return unsent
@@ -120,9 +142,9 @@ class Connection:
                 settings = dict(frames.SETTING.iter_unpack(payload))
                 self._each_stream_room = settings.get(frames.INITIAL_WINDOW_SIZE, self._each_stream_room)
                 self._frame_bytes = settings.get(frames.MAX_FRAME_SIZE, self._frame_bytes)
-                self._due.append(frame(frames.SETTINGS, frames.ACK, 0))
+                self._due += frame(frames.SETTINGS, frames.ACK, 0)
             case frames.PING if not flags & frames.ACK:
-                self._due.append(frame(frames.PING, frames.ACK, 0, payload))
+                self._due += frame(frames.PING, frames.ACK, 0, payload)
             case frames.RESET if stream == self._stream:
                 raise ConnectionError("the server gave up the call")
             case frames.GO_AWAY:
@@ -131,15 +153,34 @@ class Connection:
     def _next_frame(self, deadline: float) -> frames.Frame:
         """Sends what is due before it waits."""
         while (taken := frames.take_frame(self._received)) is None:
-            if self._due:
-                self._socket.settimeout(_until(deadline))
-                self._socket.sendall(b"".join(self._due))
-                self._due.clear()
-            self._socket.settimeout(_until(deadline))
-            if not (data := self._socket.recv(1 << 14)):
-                raise ConnectionError("the server hung up")
-            self._received += data
+            self._socket.settimeout(min(1, _until(deadline)))
+            try:
+                self._send_or_receive()
+            except TimeoutError:
+                self._note_quiet_second()
         return taken
+
+    def _send_or_receive(self) -> None:
+        if self._due:
+            del self._due[: self._socket.send(self._due)]
+        elif data := self._socket.recv(1 << 14):
+            self._received += data
+            self._quiet_s = 0
+        else:
+            raise ConnectionError("the server hung up")
+
+    def _note_quiet_second(self) -> None:
+        """Seconds are counted and not read from a clock, so that a device that was suspended blames no server.
+
+        A slow transfer shows only in the kernel's counts. A paused server's kernel still takes a ping, which is why
+        that much is no sign of life.
+        """
+        earlier, self._delivered = self._delivered, delivered_bytes(self._socket)
+        self._quiet_s = 1 if self._delivered - earlier > _PING_BYTES else self._quiet_s + 1
+        if self._quiet_s == SILENCE_S // 2:
+            self._due += _PING
+        elif self._quiet_s >= SILENCE_S:
+            raise Silence(f"no sign of life for {SILENCE_S} s")
 
 
 @lru_cache(16)

@@ -8,18 +8,20 @@ from typing import Protocol
 from google.protobuf.message import DecodeError
 
 from fleettune.wire.calls import Call, Reply, Request
-from fleettune.wire.connection import Connection, Response
+from fleettune.wire.connection import SILENCE_S, Connection, Response, Silence
 from fleettune.wire.identity import Credentials, dns_name
 from fleettune.wire.refusals import Crowded, Refused, TryAgain, WrongClock
 from fleettune.wire.traffic import Traffic
 
 _OK, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION = 0, 8, 9
 _NOT_YET_VALID, _EXPIRED = 9, 10  # OpenSSL's codes
+SUSPECT_S, SUSPECT_DIAL_S = 30.0, 2.0
+"""For so long after a server has fallen silent, its machine gets only so long to accept a connection."""
 
 
 class Link(Protocol):
     def call(self, address: str, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
-        """The reply; or raises `Refused` or `TryAgain`."""
+        """The reply; or raises `Refused` or `TryAgain`. A silent server fails it in `SILENCE_S`, whatever the limit."""
 
     def hang_up(self, role: str | None = None) -> None:
         """Closes the connection to that role, or else every one. The next call dials again."""
@@ -31,6 +33,7 @@ class GrpcLink:
     def __init__(self, credentials: Credentials, traffic: Traffic | None = None) -> None:
         self._tls, self._traffic = _tls_context(credentials), traffic or Traffic()
         self._connections: dict[str, Connection] = {}
+        self._suspect_until: dict[str, float] = {}
 
     def call(self, address: str, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
         try:
@@ -42,6 +45,8 @@ class GrpcLink:
             failure, trouble = Crowded if response.status == _RESOURCE_EXHAUSTED else TryAgain, response.details
         except (OSError, DecodeError) as error:
             failure, trouble = TryAgain, str(error)
+            if isinstance(error, Silence):
+                self._suspect(_host(address))
         self.hang_up(call.role)
         raise failure(f"{call.role} at {address}: {trouble}")
 
@@ -49,6 +54,17 @@ class GrpcLink:
         for each in [role] if role else list(self._connections):
             if connection := self._connections.pop(each, None):
                 connection.close()
+
+    def _suspect(self, host: str) -> None:
+        """A machine runs several servers, and a device should not wait out the silence of each in turn."""
+        if not self._is_suspect(host):
+            self._suspect_until[host] = time.monotonic() + SUSPECT_S
+        for role, connection in list(self._connections.items()):
+            if _host(connection.address) == host:
+                self.hang_up(role)
+
+    def _is_suspect(self, host: str) -> bool:
+        return time.monotonic() < self._suspect_until.get(host, 0.0)
 
     def _exchange(self, address: str, call: Call, message: bytes, deadline: float) -> Response:
         kept = self._connections.get(call.role)
@@ -58,9 +74,10 @@ class GrpcLink:
             except (ConnectionError, ssl.SSLError):
                 pass  # servers close idle connections, and every call is safe to repeat
         self.hang_up(call.role)
+        dial_s = SUSPECT_DIAL_S if self._is_suspect(_host(address)) else SILENCE_S
         try:
             fresh = self._connections[call.role] = Connection(
-                address, dns_name(call.role), self._tls, deadline, self._traffic
+                address, dns_name(call.role), self._tls, deadline, self._traffic, dial_s
             )
         except ssl.SSLCertVerificationError as error:
             if error.verify_code not in (_NOT_YET_VALID, _EXPIRED):
@@ -73,6 +90,10 @@ class GrpcLink:
         except (ConnectionResetError, BrokenPipeError, ssl.SSLEOFError):
             raise Crowded(f"{call.role} at {address}: it closed the connection before the handshake") from None
         return fresh.call(call.path, message, deadline)
+
+
+def _host(address: str) -> str:
+    return address.rpartition(":")[0]
 
 
 def _tls_context(credentials: Credentials) -> ssl.SSLContext:

@@ -67,6 +67,7 @@ async def serving(
             ("grpc.server.max_pending_requests_hard_limit", 60_000),
             ("grpc.http2.bdp_probe", 0),
             ("grpc.http2.lookahead_bytes", UNREAD_BYTES),
+            ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # a waiting device asks for a sign of life
         ]
     )
     tls = grpc.ssl_server_credentials(

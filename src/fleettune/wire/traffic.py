@@ -10,8 +10,17 @@ _HEADER_BYTES = 52  # IPv4, and TCP with timestamps
 
 def socket_bytes(connection: socket.socket) -> tuple[int, int]:
     """Up and down since it was opened, with TLS and the packets' headers."""
-    up, down, out, into = _TCP_INFO.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
+    up, down, out, into = _counts(connection)
     return up + _HEADER_BYTES * out, down + _HEADER_BYTES * into
+
+
+def delivered_bytes(connection: socket.socket) -> int:
+    """The bytes that have reached either end. What is only queued, or sent again and again, does not count."""
+    return sum(_counts(connection)[:2])
+
+
+def _counts(connection: socket.socket) -> tuple[int, ...]:
+    return _TCP_INFO.unpack(connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
 
 
 @dataclass

@@ -7,7 +7,7 @@ line is given the position at which it will be trained, so an acknowledgement on
 import json
 from dataclasses import dataclass, field
 from itertools import pairwise
-from typing import Protocol, Self
+from typing import Self
 
 import numpy as np
 
@@ -19,10 +19,6 @@ GONE_LINES = 100_000
 """So many trained lines are remembered after they have left the folder, in case they come back."""
 NIGHTS_APART = 4
 """So many of the latest nights have spans of their own in the bookmark: an old disk has the ones before them."""
-
-
-class Finder(Protocol):
-    def find(self, files: list[Lines], since: int) -> None: ...
 
 
 @dataclass
@@ -70,7 +66,7 @@ class Inventory:
         then.advance(position)
         return Bookmark.of(then.files, self.gone, self.starts)
 
-    def catch_up(self, position: int, bookmark: Finder | None) -> int:
+    def catch_up(self, position: int, bookmark: Bookmark | None) -> int:
         """Takes the ledger's position, and empties the queue. Returns how many saved examples it cannot account for.
 
         The ledger is ahead of a disk that is empty, old or cloned, and behind one after a backup was restored.
