@@ -21,6 +21,7 @@ from fleettune.store.context import Context, running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import BEAT_S, Roster, announce, beat
+from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire.serving import Limits, serving
 
@@ -45,8 +46,10 @@ async def run(context: Context, settings: Settings) -> None:
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
         intake = Intake(context, ledger, cache, slots)
+        reach = StoreReach(context.store, intake.admit)
         async with (
-            serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, intake.admit),
+            serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, reach.admit),
+            running(reach.watch()),
             running(
                 announce(context.store, context.member),
                 _own_clusters(context, ledger, peers, cache, intake),

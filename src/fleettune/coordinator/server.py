@@ -20,6 +20,7 @@ from fleettune.coordinator.settings import Settings
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context, running
 from fleettune.store.presence import Member, Roster, announce, beat
+from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire.serving import Handlers, Limits, serving, serving_strangers
 
@@ -63,9 +64,11 @@ async def run(context: Context, settings: Settings) -> None:
             calls.ADAPTER: AdapterDownloads(store, ledger, catch_up.enrolled).fetch,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}
+        reach = StoreReach(store)
         async with (
             serving_strangers(joining.listen, context.credentials, enrollment) if joining else nullcontext(),
-            serving(context.listen, context.credentials, handlers, LIMITS),
+            serving(context.listen, context.credentials, handlers, LIMITS, reach.admit),
+            running(reach.watch()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads)),
             running(review_nights(ledger, settings, leader.leads)),

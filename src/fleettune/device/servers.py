@@ -4,7 +4,7 @@ import logging
 import random
 import time
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 
 from fleettune.device.limits import Limits
@@ -19,7 +19,8 @@ log = logging.getLogger(__name__)
 TIMEOUT_S = 8.0
 LONGEST_TIMEOUT_S = 600.0
 LONGEST_PAUSE_S = 10.0
-LONGEST_CROWD_PAUSE_S = 30.0
+CROWD_HEAD_START = 4
+"""A crowded coordinator counts as this many failures, since every device in the fleet may be calling it."""
 KEEP_LINE_S = 8.0
 COMPLAIN_AFTER = 6
 
@@ -57,8 +58,9 @@ class Servers:
         return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)
 
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str], sending_s: float) -> pb.HandInReply:
-        failures, crowd_pauses = 0, _crowd_pauses(first_s=0.25)
+        failures = crowds = 0
         while True:
+            earlier_crowds = crowds
             # The owner first, which spares it reading the update back from the store.
             for address in [*aggregators[:1], *random.sample(aggregators[1:], len(aggregators[1:]))]:
                 try:
@@ -67,8 +69,10 @@ class Servers:
                     log.debug("no answer to the update: %s", error)
                     self._blame_clock_for(error)
                     if isinstance(error, Crowded):
-                        self.rest(next(crowd_pauses))
-            self.back_off(failures)
+                        self.back_off(crowds)
+                        crowds += 1
+            if crowds == earlier_crowds:
+                self.back_off(failures)
             if failures % 2:
                 with suppress(Refused):  # only an aggregator's refusal answers an update
                     aggregators = self.hello().aggregators or aggregators
@@ -84,6 +88,7 @@ class Servers:
             self._link.hang_up()
 
     def back_off(self, failures: int) -> None:
+        """Two of these never come between one call and the next, so the longest is what a recovery costs."""
         self.rest(random.uniform(0.5, 1) * min(0.2 * 2 ** min(failures, 10), LONGEST_PAUSE_S))
 
     @property
@@ -96,8 +101,9 @@ class Servers:
             log.warning("%s Still trying.", error)
 
     def _ask_coordinator(self, call: Call[Request, Reply], request: Request, hold_s: float) -> Reply:
-        failures, crowd_pauses = 0, _crowd_pauses(first_s=4.0)
+        failures = crowds = 0
         while True:
+            earlier_crowds = crowds
             for _ in self._coordinators:
                 self._limits.wait(self._link.hang_up)
                 try:
@@ -109,20 +115,15 @@ class Servers:
                     self._turn += 1
                     self._blame_clock_for(error)
                     if isinstance(error, Crowded):
-                        self.rest(next(crowd_pauses))
+                        self.back_off(CROWD_HEAD_START + crowds)
+                        crowds += 1
             if failures == COMPLAIN_AFTER and not self._has_blamed_clock:
                 log.warning("No coordinator answers at %s. Still trying.", ", ".join(self._coordinators))
-            self.back_off(failures)
+            if crowds == earlier_crowds:
+                self.back_off(failures)
             failures += 1
 
 
-def _crowd_pauses(first_s: float) -> Iterator[float]:
-    longest_s = first_s
-    while True:
-        yield random.uniform(0, longest_s)
-        longest_s = min(2 * longest_s, LONGEST_CROWD_PAUSE_S)
-
-
 def _timeout_s(failures: int) -> float:
-    """Short at first, to get past a paused server; then longer, so that a slow link gets through in the end."""
+    """Short at first, to get past a server that is alive but stuck; then longer, so that a slow link gets through in the end."""
     return min(TIMEOUT_S * (1 + failures / 2), LONGEST_TIMEOUT_S)

@@ -21,7 +21,7 @@ SUSPECT_S, SUSPECT_DIAL_S = 30.0, 2.0
 
 class Link(Protocol):
     def call(self, address: str, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
-        """The reply; or raises `Refused` or `TryAgain`. A silent server fails it in `SILENCE_S`, whatever the limit."""
+        """The reply; or raises `Refused` or `TryAgain`. Silence fails it in `SILENCE_S`, whatever the limit."""
 
     def hang_up(self, role: str | None = None) -> None:
         """Closes the connection to that role, or else every one. The next call dials again."""

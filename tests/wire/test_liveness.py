@@ -1,0 +1,112 @@
+"""A call waits for a server that is alive, however slow, and gives up one that is silent."""
+
+import asyncio
+import socket
+import time
+from contextlib import asynccontextmanager, contextmanager
+
+import pytest
+
+from fleettune.wire import calls, connection
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.identity import Authority
+from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import TryAgain
+from fleettune.wire.serving import Limits, serving
+
+SILENCE_S, LIMIT_S = 4, 600
+
+
+@pytest.fixture(autouse=True)
+def short_silence(monkeypatch):
+    monkeypatch.setattr(connection, "SILENCE_S", SILENCE_S)
+
+
+@pytest.fixture
+def authority(tmp_path) -> Authority:
+    return Authority.create(tmp_path / "keys")
+
+
+@contextmanager
+def listener():
+    with socket.socket() as listening:
+        listening.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)  # or a slow link would hide behind a buffer
+        listening.bind(("127.0.0.1", 0))
+        listening.listen()
+        yield listening, f"127.0.0.1:{listening.getsockname()[1]}"
+
+
+class Wire:
+    """A relay that carries so many bytes in each tenth of a second. With none, it is a paused server's kernel."""
+
+    def __init__(self) -> None:
+        self.rate: int | None = None
+        self.address = ""
+
+    async def carry(self, source: socket.socket, sink: socket.socket) -> None:
+        loop = asyncio.get_running_loop()
+        while data := await loop.sock_recv(source, self.rate or 1 << 16):
+            if self.rate != 0:
+                await loop.sock_sendall(sink, data)
+            await asyncio.sleep(0.1 if self.rate else 0)
+
+
+@asynccontextmanager
+async def split_server(authority: Authority, think_s: float = 0.0):
+    async def forward(device: str, request: pb.ForwardRequest) -> pb.ForwardReply:
+        await asyncio.sleep(think_s)
+        return pb.ForwardReply(hidden=request.hidden)
+
+    async def relay() -> None:
+        near, _ = await asyncio.get_running_loop().sock_accept(listening)
+        with near, socket.create_connection(("127.0.0.1", int(behind.rpartition(":")[2]))) as far:
+            far.setblocking(False)
+            await asyncio.gather(wire.carry(near, far), wire.carry(far, near), return_exceptions=True)
+
+    with listener() as (_, behind):
+        wire, limits = Wire(), Limits(1 << 20, LIMIT_S, 8, LIMIT_S)
+    with listener() as (listening, wire.address):
+        listening.setblocking(False)
+        async with serving(behind, authority.issue("split", "split"), {calls.FORWARD: forward}, limits):
+            relaying = asyncio.create_task(relay())
+            yield wire
+            relaying.cancel()
+
+
+async def echo(link: GrpcLink, address: str, size: int = 1, limit_s: float = LIMIT_S) -> int:
+    request = pb.ForwardRequest(hidden=bytes(size))
+    return len((await asyncio.to_thread(link.call, address, calls.FORWARD, request, limit_s)).hidden)
+
+
+async def test_a_server_may_think_for_longer_than_the_silence_and_be_pinged_many_times(authority):
+    async with split_server(authority, think_s=3 * SILENCE_S) as wire:
+        assert await echo(GrpcLink(authority.issue("device", "d")), wire.address) == 1
+
+
+async def test_the_overall_limit_holds_for_a_server_that_is_alive(authority):
+    async with split_server(authority, think_s=LIMIT_S) as wire:
+        with pytest.raises(TryAgain, match="timed out|Deadline"):
+            await echo(GrpcLink(authority.issue("device", "d")), wire.address, limit_s=3)
+
+
+async def test_a_transfer_may_take_longer_than_the_silence_each_way(authority):
+    async with split_server(authority) as wire:
+        link = GrpcLink(authority.issue("device", "d"))
+        await echo(link, wire.address)
+        wire.rate, started = 1000, time.monotonic()
+        assert await echo(link, wire.address, size=90_000) == 90_000
+        assert time.monotonic() - started > 2 * SILENCE_S
+
+
+async def test_a_server_that_falls_silent_is_given_up_although_its_kernel_takes_the_pings(authority):
+    async with split_server(authority) as wire:
+        link = GrpcLink(authority.issue("device", "d"))
+        await echo(link, wire.address)
+        wire.rate = 0
+        with pytest.raises(TryAgain, match="no sign of life"):
+            await echo(link, wire.address)
+
+
+async def test_a_server_that_never_shakes_hands_is_given_up(authority):
+    with listener() as (_, address), pytest.raises(TryAgain, match="did not pick up"):
+        await echo(GrpcLink(authority.issue("device", "d")), address)
