@@ -85,7 +85,7 @@ async def test_a_server_may_think_for_longer_than_the_silence_and_be_pinged_many
 
 async def test_the_overall_limit_holds_for_a_server_that_is_alive(authority):
     async with split_server(authority, think_s=LIMIT_S) as wire:
-        with pytest.raises(TryAgain, match="timed out|Deadline"):
+        with pytest.raises(TryAgain, match=r"timed out|Deadline"):
             await echo(GrpcLink(authority.issue("device", "d")), wire.address, limit_s=3)
 
 

@@ -125,5 +125,5 @@ class Servers:
 
 
 def _timeout_s(failures: int) -> float:
-    """Short at first, to get past a server that is alive but stuck; then longer, so that a slow link gets through in the end."""
+    """Short at first, to get past a server that is alive but stuck; then longer, to suit a slow link."""
     return min(TIMEOUT_S * (1 + failures / 2), LONGEST_TIMEOUT_S)
