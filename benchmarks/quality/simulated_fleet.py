@@ -22,7 +22,7 @@ from fleettune.model.halves import DeviceHalf
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.muon import flatten, unflatten
 from fleettune.model.projection import Start
-from fleettune.model.recipe import Recipe, device_rank, update_rank
+from fleettune.model.recipe import Recipe, device_rank, pass_weight, update_rank
 from fleettune.model.stack import Stack
 from fleettune.model.tokens import Encoder
 
@@ -59,8 +59,8 @@ class Setup:
     restarts: int = 0
     attack: str = ""
     """Of one device in a hundred. `tail`: wrong labels after all others have finished. `lower`: harmful updates."""
-    pass_power: float = 1.0
-    """1 scales each pass's gradient to the root of its examples, and 0 leaves it as it is."""
+    pass_scaling: str = "error"
+    """Of a pass's gradient: by its `error` as the product does, always to its `full` length, or `none`."""
     looks: tuple[float, ...] = (0.5,)
     pooled: str = ""
     """Trains with this pooled optimizer instead, on a `share` of the examples."""
@@ -136,6 +136,7 @@ class Worker:
         self._lower_shapes = of_layers(version, range(setup.cut))
         self.upper, self.gradient = _shared(self._stack.parameters), _shared(self._stack.parameters)
         self.lower = _shared(flatten(self._lower_shapes))
+        self._row = max(float(np.linalg.norm(tile, axis=1).max()) for _, tile in base.head.tiles())
         self._legs: dict[int, DeviceHalf] = {}
 
     def serve(self, pipe: Connection) -> None:
@@ -171,10 +172,13 @@ class Worker:
         hidden_TD, norm = own.forward(batch, trains), Norm(base.final_norm, base.config.norm_epsilon)
         hidden_TD = decode_activations(*encode_activations(hidden_TD, Codec.INT4), hidden_TD.shape, Codec.INT4)
         output_AD, graphs = self._stack.forward(hidden_TD, batch.layout)
-        error_AD = _rounded(own.gradient(_rounded(run.predict(base.head, run.normalize(output_AD, norm))[0])))
+        error_AD = _rounded(own.gradient(run.predict(base.head, run.normalize(output_AD, norm))[0]))
         gradient_TD, gradient = self._stack.backward(graphs, run.normalize_gradient(output_AD, norm, error_AD))
-        length = len(error_AD) * math.sqrt(gradient @ gradient) + 1e-20
-        self.gradient += gradient * (len(error_AD) * (math.sqrt(len(rows)) / length) ** setup.pass_power)
+        if setup.pass_scaling == "none":
+            self.gradient += len(error_AD) * gradient
+        else:
+            weight = pass_weight(error_AD, len(rows), self._row) if setup.pass_scaling == "error" else 1.0
+            self.gradient += weight * math.sqrt(len(rows)) / (math.sqrt(gradient @ gradient) + 1e-20) * gradient
         if trains:
             own.backward(_rounded(gradient_TD))
         return len(error_AD)

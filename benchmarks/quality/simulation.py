@@ -177,7 +177,7 @@ def simulate(base: BaseModel, fleet: Fleet, setup: Setup) -> dict:
 
 def reference(base: BaseModel, fleet: Fleet, setup: Setup) -> dict:
     rows = np.random.default_rng(0).permutation(np.concatenate([own for rows in fleet.dealt(setup) for own in rows]))
-    training = pooled.Training(base, pooled.Method(setup.rank, setup.pooled), setup.rate, setup.workers)
+    training = pooled.Training(base, pooled.method_for(setup.pooled, setup.rank), setup.rate, setup.workers)
     pooled.run_trainings([training], fleet.corpus, rows[: int(len(rows) * setup.share)], fleet.heldout)
     return {"losses": {"pooled": round(training.loss, 4)}, "examples": int(len(rows) * setup.share)}
 
@@ -188,7 +188,7 @@ def main(workload: str, task: str, *settings: str) -> None:
     setup, started = Setup(), time.monotonic()
     for key, value in (setting.split("=") for setting in settings):
         module, _, name = key.rpartition(".")
-        value = value if name in ("model", "attack", "pooled") else ast.literal_eval(value)
+        value = value if name in ("model", "attack", "pooled", "pass_scaling") else ast.literal_eval(value)
         if module:
             getattr(modules[module], name)
             setattr(modules[module], name, value)

@@ -37,7 +37,19 @@ _cache = click.option(
     "--cache", type=click.Path(path_type=Path), help="Where references are kept.  [default: in ~/.cache/fleettune]"
 )
 _optimizer = click.option(
-    "--optimizer", type=click.Choice(["adamw", "muon"]), default="adamw", show_default=True, help="Of the references."
+    "--optimizer",
+    "optimizers",
+    type=click.Choice(["adamw", "fleet"]),
+    multiple=True,
+    default=["adamw", "fleet"],
+    help="Of the references: AdamW, or the fleet's own.  [default: both]",
+)
+_rate = click.option(
+    "--rate",
+    "rates",
+    type=float,
+    multiple=True,
+    help="Train references only at this rate, of 0.001 x 2^n.  [default: tune it]",
 )
 
 
@@ -46,6 +58,7 @@ _optimizer = click.option(
 @click.option("--workload", type=click.Path(path_type=Path), help="Where the run's workload is, if it has moved.")
 @click.option("--night", type=click.IntRange(min=1), help="Score only this night.")
 @click.option("--losses-only", is_flag=True, help="Train no reference, and give no efficiency.")
+@_rate
 @_optimizer
 @_cache
 @click.option("--json", "as_json", is_flag=True, help="Print what is written to RUN/score.json.")
@@ -54,7 +67,8 @@ def score(
     workload: Path | None,
     night: int | None,
     losses_only: bool,
-    optimizer: str,
+    rates: tuple[float, ...],
+    optimizers: tuple[str, ...],
     cache: Path | None,
     as_json: bool,
 ) -> None:
@@ -63,7 +77,7 @@ def score(
     Data efficiency is the examples that pooled LoRA of the same rank needs to reach that loss, over the examples that
     the fleet has merged. The pooled references are trained as they are needed, on all usable cores, and cached.
     """
-    references_for = _references_for(optimizer, cache)
+    references_for = _references_for(optimizers, rates, cache)
     from fleettune.lab.scoring.score import score_run, table
 
     result = score_run(run, workload, night, references_for, losses_only)
@@ -77,9 +91,12 @@ def score(
 @click.option("--rank", type=click.IntRange(min=1), default=32, show_default=True)
 @click.option("--task", "tasks", multiple=True, help="[default: each in turn]")
 @click.option(
-    "--halvings", type=click.IntRange(min=0), multiple=True, help="2 is a quarter of the data.  [default: 4 down to 0]"
+    "--halvings",
+    type=click.IntRange(min=0),
+    multiple=True,
+    help="2 is a quarter of the data.  [default: 4 down to 0; with --rate, 1 and 0]",
 )
-@click.option("--rate", "rates", type=float, multiple=True, help="Only this rate, of 0.001 x 2^n.  [default: tune it]")
+@_rate
 @_optimizer
 @_cache
 def references(
@@ -90,36 +107,39 @@ def references(
     tasks: tuple[str, ...],
     halvings: tuple[int, ...],
     rates: tuple[float, ...],
-    optimizer: str,
+    optimizers: tuple[str, ...],
     cache: Path | None,
 ) -> None:
     """Train the pooled references of WORKLOAD ahead of `fleettune score`, and print their held-out losses.
 
     To share the work out, give each machine its own --task, --halvings or --rate, and copy their caches into one.
     """
-    references_for = _references_for(optimizer, cache)
-    from fleettune.lab.scoring.efficiency import FIRST_HALVINGS
-    from fleettune.lab.scoring.references import RATES
+    references_for = _references_for(optimizers, rates, cache)
+    from fleettune.lab.scoring.efficiency import FIRST_HALVINGS, QUICK_HALVINGS
     from fleettune.model.base import SMALL_MODEL, BaseModel
+
+    for kept in references_for(workload, BaseModel(model or SMALL_MODEL), token_limit, rank):
+        if not set(tasks) <= kept.heldout.keys():
+            raise UserError(f"Choose each --task from {', '.join(kept.heldout)}.")
+        sizes = halvings or (QUICK_HALVINGS if rates else range(FIRST_HALVINGS, -1, -1))
+        kept.train(tasks or kept.heldout, sizes, rates)
+        for task, halving in product(tasks or kept.heldout, sizes):
+            examples, loss, rate = kept.point(task, halving)
+            click.echo(f"{kept.method.optimizer:<7}{task:<14}{examples:>12,} examples  loss {loss:.4f}  rate {rate}")
+
+
+def _references_for(optimizers: tuple[str, ...], rates: tuple[float, ...], cache: Path | None) -> Any:
+    """Call it before numpy is imported: each core has a process of its own, so none needs threads."""
+    os.environ |= {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
+    from fleettune.lab.scoring.pooled import method_for
+    from fleettune.lab.scoring.references import RATES, References, default_cache
 
     if not set(rates) <= set(RATES):
         raise UserError(f"Choose each --rate from {', '.join(map(str, RATES))}.")
-    kept = references_for(workload, BaseModel(model or SMALL_MODEL), token_limit, rank)
-    if not set(tasks) <= kept.heldout.keys():
-        raise UserError(f"Choose each --task from {', '.join(kept.heldout)}.")
-    for task, halving in product(tasks or kept.heldout, halvings or range(FIRST_HALVINGS, -1, -1)):
-        for rate, loss in kept.train(task, halving, rates or [kept.point(task, halving).rate]).items():
-            click.echo(f"{task:<14}{kept.examples(task) >> halving:>12,} examples  loss {loss:.4f}  rate {rate}")
 
-
-def _references_for(optimizer: str, cache: Path | None) -> Any:
-    """Call it before numpy is imported: each core has a process of its own, so none needs threads."""
-    os.environ |= {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
-    from fleettune.lab.scoring.pooled import Method
-    from fleettune.lab.scoring.references import References, default_cache
-
-    def references_for(workload: Path, base: Any, token_limit: int, rank: int) -> References:
-        say = partial(click.echo, err=True)
-        return References(workload, base, token_limit, Method(rank, optimizer), cache or default_cache(), say)
+    def references_for(workload: Path, base: Any, token_limit: int, rank: int) -> list[References]:
+        say, folder = partial(click.echo, err=True), cache or default_cache()
+        methods = [method_for(optimizer, rank) for optimizer in sorted(set(optimizers))]
+        return [References(workload, base, token_limit, method, folder, say, rates) for method in methods]
 
     return references_for

@@ -3,6 +3,10 @@
 import math
 from dataclasses import dataclass
 
+import numpy as np
+
+from fleettune.model.arrays import Floats
+
 PASSES_A_STEP = 64
 """About how many devices' passes meet in one step, in a cluster that has that many."""
 MEMORY_A_DIRECTION = 128 << 20
@@ -29,6 +33,16 @@ def pass_examples(left: int, cluster_left: int, cluster_devices: int, recipe: Re
     devices = max(cluster_devices, 1)
     usual = math.sqrt(cluster_left) / min(devices, PASSES_A_STEP)
     return max(1, min(round(usual * left * devices / max(cluster_left, 1)), recipe.batch, left))
+
+
+def pass_weight(gradient_AD: Floats, examples: int, longest_head_row: float) -> float:
+    """The share of its full length, the root of its examples, to which a pass's gradient is scaled.
+
+    It follows the device's error at the head, so a pass that was answered well pulls little. If all passes pulled
+    alike, small ones would teach the model to be certain of its likeliest answer.
+    """
+    error = len(gradient_AD) * float(np.linalg.norm(gradient_AD))
+    return min(1.0, error / (math.sqrt(examples) * longest_head_row))
 
 
 def device_rank(memory_bytes: int, recipe: Recipe) -> int:

@@ -18,6 +18,7 @@ AGE_POWER = 0.25
 RECENCY_TONIGHT, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the replica's own tokens, and of all tokens so far."""
 SLOW_WEIGHT = 1.0
+SMALL_POWER = 0
 
 
 class Replica:
@@ -72,4 +73,5 @@ class Replica:
             weight * length * min(1.0, max(self._steps, 1) / WARM_STEPS) * self._optimizer.direction(gradient)
         )
         forgetting = RECENCY_TONIGHT * tokens / self._own_tokens + RECENCY_EVER * tokens / self.tokens
+        forgetting *= min(1.0, tokens / self._usual_tokens) ** SMALL_POWER
         self._mean += -math.expm1(-forgetting) * (self.parameters - self._mean)

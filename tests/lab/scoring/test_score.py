@@ -87,8 +87,10 @@ def test_a_reference_is_what_peft_and_torchs_adamw_give(tmp_path):
     pooled.run_trainings([exact, rounded], *data)
     assert exact.loss == pytest.approx(theirs, abs=1e-3)
     assert rounded.loss == pytest.approx(theirs, abs=0.02)
-    assert pooled.train(base, method, [1e30], *data) == [math.inf]
-    assert pooled.train(base, method._replace(optimizer="muon"), [4 * rate], *data)[0] < theirs + 0.5
+    jobs = [pooled.Job(method, 1e30, *data), pooled.Job(pooled.method_for("fleet", 32), 4 * rate, *data)]
+    diverged, with_the_fleets_optimizer = pooled.train(base, jobs)
+    assert diverged == math.inf
+    assert with_the_fleets_optimizer < theirs + 0.5
 
 
 def test_quality_agrees_with_transformers_own_loss_and_greedy_decoding():
@@ -149,15 +151,18 @@ def test_a_night_that_learns_from_a_quarter_of_its_examples_has_that_efficiency(
     assert (untrained["cluster"], untrained["devices_in_cluster"], untrained["efficiency"]) == ("a", 2, 0)
 
     monkeypatch.setattr(pooled, "heldout_loss", lambda *_: quarter.loss + 1e-3)
-    printed = json.loads(score("--json"))
+    quick = json.loads(score("--json", "--rate", "0.004"))["nights"][0]["tasks"]["route"]
+    assert 0 < quick["fleet"]["efficiency"] < 1
+    assert {point["rate"] for point in quick["fleet"]["references"]} == {0.004}
+    printed = json.loads(score("--json", "--optimizer", "adamw"))
     assert printed == json.loads((run / "score.json").read_text())
     route = printed["nights"][0]["tasks"]["route"]
     assert (route["efficiency"], route["basis"]) == (pytest.approx(0.25, abs=0.02), "interpolated")
 
     monkeypatch.setattr(pooled, "train", None)  # the references are cached by now, under their content
     moved = workload.rename(tmp_path / "moved")
-    assert f"{route['efficiency']:.0%}" in score("--workload", str(moved))
-    arguments = ["references", str(moved), "--halvings", "2", "--cache", str(cache)]
+    assert f"{route['efficiency']:.0%}" in score("--workload", str(moved), "--optimizer", "adamw")
+    arguments = ["references", str(moved), "--halvings", "2", "--optimizer", "adamw", "--cache", str(cache)]
     assert f"{total // 4} examples" in CliRunner().invoke(main, arguments).stdout
     (moved / "data/k00000/night-1.jsonl").unlink()
     assert isinstance(CliRunner().invoke(main, arguments).exception, TypeError)

@@ -5,6 +5,8 @@ from collections.abc import Callable, Sequence
 from typing import Literal, NamedTuple
 
 FIRST_HALVINGS = 4
+QUICK_HALVINGS = 1, 0
+"""The sizes that are trained first where the rate is given, and need not be found on smaller ones."""
 FEWEST_EXAMPLES = 64
 LEAST_FALL = 0.005
 """A task whose loss falls by less when its data doubles is solved, and cannot tell a good night from a bad one."""
@@ -23,13 +25,13 @@ class Worth(NamedTuple):
     basis: Literal["interpolated", "extrapolated", "flat"]
 
 
-def bracket(loss: float, total: int, point: Callable[[int], Point]) -> list[Point]:
+def bracket(loss: float, total: int, point: Callable[[int], Point], first: int = FIRST_HALVINGS) -> list[Point]:
     """The part of the curve that leads to this loss, smallest first. `point(k)` trains on 1 / 2**k of the data.
 
-    It begins small, because each size costs as much as all those below it.
+    It begins at `first`, which is small, because each size costs as much as all those below it.
     """
     most = max(1, (total // FEWEST_EXAMPLES).bit_length() - 1)
-    halvings = min(FIRST_HALVINGS, most)
+    halvings = min(first, most)
     curve = [point(halvings)]
     while halvings < most and curve[0].loss <= loss:
         curve.insert(0, point(halvings := halvings + 1))

@@ -1,7 +1,8 @@
 """Ordinary LoRA training with all the examples in one place, data-parallel over this machine's cores.
 
 One shuffled pass of AdamW over every projection of every layer, with clipping, a warm-up and a decay to zero. It shares
-no setting with the fleet's recipe, so that retuning the fleet cannot move the bar.
+no setting with the fleet's recipe, so that retuning the fleet cannot move the bar. A second reference has the fleet's
+own optimizer in AdamW's place, and shows what training apart costs.
 """
 
 import math
@@ -17,10 +18,13 @@ import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.lab.scoring.whole_model import Corpus, WholeModel
+from fleettune.model.adapter import ROW_NORM
 from fleettune.model.arrays import Adapter, Factors, Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.heap import keep_freed_memory
+from fleettune.model.muon import Muon
+from fleettune.model.replica import MOMENTUM
 from fleettune.orphans import die_with
 
 FEWEST_TOKENS_A_CORE = 200
@@ -49,7 +53,7 @@ class Method(NamedTuple):
 
 
 class AdamW:
-    def __init__(self, parameters: Floats, widths: Sequence[int], method: Method) -> None:
+    def __init__(self, parameters: Floats, start: Adapter, method: Method) -> None:
         self._parameters, self._method, self._steps = parameters, method, 0
         self._mean, self._square = np.zeros_like(parameters), np.zeros_like(parameters)
 
@@ -65,27 +69,24 @@ class AdamW:
             values -= rate / (1 - first**self._steps) * mean / (np.sqrt(square / (1 - second**self._steps)) + 1e-8)
 
 
-class Muon:
-    """Each factor follows its momentum with every singular value set to one, scaled to the size of AdamW's steps."""
+class FleetOptimizer:
+    """The optimizer of a cluster's replica, on every layer and under the references' schedule."""
 
-    def __init__(self, parameters: Floats, widths: Sequence[int], method: Method) -> None:
-        self._parameters, self._method, self._mean = parameters, method, np.zeros_like(parameters)
-        self._ends = np.cumsum(widths)[:-1] * method.rank
+    def __init__(self, parameters: Floats, start: Adapter, method: Method) -> None:
+        self._parameters, self._muon, self._momentum = parameters, Muon(start), np.zeros_like(parameters)
 
     def step(self, gradient: Floats, rate: float) -> None:
-        momentum, rank = self._method.betas[0], self._method.rank
-        self._mean += (1 - momentum) * (gradient - self._mean)
-        ahead = gradient + momentum * (self._mean - gradient)
-        self._parameters *= 1 - rate * self._method.weight_decay
-        for factor, direction in zip(np.split(self._parameters, self._ends), np.split(ahead, self._ends), strict=True):
-            x_RW = direction.reshape(rank, -1) / (np.linalg.norm(direction) + 1e-12)
-            for _ in range(5):  # Newton-Schulz
-                gram_RR = x_RW @ x_RW.T
-                x_RW = 3.4445 * x_RW + (2.0315 * gram_RR @ gram_RR - 4.775 * gram_RR) @ x_RW
-            factor -= 0.2 * rate * math.sqrt(x_RW.shape[1]) * x_RW.ravel()
+        self._muon.observe(gradient)
+        self._momentum = MOMENTUM * self._momentum + gradient
+        self._parameters -= rate * self._muon.direction(gradient + MOMENTUM * self._momentum)
 
 
-OPTIMIZERS: dict[str, type[AdamW | Muon]] = {"adamw": AdamW, "muon": Muon}
+OPTIMIZERS: dict[str, type[AdamW | FleetOptimizer]] = {"adamw": AdamW, "fleet": FleetOptimizer}
+
+
+def method_for(optimizer: str, rank: int) -> Method:
+    """The fleet's optimizer takes longer over a step, and loses less to large ones."""
+    return Method(rank) if optimizer == "adamw" else Method(rank, optimizer, ROW_NORM, batch_scale=0.5)
 
 
 def new_adapter(config: ModelConfig, method: Method) -> Adapter:
@@ -114,7 +115,7 @@ class Training:
 
     def work(self, worker: int, corpus: Corpus, rows: Indices, heldout: Corpus) -> None:
         method, model = self._method, WholeModel(self._base, self._start, self._exact)
-        optimizer = OPTIMIZERS[method.optimizer](model.stack.parameters, model.stack.widths, method)
+        optimizer = OPTIMIZERS[method.optimizer](model.stack.parameters, self._start, method)
         batches = np.array_split(rows, -(-len(rows) // method.batch(len(rows))))
         for step, batch in enumerate(batches):
             self._gradients[step % 2, worker] = model.gradient(corpus, batch[worker :: self.workers])
@@ -130,13 +131,23 @@ class Training:
         self._losses[worker] = judge.loss(heldout, np.arange(worker, len(heldout), self.workers)) / heldout.scored.sum()
 
 
-def train(
-    base: BaseModel, method: Method, rates: Sequence[float], corpus: Corpus, rows: Indices, heldout: Corpus
-) -> list[float]:
-    """The held-out loss after training on these rows at each rate. The trainings run at once, and share the cores."""
-    worthwhile = max(1, int(method.batch(len(rows)) * corpus.lengths.mean()) // FEWEST_TOKENS_A_CORE)
-    trainings = [Training(base, method, rate, min(-(-cores() // len(rates)), worthwhile)) for rate in rates]
-    run_trainings(trainings, corpus, rows, heldout)
+class Job(NamedTuple):
+    method: Method
+    rate: float
+    corpus: Corpus
+    rows: Indices
+    heldout: Corpus
+
+
+def train(base: BaseModel, jobs: Sequence[Job]) -> list[float]:
+    """Each job's held-out loss. They run at once, with cores in proportion to their sizes, and so end together."""
+    examples, trainings = sum(len(job.rows) for job in jobs), []
+    for job in jobs:
+        worthwhile = int(job.method.batch(len(job.rows)) * job.corpus.lengths.mean()) // FEWEST_TOKENS_A_CORE
+        workers = max(1, min(round(cores() * len(job.rows) / examples), worthwhile))
+        trainings.append(Training(base, job.method, job.rate, workers))
+    pairs = zip(trainings, jobs, strict=True)
+    _run_all([(each.work, (worker, *job[2:])) for each, job in pairs for worker in range(each.workers)])
     return [each.loss for each in trainings]
 
 

@@ -11,6 +11,7 @@ import multiprocessing
 import os
 from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import cached_property
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -52,8 +53,10 @@ class References:
         method: pooled.Method,
         cache: Path,
         say: Callable[[str], None],
+        rates: Collection[float] = (),
     ) -> None:
-        self._base, self.method, self._say = base, method, say
+        """With `rates`, only those are trained, and none is searched for."""
+        self._base, self.method, self._say, self.rates = base, method, say, rates
         self._encoder = Encoder(base.folder, token_limit)
         self.truth = Truth(workload, self._encoder)
         self._pools: dict[str, Corpus] = {}
@@ -79,25 +82,27 @@ class References:
         return self._kept(task, "base", lambda: pooled.heldout_loss(self._base, nothing, self.heldout[task]))
 
     def point(self, task: str, halvings: int) -> Point:
-        while rates := untried(self._losses(task, halvings), self._guess(task, halvings)):
-            self.train(task, halvings, rates)
+        self.train([task], [halvings], self.rates)
+        while not self.rates and (rates := untried(self._losses(task, halvings), self._guess(task, halvings))):
+            self.train([task], [halvings], rates)
         loss, rate = min((loss, rate) for rate, loss in self._losses(task, halvings).items())
         if loss == math.inf:
             raise UserError(f"Pooled training on {task} diverged at every rate: check the model's weights.")
         return Point(self.examples(task) >> halvings, loss, rate)
 
-    def train(self, task: str, halvings: int, rates: Collection[float]) -> dict[float, float]:
-        """The held-out loss at each rate. Each size's examples include the smaller's."""
-        if missing := [rate for rate in rates if rate not in self._losses(task, halvings)]:
-            pool = self._pool(task)
-            rows = np.random.default_rng(0).permutation(len(pool))[: len(pool) >> halvings]
-            if not len(rows):
-                raise UserError(f"{task} has only {len(pool)} usable examples: ask for fewer halvings.")
-            self._say(f"{task}: training on {len(rows):,} examples at {', '.join(map(str, missing))}")
-            losses = pooled.train(self._base, self.method, missing, pool, rows, self.heldout[task])
-            for rate, loss in zip(missing, losses, strict=True):
-                self._keep(task, f"{halvings}-{rate}", loss)
-        return {rate: self._losses(task, halvings)[rate] for rate in rates}
+    def train(self, tasks: Collection[str], sizes: Collection[int], rates: Collection[float]) -> None:
+        """Trains all of these that the cache lacks, at once. Each size's examples include the smaller's."""
+        jobs = {}
+        for task, halvings, rate in product(tasks, sizes, rates):
+            if rate not in self._losses(task, halvings):
+                pool = self._pool(task)
+                rows = np.random.default_rng(0).permutation(len(pool))[: len(pool) >> halvings]
+                if not len(rows):
+                    raise UserError(f"{task} has only {len(pool)} usable examples: ask for fewer halvings.")
+                self._say(f"{task}: training with {self.method.optimizer} on {len(rows):,} examples at {rate}")
+                jobs[task, f"{halvings}-{rate}"] = pooled.Job(self.method, rate, pool, rows, self.heldout[task])
+        for (task, name), loss in zip(jobs, pooled.train(self._base, list(jobs.values())) if jobs else (), strict=True):
+            self._keep(task, name, loss)
 
     def _losses(self, task: str, halvings: int) -> dict[float, float]:
         paths = {rate: self._folder / task / f"{halvings}-{rate}" for rate in RATES}

@@ -2,14 +2,14 @@
 
 import json
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from fleettune.errors import UserError
 from fleettune.lab.scoring import pooled
-from fleettune.lab.scoring.efficiency import Worth, bracket, worth
+from fleettune.lab.scoring.efficiency import FIRST_HALVINGS, QUICK_HALVINGS, Worth, bracket, worth
 from fleettune.lab.scoring.references import References
 from fleettune.lab.scoring.truth import Truth
 from fleettune.model.base import BaseModel
@@ -24,10 +24,13 @@ def score_run(
     run: Path,
     workload: Path | None,
     night: int | None,
-    references_for: Callable[[Path, BaseModel, int, int], References],
+    references_for: Callable[[Path, BaseModel, int, int], Sequence[References]],
     losses_only: bool = False,
 ) -> dict[str, Any]:
-    """Scores every night of the run, or only the one named, and leaves the result in the run's score.json."""
+    """Scores every night of the run, or only the one named, and leaves the result in the run's score.json.
+
+    Figures against the first of the references are in a task's entry, and the others' under their optimizers' names.
+    """
     try:
         report = json.loads((run / "report.json").read_bytes())
         nights = {entry["night"]: entry["devices"] for entry in report["nights"]}
@@ -42,7 +45,7 @@ def score_run(
     rank = json.loads(any_adapter.read_bytes())["r"] if any_adapter else pooled.Method().rank
     references = references_for(workload or Path(report["workload"]), base, _token_limit(run), rank)
     scores = [{"night": n, "tasks": _score_night(run, base, references, nights, n, losses_only)} for n in chosen]
-    result = {"rank": rank, "optimizer": references.method.optimizer, "nights": scores}
+    result = {"rank": rank, "optimizer": references[0].method.optimizer, "nights": scores}
     (run / "score.json").write_text(json.dumps(result, indent=2) + "\n")
     return result
 
@@ -63,9 +66,12 @@ def merged_by_task(truth: Truth, nights: Nights, last_night: int) -> Counter[str
 
 
 def _score_night(
-    run: Path, base: BaseModel, references: References, nights: Nights, night: int, losses_only: bool
+    run: Path, base: BaseModel, all_references: Sequence[References], nights: Nights, night: int, losses_only: bool
 ) -> dict[str, dict[str, Any]]:
+    references, *others = all_references
     merged = merged_by_task(references.truth, nights, night)
+    for each in () if losses_only else all_references:
+        each.train([task for task in merged if merged[task] > 1], QUICK_HALVINGS, each.rates)
     scores: dict[str, dict[str, Any]] = {}
     for task, placing in references.truth.placings(night, nights[night]).items():
         loss = base_loss = references.base_loss(task)
@@ -82,16 +88,23 @@ def _score_night(
             "loss": loss,
         }
         if not losses_only and merged[task] and references.examples(task) > 1:
-            learnt = loss < base_loss
-            curve = bracket(loss, references.examples(task), partial(references.point, task)) if learnt else []
-            examples, basis = worth(loss, curve) if learnt else Worth(0, "interpolated")
-            scores[task] |= {
-                "pooled_examples": None if examples is None else round(examples),
-                "efficiency": None if examples is None else examples / merged[task],
-                "basis": basis,
-                "references": [point._asdict() for point in curve],
-            }
+            scores[task] |= _efficiency(references, task, scores[task])
+            scores[task] |= {each.method.optimizer: _efficiency(each, task, scores[task]) for each in others}
     return scores
+
+
+def _efficiency(references: References, task: str, night: Mapping[str, Any]) -> dict[str, Any]:
+    loss, first = night["loss"], QUICK_HALVINGS[0] if references.rates else FIRST_HALVINGS
+    learnt = loss < night["base_loss"]
+    curve = bracket(loss, references.examples(task), partial(references.point, task), first) if learnt else []
+    examples, basis = worth(loss, curve) if learnt else Worth(0, "interpolated")
+    return {
+        "pooled_examples": None if examples is None else round(examples),
+        "efficiency": None if examples is None else examples / night["examples_merged"],
+        "basis": basis,
+        "rate_was_tuned": not references.rates,
+        "references": [point._asdict() for point in curve],
+    }
 
 
 def _token_limit(run: Path) -> int:
@@ -100,7 +113,7 @@ def _token_limit(run: Path) -> int:
 
 
 def table(result: Mapping[str, Any]) -> str:
-    lines = ["night  task          cluster  devices        merged  base loss    loss    as pooled  efficiency"]
+    lines = ["night  task          cluster  devices        merged  base loss    loss  efficiency, against pooled"]
     for night in result["nights"]:
         for task, row in night["tasks"].items():
             devices = f"{row['devices_in_cluster']}/{row['devices']}"
@@ -108,10 +121,16 @@ def table(result: Mapping[str, Any]) -> str:
             line += f"{row['base_loss']:>11.3f}{row['loss']:>8.3f}"
             if not row["released"]:
                 line += "    nothing is released"
-            elif row.get("basis") == "flat":
-                line += "    pooled loss has stopped falling"
-            elif "basis" in row:
-                line += f"{row['pooled_examples']:>13,}{row['efficiency']:>12.0%}"
-                line += " (extrapolated)" * (row["basis"] == "extrapolated")
+            else:
+                line += _against(result["optimizer"], row) + _against("fleet", row.get("fleet", {}))
             lines.append(line)
     return "\n".join(lines)
+
+
+def _against(optimizer: str, figures: Mapping[str, Any]) -> str:
+    name = "AdamW" if optimizer == "adamw" else "the fleet's optimizer"
+    if "basis" not in figures:
+        return ""
+    if figures["basis"] == "flat":
+        return f"  {name}: its loss has stopped falling"
+    return f"  {name}: {figures['efficiency']:.0%}" + " (extrapolated)" * (figures["basis"] == "extrapolated")
