@@ -22,7 +22,7 @@ from fleettune.model.halves import DeviceHalf
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.muon import flatten, unflatten
 from fleettune.model.projection import Start
-from fleettune.model.recipe import Recipe, device_rank, pass_weight, update_rank
+from fleettune.model.recipe import Recipe, device_rank, pass_length, update_rank
 from fleettune.model.stack import Stack
 from fleettune.model.tokens import Encoder
 
@@ -61,6 +61,8 @@ class Setup:
     """Of one device in a hundred. `tail`: wrong labels after all others have finished. `lower`: harmful updates."""
     pass_scaling: str = "error"
     """Of a pass's gradient: by its `error` as the product does, always to its `full` length, or `none`."""
+    size_power: float = 0.5
+    """A pass's weight is its share of a full batch, to this power."""
     looks: tuple[float, ...] = (0.5,)
     pooled: str = ""
     """Trains with this pooled optimizer instead, on a `share` of the examples."""
@@ -177,8 +179,9 @@ class Worker:
         if setup.pass_scaling == "none":
             self.gradient += len(error_AD) * gradient
         else:
-            weight = pass_weight(error_AD, len(rows), self._row) if setup.pass_scaling == "error" else 1.0
-            self.gradient += weight * math.sqrt(len(rows)) / (math.sqrt(gradient @ gradient) + 1e-20) * gradient
+            length = pass_length(error_AD, len(rows), self._row) if setup.pass_scaling == "error" else len(rows) ** 0.5
+            length *= (len(rows) / Recipe.batch) ** setup.size_power
+            self.gradient += length / (math.sqrt(gradient @ gradient) + 1e-20) * gradient
         if trains:
             own.backward(_rounded(gradient_TD))
         return len(error_AD)

@@ -8,19 +8,23 @@ import torch
 from peft import PeftModel
 from transformers import AutoModelForCausalLM
 
-from fleettune.model import optimizer, server_half, weights
+from fleettune.model import weights
 from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
+from fleettune.model.codec import Codec, encode, encode_flat
 from fleettune.model.export import export_peft
 from fleettune.model.halves import DeviceHalf
-from fleettune.model.server_half import ServerHalf
+from fleettune.model.muon import unflatten
+from fleettune.model.prediction import decode_prediction
+from fleettune.model.replica import Replica
+from fleettune.model.server_half import Pass, ServerHalf
 from tests.support import models
 from tests.support.models import WHOLE_BLOCKS, random_adapter, random_examples
-from tests.support.reference import ReferenceLeg, ReferenceReplica, distance, padded, products
+from tests.support.passes import error
+from tests.support.reference import Reference, distance, padded, products
 
-RATE = 0.002
-SHIPPED_EPSILON = optimizer.EPSILON
+EXACT, BOUND = Codec.EXACT, 2e-4
 LLAMA_3_ROPE = {
     "rope_type": "llama3",
     "factor": 8.0,
@@ -63,52 +67,41 @@ VARIANTS = FAMILIES | {
 }
 
 
-@pytest.fixture(autouse=True)
-def smooth_steps(monkeypatch):
-    """By default a row moves a whole step even if its gradient is only rounding.
-
-    A larger epsilon removes that, which allows a tight bound, and makes the factors depend on the gradient's scale too.
-    """
-    monkeypatch.setattr(optimizer, "EPSILON", 1e-4)
-    monkeypatch.setattr(server_half, "MOST_OVER_MEDIAN", 100)  # `test_server_half.py` has the clip
-
-
 def random_model(*arguments, **settings):
     return models.random_model(*arguments, **WHOLE_BLOCKS | settings)
 
 
-def train(base, version, steps, plans, keep_graph=True, own_rate=RATE):
-    """Each step has a batch for each plan's device. Returns the losses, the devices' changes and the server's."""
-    devices = [DeviceHalf(base, of_layers(version, range(cut)), cut, rank, own_rate) for cut, rank in plans]
-    server, losses = ServerHalf(base, version), []
-    for step in steps:
+def assert_matches_peft(folder, cut=1, ranks=(4,), version_rank=16, make_version=random_adapter, lengths=(2, 40)):
+    """Three steps, each with a pass from a device of each rank, and then those devices' updates."""
+    base = BaseModel(folder)
+    version, shape = make_version(base.config, version_rank), (-1, base.config.width)
+    devices = [DeviceHalf(base, of_layers(version, range(cut)), cut, rank) for rank in ranks]
+    server, replica = ServerHalf(base, version, cut), Replica(base.config, version, cut, 0, rate=0.02)
+    reference, lower = Reference(folder, version, cut), []
+    for step in range(3):
+        examples = [random_examples(base.config, 5 - at, 9 * at + step, lengths) for at in range(len(ranks))]
         passes = [
-            server.forward(device.forward(batch), batch.layout, cut, keep_graph)
-            for device, (cut, _), batch in zip(devices, plans, map(Batch.of, step), strict=True)
+            Pass(batch.layout, encode(device.forward(batch), EXACT), b"", EXACT, True)
+            for device, batch in zip(devices, map(Batch.of, examples), strict=True)
         ]
-        for device, (prediction, activations) in zip(devices, passes, strict=True):
-            loss, gradient_AD = device.loss(prediction)
-            device.backward(server.backward(activations, gradient_AD))
-            losses.append(loss)
-        server.step(RATE)
-    return losses, [products(device.change()) for device in devices], products(server.take_change())
-
-
-def assert_matches_peft(
-    folder, cut=1, device_rank=4, version_rank=16, make_version=random_adapter, lengths=(2, 40), bound=2e-4, others=()
-):
-    base, plans = BaseModel(folder), [(cut, device_rank), *others]
-    version = make_version(base.config, version_rank)
-    steps = [[random_examples(base.config, 5, 9 * at + seed, lengths) for at in range(len(plans))] for seed in range(6)]
-    losses, own, shared = train(base, version, steps, plans)
-    replica, expected = ReferenceReplica(version, RATE), []
-    legs = [ReferenceLeg(folder, version, *plan, RATE, replica) for plan in plans]
-    for step in steps:
-        expected += [leg.step(examples) for leg, examples in zip(legs, step, strict=True)]
-        replica.step()
-    assert losses == pytest.approx(expected, abs=1e-4)
-    assert max(distance(change, leg.change()) for change, leg in zip(own, legs, strict=True)) < bound
-    assert distance(shared, replica.change()) < 5 * bound  # orthogonalizing magnifies the weakest directions' rounding
+        replies, activations = server.forward(passes, keep_graph=step != 1)
+        answered = [
+            device.loss(decode_prediction(reply, (each.layout.answer_positions, shape[1]), EXACT))
+            for device, reply, each in zip(devices, replies, passes, strict=True)
+        ]
+        at_the_cut = server.backward(activations, [gradient for _, gradient in answered], [1.0] * len(ranks))
+        for device, gradient in zip(devices, at_the_cut, strict=True):
+            device.backward(np.frombuffer(gradient, np.float32).reshape(shape).copy())
+        losses, upper, own = zip(*map(reference.one_pass, examples), strict=True)
+        assert [loss for loss, _ in answered] == pytest.approx(losses, abs=1e-4)
+        gradient = server.take_sum()
+        assert error(gradient, sum(upper)) < BOUND
+        lower.append(own)
+        replica.step(gradient, sum(each.layout.answer_positions for each in passes), len(passes))
+        server.load(encode_flat(replica.parameters, exact=True))
+        reference.load(unflatten(replica.parameters, replica.published()))
+    for device, rank, gradients in zip(devices, ranks, zip(*lower, strict=True), strict=True):
+        assert distance(products(device.change()), reference.change(gradients, range(rank))) < BOUND
 
 
 @pytest.fixture(scope="module")
@@ -119,18 +112,11 @@ def folder(tmp_path_factory):
 @pytest.mark.parametrize("cut", [1, 2, 3])
 @pytest.mark.parametrize(("device_rank", "version_rank"), [(1, 3), (4, 16), (16, 16)])
 def test_every_cut_and_rank(folder, build, cut, device_rank, version_rank):
-    assert_matches_peft(folder, cut, device_rank, version_rank)
+    assert_matches_peft(folder, cut, [device_rank], version_rank)
 
 
 def test_the_shipped_model(build):
     assert_matches_peft(SMALL_MODEL, cut=2, version_rank=32)
-
-
-def test_the_shipped_epsilon(folder, build, monkeypatch):
-    """Only this sees what becomes of gradients far smaller than the other tests' epsilon."""
-    monkeypatch.setattr(optimizer, "EPSILON", SHIPPED_EPSILON)
-    assert_matches_peft(folder, make_version=initial_adapter, bound=5e-3)
-    assert_matches_peft(SMALL_MODEL, cut=2, version_rank=32, bound=5e-3)
 
 
 def test_a_first_version(folder):
@@ -168,30 +154,21 @@ def test_matrices_too_large_to_keep(tmp_path, monkeypatch):
     assert_matches_peft(random_model(tmp_path, "qwen2", "bfloat16", tie_word_embeddings=False))
 
 
-def test_recomputing_the_graph_changes_nothing(folder, build):
+def test_devices_of_different_ranks_share_a_step(folder):
+    assert_matches_peft(folder, ranks=[4, 8, 16, 2])
+
+
+def test_legs_with_different_seeds_train_different_directions_of_the_same_model(folder):
     base = BaseModel(folder)
-    version, steps = random_adapter(base.config, 8), [[random_examples(base.config, 4, seed)] for seed in range(3)]
-    kept, recomputed = (train(base, version, steps, [(1, 4)], keep_graph) for keep_graph in (True, False))
-    assert kept[0] == recomputed[0]
-    assert distance(kept[1][0], recomputed[1][0]) == distance(kept[2], recomputed[2]) == 0
-
-
-def test_devices_of_different_cuts_and_ranks_share_a_server_half(folder):
-    assert_matches_peft(folder, others=[(2, 8), (3, 16), (1, 2)])
-
-
-def test_a_shared_step_is_one_step_on_the_joined_batch(folder):
-    """The devices' own layers are held still, so that one PEFT model can stand for them all."""
-    base = BaseModel(folder)
-    version = random_adapter(base.config, 8)
-    steps = [[random_examples(base.config, size, 10 * seed + size) for size in (1, 3, 6)] for seed in range(5)]
-    *_, shared = train(base, version, steps, [(1, 4)] * 3, own_rate=0.0)
-    replica = ReferenceReplica(version, RATE)
-    pooled = ReferenceLeg(folder, version, 1, 4, 0.0, replica)
-    for step in steps:
-        pooled.step([example for examples in step for example in examples])
-        replica.step()
-    assert distance(shared, replica.change()) < 1e-3
+    version, batch = random_adapter(base.config, 8), Batch.of(random_examples(base.config, 3))
+    halves = [DeviceHalf(base, version, 1, 2, seed=seed) for seed in range(1, 21)]
+    for half in halves:
+        np.testing.assert_allclose(half.forward(batch), halves[0].forward(batch), atol=1e-4)
+    a_RI = version[0, "q"].a_RI
+    spanned = [np.linalg.norm(half.change()[0, "q"].a_RI[:2] @ a_RI.T, axis=0) for half in halves]
+    is_trained = np.isclose(spanned, np.linalg.norm(a_RI, axis=1), rtol=1e-3)
+    assert (is_trained.sum(axis=1) == 2).all()
+    assert is_trained.any(axis=0).all()
 
 
 @pytest.mark.parametrize("family", ["untied head", *FAMILIES])
@@ -202,8 +179,8 @@ def test_an_exported_adapter_gives_peft_the_same_logits(family, tmp_path):
     export_peft(version, base.config, tmp_path)
     ids = np.arange(1, 30)
     batch = Batch.of([(ids, len(ids) - 1)])
-    hidden_TD = DeviceHalf(base, version, 2, 4, RATE).forward(batch)
-    prediction, _ = ServerHalf(base, version).forward(hidden_TD, batch.layout, 2, False)
+    hidden_TD = DeviceHalf(base, version, 2, 4).forward(batch)
+    prediction = ServerHalf(base, version, 2).predict(hidden_TD, batch.layout)
     model = PeftModel.from_pretrained(AutoModelForCausalLM.from_pretrained(folder), tmp_path)
     with torch.no_grad():
         logits = model(**padded([(ids, 1)])).logits[0, :-1].numpy()

@@ -4,18 +4,14 @@ import math
 
 import numpy as np
 import pytest
-import torch
-from peft import LoraConfig, get_peft_model
-from transformers import AutoModelForCausalLM
 
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec, decode, encode, encode_flat
-from fleettune.model.config import PROJECTIONS, module_name
 from fleettune.model.server_half import ServerHalf, is_possible_gradient, longest_row
 from tests.support.models import random_adapter, random_examples
 from tests.support.passes import error, exchange, flat, pass_of, true_gradient
-from tests.support.reference import padded
+from tests.support.reference import Reference
 
 BASE = BaseModel(SMALL_MODEL)
 RANK = 8
@@ -34,21 +30,8 @@ def passes_in(codec, cut=1):
 
 
 def pefts_sum(cut):
-    model = AutoModelForCausalLM.from_pretrained(SMALL_MODEL, dtype=torch.float32)
-    peft = get_peft_model(model, LoraConfig(target_modules="all-linear", r=RANK, lora_alpha=RANK))
-    upper = []
-    for layer in range(BASE.config.layers):
-        for name in PROJECTIONS:
-            module, (a_RI, b_RO) = model.get_submodule(module_name(layer, name)), VERSION[layer, name]
-            a, b = module.lora_A["default"].weight, module.lora_B["default"].weight
-            a.data, b.data = torch.tensor(a_RI), torch.tensor(b_RO.T)
-            upper += [a, b] * (layer >= cut)
-    total = 0
-    for examples, weight in zip(EXAMPLES, WEIGHTS, strict=True):
-        parts = torch.autograd.grad(peft(**padded(examples)).loss, upper)
-        gradient = torch.cat([(part.T if index % 2 else part).flatten() for index, part in enumerate(parts)])
-        total += gradient * weight * math.sqrt(len(examples)) / gradient.norm()
-    return total.numpy()
+    reference = Reference(SMALL_MODEL, VERSION, cut)
+    return sum(weight * reference.one_pass(examples)[1] for examples, weight in zip(EXAMPLES, WEIGHTS, strict=True))
 
 
 @pytest.mark.parametrize(("cut", "keep_graph"), [(1, True), (3, False), (5, True)])
@@ -96,14 +79,15 @@ def test_one_bad_pass_changes_no_bit_of_the_others(exact, codec, harm):
 
 @pytest.mark.parametrize("times", [1e-6, 1.0, 1e6])
 @ARITHMETIC
-def test_a_pass_pulls_as_hard_whatever_the_size_of_its_gradient(exact, codec, times):
+def test_a_pass_pulls_by_its_error_and_never_past_the_root_of_its_examples(exact, codec, times):
     half, each = ServerHalf(BASE, VERSION, 1, exact), passes_in(codec)[1]._replace(with_loss=False)
     (reply,), activations = half.forward([each], True)
     gradient_AD = true_gradient(BASE, BATCHES[1], reply, codec)
     assert is_possible_gradient(gradient_AD, longest_row(BASE.head))
     assert not is_possible_gradient(20 * gradient_AD, longest_row(BASE.head))
     assert half.backward(activations, [gradient_AD * np.float32(times)], [0.5]) == [b""]
-    assert np.linalg.norm(half.take_sum()) == pytest.approx(0.5 * math.sqrt(7), rel=1e-3)
+    small = times * len(gradient_AD) * np.linalg.norm(gradient_AD) / longest_row(BASE.head)
+    assert np.linalg.norm(half.take_sum()) == pytest.approx(0.5 * (small if times < 1 else math.sqrt(7)), rel=1e-3)
 
 
 @ARITHMETIC

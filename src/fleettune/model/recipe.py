@@ -35,14 +35,13 @@ def pass_examples(left: int, cluster_left: int, cluster_devices: int, recipe: Re
     return max(1, min(round(usual * left * devices / max(cluster_left, 1)), recipe.batch, left))
 
 
-def pass_weight(gradient_AD: Floats, examples: int, longest_head_row: float) -> float:
-    """The share of its full length, the root of its examples, to which a pass's gradient is scaled.
+def pass_length(gradient_AD: Floats, examples: int, longest_head_row: float) -> float:
+    """The length to which a pass's gradient is scaled: its error at the head, and at most the root of its examples.
 
-    It follows the device's error at the head, so a pass that was answered well pulls little. If all passes pulled
-    alike, small ones would teach the model to be certain of its likeliest answer.
+    So a pass that was answered well pulls little. If all pulled alike, small passes would teach the model to be
+    certain of its likeliest answer.
     """
-    error = len(gradient_AD) * float(np.linalg.norm(gradient_AD))
-    return min(1.0, error / (math.sqrt(examples) * longest_head_row))
+    return min(math.sqrt(examples), len(gradient_AD) * float(np.linalg.norm(gradient_AD)) / longest_head_row)
 
 
 def device_rank(memory_bytes: int, recipe: Recipe) -> int:

@@ -18,7 +18,7 @@ AGE_POWER = 0.25
 RECENCY_TONIGHT, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the replica's own tokens, and of all tokens so far."""
 SLOW_WEIGHT = 1.0
-SMALL_POWER = 0
+SMALL_POWER = 1
 
 
 class Replica:
@@ -60,7 +60,7 @@ class Replica:
             self._move(gradient, tokens, SLOW_WEIGHT)
 
     def published(self) -> Adapter:
-        """The running mean of the weights. It holds less noise than the latest, so the rate need never decay to zero."""
+        """The running mean of the weights. It holds less noise than the latest, so the rate need not decay."""
         return unflatten(self._mean.copy(), self._shapes)
 
     def _move(self, gradient: Floats, tokens: int, weight: float) -> None:

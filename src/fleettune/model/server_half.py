@@ -8,6 +8,7 @@ set length before it joins the sum.
 import math
 import time
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import accumulate, pairwise
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -24,6 +25,7 @@ from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Graph
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
 from fleettune.model.projection import Start
+from fleettune.model.recipe import pass_length
 from fleettune.model.stack import Stack
 from fleettune.model.weights import Weight
 
@@ -69,6 +71,7 @@ class ServerHalf:
         self._base, self._exact, self.width, layers = base, exact, base.config.width, range(cut, base.config.layers)
         self._run = kernels.for_model(base.config, exact)
         version = {key: factors for key, factors in version.items() if key[0] in layers}
+        self._longest_row = longest_row(base.head)
         self._rank = len(version[cut, "q"].a_RI)
         self._stack = Stack(Start(base, version, self._rank, is_steady=True), layers, self._run)
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
@@ -117,7 +120,7 @@ class ServerHalf:
     def backward(
         self, activations: Activations, gradients: Sequence[Floats | None], weights: Sequence[float]
     ) -> list[bytes | BadTensor | None]:
-        """Adds each pass's gradient to the sum, at a length of its weight times the root of its number of examples.
+        """Adds each pass's gradient to the sum, at a length of its weight times `pass_length`.
 
         Returns each one's gradient at the cut, which is not scaled, and is empty unless the pass is `with_loss`.
         """
@@ -135,7 +138,7 @@ class ServerHalf:
         factors = [factor for pair in self._stack.as_factors(own).values() for factor in pair]
         replies: list[bytes | BadTensor | None] = [None] * len(passes)
         for index, (each, rows, answers) in enumerate(_with_rows(passes)):
-            if gradients[index] is None:
+            if (given_AD := gradients[index]) is None:
                 continue
             for (thin, x), factor in zip(outers, factors, strict=True):
                 some = rows if len(x) == layout.positions else answers
@@ -145,7 +148,8 @@ class ServerHalf:
                 continue
             if length > _SHORTEST:
                 self._sum = np.zeros_like(own) if self._sum is None else self._sum
-                self._run.add_scaled(own, weights[index] * math.sqrt(len(each.layout.lengths)) / length, self._sum)
+                wanted = pass_length(given_AD, len(each.layout.lengths), self._longest_row)
+                self._run.add_scaled(own, weights[index] * wanted / length, self._sum)
             replies[index] = encode(gradient_TD[rows], each.codec) if each.with_loss else b""
         return replies
 
@@ -177,6 +181,7 @@ def warm_up(base: BaseModel, rank: int, gpu: "Gpu | None" = None, cut: int = 1) 
     return flops / max(time.thread_time() - started, 1e-3)
 
 
+@lru_cache(maxsize=1)
 def longest_row(head: Weight) -> float:
     return max(float(np.linalg.norm(tile, axis=1).max()) for _, tile in head.tiles())
 

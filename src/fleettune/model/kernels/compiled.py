@@ -9,7 +9,7 @@ import numpy as np
 
 from fleettune.model.arrays import Floats
 from fleettune.model.config import PROJECTIONS, ModelConfig
-from fleettune.model.kernels.portable import BLOCK, Heads, Kernels, Norm, Pace
+from fleettune.model.kernels.portable import BLOCK, Heads, Kernels, Norm
 
 _CACHE_LINE = 16  # floats
 
@@ -50,9 +50,6 @@ class Compiled(Kernels):
     def attend_gradient(self, qkv: Sequence[Floats], heads: Heads, gradient: Floats) -> Sequence[Floats]:
         self._build.attend(*qkv, *heads, gradient, *(gradients := [self.empty(*x.shape) for x in qkv]))
         return gradients
-
-    def _step_factor(self, values_RW: Floats, gradient_RW: Floats, squares: Floats, pace: Pace) -> None:
-        self._build.step_factor(values_RW, gradient_RW, squares, *pace)
 
     def add_scaled(self, x: Floats, scale: float, total: Floats) -> None:
         self._build.add_scaled(x, scale, total)

@@ -46,15 +46,6 @@ class Outer(NamedTuple):
     x: Operand
 
 
-class Pace(NamedTuple):
-    """Of one step of the optimizer, which explains them."""
-
-    blend: float
-    rate: float
-    epsilon: float
-    floor: float
-
-
 class Kernels:
     def empty(self, rows: int, columns: int) -> Floats:
         return np.empty((rows, columns), np.float32)
@@ -156,24 +147,6 @@ class Kernels:
                 total_A1 = total_A1 * shrink_A1 + weights_AV.sum(axis=1, keepdims=True)
                 sum_AD = sum_AD * shrink_A1 + weights_AV @ rows_VD
         return sum_AD / total_A1, (peak_A1 + np.log(total_A1))[:, 0]
-
-    def step_factors(self, values: Floats, gradient: Floats, squares: Floats, widths: Floats, pace: Pace) -> None:
-        """The optimizer's step, on factors of one rank that lie end to end.
-
-        `squares` has each factor's running mean squares: its rows', and then its columns'.
-        """
-        rank = len(values) // int(widths.sum())
-        for width in map(int, widths):
-            size, shape = rank * width, (rank, width)
-            self._step_factor(values[:size].reshape(shape), gradient[:size].reshape(shape), squares[: sum(shape)], pace)
-            values, gradient, squares = values[size:], gradient[size:], squares[sum(shape) :]
-
-    def _step_factor(self, values_RW: Floats, gradient_RW: Floats, squares: Floats, pace: Pace) -> None:
-        rows_R, columns_W = np.split(squares, [len(values_RW)])
-        rows_R += pace.blend * (np.square(gradient_RW).mean(axis=1) - rows_R)
-        step_RW = gradient_RW / (np.sqrt(rows_R[:, None]) + pace.epsilon)
-        columns_W += pace.blend * (np.square(step_RW).mean(axis=0) - columns_W)
-        values_RW -= step_RW * (pace.rate / np.sqrt(columns_W + pace.floor))
 
     def encode_half(self, rows: Floats) -> bytes:
         """Each row's scale as a float32, and then the levels in 16 bits."""

@@ -37,36 +37,12 @@ KERNEL(add_scaled) {
     return NULL;
 }
 
-/* One factor. Its rows' mean squares come first, and then its columns'. */
-KERNEL(step_factor) {
-    const Matrix values = arguments[0], gradient = arguments[1], squares = arguments[2];
-    const float blend = *arguments[3].values, rate = *arguments[4].values;
-    const float epsilon = *arguments[5].values, floor = *arguments[6].values;
-    const Index rank = values.rows, width = values.columns;
-    REQUIRE(alike(values, gradient) && has_shape(squares, 1, rank + width));
-    SCRATCH(scales, 1, rank + width);
-    float *by_row = scales.values, *by_column = memset(by_row + rank, 0, 4 * width), *columns = squares.values + rank;
-    for (Index i = 0; i < rank; i++) {
-        squares.values[i] += blend * (dot(row(gradient, i), row(gradient, i), width) / width - squares.values[i]);
-        const float scale = by_row[i] = 1 / (sqrtf(squares.values[i]) + epsilon);
-        EACH(j, width) by_column[j] += (scale * row(gradient, i)[j]) * (scale * row(gradient, i)[j]);
-    }
-    EACH(j, width) {
-        columns[j] += blend * (by_column[j] / rank - columns[j]);
-        by_column[j] = rate / sqrtf(columns[j] + floor);
-    }
-    for (Index i = 0; i < rank; i++)
-        EACH(j, width) row(values, i)[j] -= row(gradient, i)[j] * by_row[i] * by_column[j];
-    return NULL;
-}
-
 /* A letter for each argument: r and w for float32 that is read or written, which may be None; R and W for bytes; n for
  * a number. */
 #define EACH_KERNEL(DO)              \
     DO(normalize, "rrnw")            \
     DO(normalize_gradient, "rrnrrw") \
     DO(attend, "rrrrrrnnwwww")       \
-    DO(step_factor, "wrwnnnn")       \
     DO(encode_blocks, "rnW")         \
     DO(decode_blocks, "Rnw")         \
     DO(operand, "rw")                \
