@@ -3,7 +3,7 @@ import json
 import aiohttp
 import pytest
 
-from fleettune.lab.emulator.report import report_run
+from fleettune.lab.report.writing import report_run
 from fleettune.ledger import records as r
 from fleettune.ops.console import charts
 from fleettune.ops.console.dashboard import Dashboard
@@ -21,8 +21,8 @@ async def test_the_report_draws_a_night_from_one_file(page, tmp_path):
     for title in ("Loss by version", "Dropped by recompression"):
         assert await card(page, title).locator("circle").count() == 3 * 6
         assert (await card(page, title).locator("polyline").first.bounding_box())["width"] > 100
-    assert await card(page, "Fingerprints").locator("circle").count() == 60
-    assert await card(page, "Fingerprints").locator(".moved").count() > 0
+    assert await card(page, "Devices by cluster").locator(".bar").count() == 3
+    assert "moved in" in await card(page, "Devices by cluster").inner_text()
     assert "kill split1" in await card(page, "Faults").inner_text()
     assert "scanner" in await card(page, "Coverage by kind").inner_text()
 
@@ -65,8 +65,10 @@ async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, watc
 
     (real,) = json.loads((folder / "report.json").read_text())["nights"]
     (emulated,) = report_run(script.write(tmp_path / "run", nights=1))["nights"]
-    assert real.keys() == emulated.keys()
-    for figure in ("seconds", "examples_merged", "tokens_merged", "versions", "reviews", "devices"):
+    assert real.keys() < emulated.keys() and "latency_ms" not in real
+    for device in emulated["devices"].values():
+        del device["bytes_up"], device["bytes_down"]
+    for figure in ("seconds", "examples_merged", "tokens_merged", "versions", "reviews", "devices", "coverage"):
         assert real[figure] == emulated[figure]
     async with dashboard.serving("127.0.0.1", 0) as port:
         await page.goto(f"http://127.0.0.1:{port}/")

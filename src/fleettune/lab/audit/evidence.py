@@ -7,8 +7,8 @@ from pathlib import Path
 
 import msgspec
 
+from fleettune.lab.runs.run_info import RunInfo
 from fleettune.ops.transcript import lines
-from fleettune.ops.transcript.run_info import RunInfo
 
 
 class Breach(msgspec.Struct):

@@ -8,7 +8,7 @@ import msgspec
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.lab.audit.promises import forward_only, late_updates, no_text, saved_once, stamps
-from fleettune.ops.transcript.history import histories
+from fleettune.lab.runs.history import histories
 
 BREACHES_SHOWN = 10
 RECORD_WIDTH = 400

@@ -8,6 +8,7 @@ from typing import Any
 import click
 
 from fleettune.errors import UserError
+from fleettune.ops.console.words import count, percent
 from fleettune.ops.launch.children import ONE_THREAD
 
 _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
@@ -72,6 +73,11 @@ def _summarise(report: Mapping[str, Any]) -> None:
         click.echo(
             f"Night {night['night']}: {night['examples_merged']:,} examples and {night['tokens_merged']:,} tokens "
             f"merged in {night['seconds']:.1f} s; {in_full:,} of {len(had_work):,} devices with examples in full."
+        )
+        click.echo(
+            f"  {count(night['tokens_per_s_per_server_core'])} tokens a second for each server core; "
+            f"split servers {percent(night['split_busy_share'])} busy; tail {percent(night['tail_share'])}; "
+            f"coordinators {percent(night['coordinator_cpu_share'])} of the servers' processor time."
         )
 
 

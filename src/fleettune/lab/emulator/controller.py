@@ -6,6 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from fleettune.errors import UserError
+from fleettune.lab.emulator.busy import BusyTime
 from fleettune.lab.emulator.display import Display
 from fleettune.lab.emulator.faults import schedule
 from fleettune.lab.emulator.faults.store_health import StoreHealth
@@ -40,33 +41,38 @@ class Controller:
         self._machines = machines
         self._health = health
         self._display = display
-        self._rosters: list[Roster] = []
+        self._rosters: dict[str, Roster] = {}
 
     async def run(self, results: Results) -> None:
         """Goes on from where the ledger stands, so the controlling machine too may be restarted."""
         state, names = self._ledger.state, [device.id for device in self._workload.devices]
-        self._rosters = [await Roster.of(self._store, role) for role in ("coordinator", "aggregator", "split")]
+        self._rosters = {role: await Roster.of(self._store, role) for role in ("coordinator", "aggregator", "split")}
         for first in range(0, len(names), _ENROLL_AT_ONCE):
             some = names[first : first + _ENROLL_AT_ONCE]
             await self._insist(records.Enroll(some), lambda: state.devices.keys() >= set(some))  # noqa: B023
         await self._wait_for_machines()
         for night in range(results.nights_recorded + 1, self._workload.nights + 1):
-            await self._night(night)
-            await results.record(night, self._store, state, self._machines)
+            busy = await self._night(night)
+            await results.record(night, self._store, state, self._machines, busy)
         if any(cluster.pending for cluster in state.clusters.values()) or state.round.open:
             await self._merge_what_was_carried(self._workload.nights + 1)
 
-    async def _night(self, night: int) -> None:
+    async def _night(self, night: int) -> BusyTime:
         state, workload = self._ledger.state, self._workload
         await self._machines.tell(injections=())
         await self._machines.bring_to(Stage(night, Phase.PREPARING))
         await self._wait_for_servers()
         opening = records.OpenRound(night, workload.window_s, workload.last_join_s + _JOINING_MARGIN_S)
         await self._insist(opening, lambda: state.round.number >= night)
+        busy = BusyTime((splits := self._rosters["split"]).alive())
         taken = (injection for machine in self._machines.present() for injection in machine.taken)
         before_a_restart = tuple(injection for injection in taken if workload.faults[injection.fault].night == night)
         await self._machines.tell(stage=Stage(night, Phase.OPEN), injections=before_a_restart)
-        async with running(self._call_faults(night), self._display.follow(night, self._ledger, self._machines)):
+        async with running(
+            busy.follow(splits, lambda: self._ledger.now() - state.round.opened_at),
+            self._call_faults(night),
+            self._display.follow(night, self._ledger, self._machines),
+        ):
             await self._wait_for(lambda: not state.round.open, workload.window_s, "has not closed", "coordinator")
             await self._machines.tell(stage=Stage(night, Phase.CLOSED))
             await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
@@ -74,6 +80,7 @@ class Controller:
             measure_s = self._share.deployment.coordinator.measure_s
             await self._wait_for(lambda: state.reviewed, measure_s, "has not been reviewed", "coordinator")
         await self._machines.bring_to(Stage(night, Phase.SETTLED))
+        return busy
 
     async def _merge_what_was_carried(self, number: int) -> None:
         state = self._ledger.state
@@ -112,7 +119,7 @@ class Controller:
 
     async def _wait_for_servers(self) -> None:
         def missing() -> set[str]:
-            heard = {member.name for roster in self._rosters for member in roster.serving()}
+            heard = {member.name for roster in self._rosters.values() for member in roster.serving()}
             wanted = {server.name for server in self._share.deployment.servers.values() if server.role != "store"}
             return wanted - heard - self._machines.ailing()
 

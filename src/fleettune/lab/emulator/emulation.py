@@ -21,9 +21,9 @@ from fleettune.lab.emulator.faults.store_health import StoreHealth
 from fleettune.lab.emulator.machine import Machine
 from fleettune.lab.emulator.machine_group import MachineGroup, follow
 from fleettune.lab.emulator.messages import GATHERING
-from fleettune.lab.emulator.report import report_run
 from fleettune.lab.emulator.results import Results
 from fleettune.lab.emulator.share import Share
+from fleettune.lab.report.writing import report_run
 from fleettune.lab.workloads.spec import Workload
 from fleettune.model.base import check_whole
 from fleettune.model.gguf import as_folder

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
+from fleettune.lab.emulator.busy import BusyTime
 from fleettune.lab.emulator.machine_group import MachineGroup
 from fleettune.lab.emulator.messages import Phase, Progress
 from fleettune.lab.emulator.share import Share
@@ -28,10 +29,10 @@ class Results:
     def nights_recorded(self) -> int:
         return len(self.nights)
 
-    async def record(self, night: int, store: Store, state: State, machines: MachineGroup) -> None:
+    async def record(self, night: int, store: Store, state: State, machines: MachineGroup, busy: BusyTime) -> None:
         await self._export_adapters(night, store, state)
         workload, deployment = self._share.workload, self._share.deployment
-        self.nights.append({"night": night, **self._figures(machines.of_night(night))})
+        self.nights.append({"night": night, **self._figures(machines.of_night(night)), "split_busy": busy.samples})
         emulation = {
             "workload": str(workload.folder),
             "name": workload.name,

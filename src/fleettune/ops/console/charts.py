@@ -1,8 +1,6 @@
-"""Where each line, tick and dot of a chart goes. `templates/panels.html` turns these into SVG."""
+"""Where each line and tick of a chart goes. `templates/panels.html` turns these into SVG."""
 
-import heapq
 import math
-import zlib
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -11,13 +9,10 @@ import numpy as np
 from fleettune.ledger.state import State
 from fleettune.ops.console import words
 from fleettune.ops.console.trends import Trend
-from fleettune.wire.fingerprint import FORM, decode_centres, principal_axes
 
 WIDTH, HEIGHT = 520, 230
-SCATTER = 0.03
 LEFT, RIGHT, TOP, BOTTOM = 46, 500, 14, 206
 MOST_POINTS = 150
-MOST_DOTS = 2000
 FORECAST = "forecast"
 
 _TIME_STEPS = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400)
@@ -30,14 +25,6 @@ class Plot(NamedTuple):
     x_ticks: list[tuple[float, str]]
     y_ticks: list[tuple[float, str]]
     marks: list[tuple[float, str]]
-
-
-class Dot(NamedTuple):
-    x: float
-    y: float
-    device: str
-    cluster: str
-    moved: bool
 
 
 def plot(
@@ -99,29 +86,6 @@ def held_out_plot(state: State) -> Plot:
         series.setdefault(review.cluster, []).append((review.round - first, review.losses["all"].loss))
     held = [(review.round - first, review.why) for review in measured if review.outcome == "held"]
     return plot(series, 1, words.brief, held, x_label=lambda nights: f"night {first + nights:.0f}")
-
-
-def fingerprint_map(trend: Trend) -> list[Dot]:
-    """No device's own fingerprint is kept, so each is scattered about a centre of its cluster.
-
-    A large fleet is shown by a sample, chosen by name so that it stays the same from one drawing to the next.
-    """
-    centres = {name: decode_centres(own)[:, FORM] for name, own in trend.centres.items() if own}
-    placed = (device for device, cluster in trend.clusters.items() if cluster in centres)
-    if not (devices := heapq.nsmallest(MOST_DOTS, placed, key=lambda device: zlib.crc32(device.encode()))):
-        return []
-    rng = np.random.default_rng(0)
-    points_ND = np.stack([rng.choice(centres[trend.clusters[device]]) for device in devices])
-    points_N2 = points_ND @ principal_axes(points_ND - points_ND.mean(axis=0), 2)
-    points_N2 += rng.normal(0, SCATTER, points_N2.shape)
-    points_N2 -= (points_N2.max(axis=0) + points_N2.min(axis=0)) / 2
-    points_N2 *= np.array([WIDTH, HEIGHT]) * 0.45 / np.maximum(np.abs(points_N2).max(axis=0), 1e-6)
-    moved = {move.device for move in trend.moves}
-    dots = [
-        Dot(round(WIDTH / 2 + x, 1), round(HEIGHT / 2 - y, 1), device, trend.clusters.get(device, ""), device in moved)
-        for device, (x, y) in zip(devices, points_N2.tolist(), strict=True)
-    ]
-    return sorted(dots, key=lambda dot: dot.moved)
 
 
 def _thinned(points: Points) -> Points:

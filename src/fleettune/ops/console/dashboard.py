@@ -7,7 +7,6 @@ import math
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from dataclasses import replace
 from pathlib import Path
 
 from aiohttp import web
@@ -16,6 +15,7 @@ from aiohttp.typedefs import Handler
 from fleettune.errors import UserError
 from fleettune.ops.console import charts
 from fleettune.ops.console.explain import explain_device, explain_update
+from fleettune.ops.console.figures import night_figures
 from fleettune.ops.console.overview import Overview, overview
 from fleettune.ops.console.pages import render
 from fleettune.ops.console.report import write_report
@@ -23,7 +23,6 @@ from fleettune.ops.console.trends import Trend
 from fleettune.ops.console.watch import Watch
 
 FRESH_S = 1.0
-MAP_FRESH_S = 10.0
 COOKIE = "fleettune"
 
 _HEADERS = {
@@ -47,8 +46,7 @@ class Dashboard:
         self._token = token
         self._drawing = asyncio.Lock()
         self._panels = ""
-        self._dots: list[charts.Dot] = []
-        self._drawn_at = self._mapped_at = -math.inf
+        self._drawn_at = -math.inf
         self._reported = 0
         self._report: Path | None = None
 
@@ -58,9 +56,15 @@ class Dashboard:
         if not (state.reviewed and watch.tonight and watch.tonight.is_whole) or self._reported == state.round.number:
             return None
         self._reported, folder = state.round.number, reports / f"night-{state.round.number}"
-        read = watch.tonight.as_run(state)
+        read, number = watch.tonight.as_nights(state), state.round.number
+
+        def write() -> None:
+            write_report(
+                folder, nights := read(), {"name": f"round {number}", "nights": [night_figures(nights, number)]}
+            )
+
         folder.mkdir(parents=True, exist_ok=True)
-        await asyncio.to_thread(lambda: write_report(folder, read()))
+        await asyncio.to_thread(write)
         self._report = folder / "report.html"
         return folder
 
@@ -127,18 +131,12 @@ class Dashboard:
         async with self._drawing:
             if time.monotonic() > self._drawn_at + FRESH_S:
                 trend = self._watch.trends.nights[self._watch.state.round.number]
-                if not self._dots or time.monotonic() > self._mapped_at + MAP_FRESH_S:
-                    await self._map(trend)
                 view = overview(self._watch)
                 plots = _plots(view, trend) | {"held_out": charts.held_out_plot(self._watch.state)}
                 title = self._watch.title
-                self._panels = render("live.html", title, view=view, trend=trend, plots=plots, dots=self._dots)
+                self._panels = render("live.html", title, view=view, trend=trend, plots=plots)
                 self._drawn_at = time.monotonic()
             return self._panels
-
-    async def _map(self, trend: Trend) -> None:
-        still = replace(trend, clusters=dict(trend.clusters), moves=trend.moves[:])
-        self._dots, self._mapped_at = await asyncio.to_thread(charts.fingerprint_map, still), time.monotonic()
 
 
 def _plots(view: Overview, trend: Trend) -> dict[str, charts.Plot]:

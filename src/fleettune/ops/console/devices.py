@@ -1,25 +1,18 @@
 """How each device's night went: what it had, what was merged, and why not if not."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from fleettune.ops.transcript import lines
-from fleettune.ops.transcript.history import Event
 
 
 @dataclass(slots=True)
 class DeviceNight:
-    """Filled from the ledger first, and then from the device's own history."""
-
     cluster: str | None = None
     last_leg: lines.Leg | None = None
     usable: int = 0
     merged_by_cluster: Counter[str] = field(default_factory=Counter)
-    unusable: int = 0
-    held_back: int = 0
-    bytes_up: int = 0
-    bytes_down: int = 0
+    line_counts: dict[str, int] = field(default_factory=dict)
     finished_at: float | None = None
     excuse: str | None = None
     setback: str | None = None
@@ -38,50 +31,33 @@ class DeviceNight:
         if not self.called:
             return "did not call while the round was open"
         if not self.usable:
-            return "none of its lines could be used" if self.unusable else "nothing to train"
+            unusable = self.line_counts.get("broken") or self.line_counts.get("skipped")
+            return "none of its lines could be used" if unusable else "nothing to train"
         return "went silent" if self.last_leg else "not given a slot before the round closed"
 
 
-class DeviceNights:
-    def __init__(self, ledger: lines.Transcript) -> None:
-        self._nights: dict[tuple[str, int], DeviceNight] = defaultdict(DeviceNight)
-        self._saved: dict[str, list[lines.Update]] = defaultdict(list)
-        in_a_version = {update for version in ledger.of(lines.Version) for update in version.merged}
-        for line in ledger.lines:
-            if isinstance(line, lines.Update):
-                self._saved[line.device].append(line)
-                night = self[line.device, line.trained_for]
+def device_nights(ledger: lines.Transcript) -> dict[tuple[str, int], DeviceNight]:
+    """By device and night. Any other key gives the night of a device that never called."""
+    nights: dict[tuple[str, int], DeviceNight] = defaultdict(DeviceNight)
+    in_a_version = {update for version in ledger.of(lines.Version) for update in version.merged}
+    saved: Counter[tuple[str, int]] = Counter()
+    night_of_update: dict[str, DeviceNight] = {}
+    for line in ledger.lines:
+        match line:
+            case lines.BacklogReport():
+                night = nights[line.device, line.night]
+                night.usable = max(0, line.total - line.position) + saved[line.device, line.night]
+                night.called, night.line_counts = True, line.lines
+                night.cluster, night.excuse = line.cluster or night.cluster, line.excuse or night.excuse
+            case lines.Leg():
+                night = night_of_update[f"u{line.leg}"] = nights[line.device, line.night]
+                night.called, night.last_leg, night.cluster = True, line, line.cluster
+            case lines.Update():
+                night = nights[line.device, line.trained_for]
+                night.finished_at = line.t
+                saved[line.device, line.trained_for] += line.examples
                 if line.update in in_a_version:
                     night.merged_by_cluster[line.cluster] += line.examples
-                night.finished_at = line.t
-            elif isinstance(line, lines.Leg | lines.BacklogReport):
-                night = self[line.device, line.night]
-                night.called = True
-                if isinstance(line, lines.Leg):
-                    night.last_leg = line
-                else:
-                    night.excuse = line.excuse or night.excuse
-                night.cluster = line.cluster or night.cluster
-
-    def __getitem__(self, device_and_night: tuple[str, int]) -> DeviceNight:
-        return self._nights[device_and_night]
-
-    def hear(self, device: str, history: Iterable[Event]) -> None:
-        totals: dict[int, int] = {}
-        for event in history:
-            night = self[device, event.night]
-            night.bytes_up += event.bytes_up
-            night.bytes_down += event.bytes_down
-            if event.event == "read":
-                totals[event.night] = (event.position or 0) + event.usable
-                night.held_back = max(night.held_back, event.held_back)
-                night.unusable = event.broken + event.skipped
-            elif event.event == "refused":
-                night.setback = f"refused: {event.reason}"
-            elif event.event == "abandoned":
-                night.setback = night.setback or "lost its leg"
-            elif event.event == "finished" and night.finished_at is None:
-                night.finished_at = event.t
-        for number, total in totals.items():
-            earlier = sum(update.examples for update in self._saved[device] if update.trained_for < number)
-            self[device, number].usable = max(0, total - earlier)
+            case lines.Refusal() if line.update in night_of_update:
+                night_of_update[line.update].setback = f"refused: {line.reason}"
+    return nights

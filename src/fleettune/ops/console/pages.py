@@ -50,6 +50,12 @@ _templates.filters |= {
 }
 
 
-def render(template: str, title: Callable[[str], str] = str, **values: Any) -> str:
+def template_of(package: str, name: str) -> jinja2.Template:
+    """A template from another package, which may extend the console's."""
+    loader = jinja2.ChoiceLoader([jinja2.PackageLoader(package), jinja2.PackageLoader(__package__)])
+    return _templates.overlay(loader=loader).get_template(name)
+
+
+def render(template: str | jinja2.Template, title: Callable[[str], str] = str, **values: Any) -> str:
     """`title` gives what to call a cluster."""
     return _templates.get_template(template).render(values, title_of=title)

@@ -1,25 +1,24 @@
-"""Writes a finished run's report: `report.json` for a script, and `report.html` for a person."""
+"""Writes a report: `report.json` for a script, and `report.html` for a person."""
 
 import json
 from pathlib import Path
 
+import jinja2
+
 from fleettune.ops.console import charts
-from fleettune.ops.console.figures import Figures, Run, figures
+from fleettune.ops.console.figures import Figures, Nights
 from fleettune.ops.console.pages import render
 
 
-def write_report(folder: Path, run: Run) -> Figures:
-    report = figures(run)
+def write_report(folder: Path, nights: Nights, report: Figures, page: str | jinja2.Template = "report.html") -> None:
     (folder / "report.json").write_text(json.dumps(report, indent=1) + "\n")
-    nights = [_drawn(run, night) for night in report["nights"]]
-    page = render("report.html", run.title, report=report, nights=nights)
-    (folder / "report.html").write_text(page, encoding="utf-8")
-    return report
+    drawn = [_drawn(nights, night) for night in report["nights"]]
+    (folder / "report.html").write_text(render(page, nights.title, report=report, nights=drawn), encoding="utf-8")
 
 
-def _drawn(run: Run, night: Figures) -> Figures:
-    trend = run.trends.nights[night["night"]]
-    faults = [(fault["at_s"], f"{fault['action']} {fault['role']}") for fault in night["faults"]]
+def _drawn(nights: Nights, night: Figures) -> Figures:
+    trend = nights.trends.nights[night["night"]]
+    faults = [(fault["at_s"], f"{fault['action']} {fault['role']}") for fault in night.get("faults", ())]
     usable = sum(device["examples_usable"] for device in night["devices"].values())
     plots = charts.night_plots(trend, night["seconds"], usable, faults)
-    return night | {"trend": trend, "plots": plots, "dots": charts.fingerprint_map(trend)}
+    return night | {"trend": trend, "plots": plots}

@@ -1,16 +1,13 @@
-"""A real night as the report needs it. The ledger stands in for the devices' histories, which stay on the devices."""
+"""The latest round's lines of the ledger, kept for its report."""
 
-from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
 
 from fleettune.ledger.state import State
-from fleettune.ops.console.figures import Run
+from fleettune.ops.console.figures import Nights, Profile
 from fleettune.ops.transcript import lines
-from fleettune.ops.transcript.history import Event
-from fleettune.ops.transcript.run_info import Night, Profile, RunInfo
 
 
 class Tonight:
@@ -33,24 +30,12 @@ class Tonight:
         elif not isinstance(line, lines.ReplicaUpdate | lines.Rejected):
             self._lines.append(line)
 
-    def as_run(self, state: State) -> Callable[[], Run]:
+    def as_nights(self, state: State) -> Callable[[], Nights]:
         """Takes a copy now, so that the slow part can be done on another thread while the ledger moves on."""
-        ledger, night = lines.Transcript(self._lines), state.round.number
-        fleet, histories = {}, defaultdict(list)
-        for name, device in state.devices.items():
-            if seen := device.backlog_report:
-                queued = seen.total - device.position
-                counts = {each: getattr(seen.lines, each) for each in ("broken", "skipped", "trimmed", "held_back")}
-                histories[name].append(Event(0.0, night, "read", usable=queued, **counts))
-            if seen or not device.revoked:
-                fleet[name] = Profile(seen.kind if seen else "unheard", not device.is_slow, device.is_slow)
-        for update in ledger.of(lines.Update):
-            if histories.get(update.device):
-                histories[update.device][0].usable += update.examples
-        legs = {f"u{leg.leg}": leg.device for leg in ledger.of(lines.Leg)}
-        for refusal in ledger.of(lines.Refusal):
-            if refusal.update in legs:
-                histories[legs[refusal.update]].append(Event(refusal.t, night, "refused", reason=refusal.reason))
+        profiles = {
+            name: Profile(seen.kind if seen else "unheard", not device.is_slow, device.is_slow)
+            for name, device in state.devices.items()
+            if (seen := device.backlog_report) or not device.revoked
+        }
         titles = {name: state.title(name) for name in state.clusters}
-        emulation = RunInfo("", f"round {night}", 0, fleet, [Night(night, {}, {}, [])])
-        return partial(Run, emulation, ledger, histories.items(), titles.__getitem__)
+        return partial(Nights, lines.Transcript(self._lines), profiles, titles.__getitem__)

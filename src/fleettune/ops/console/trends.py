@@ -36,7 +36,6 @@ class Trend:
     moves: list[Move] = field(default_factory=list)
     refusals: Counter[str] = field(default_factory=Counter)
     happenings: list[tuple[float, str]] = field(default_factory=list)
-    centres: dict[str, list[bytes]] = field(default_factory=dict)
     clusters: dict[str, str] = field(default_factory=dict)
     """Each device's latest."""
 
@@ -48,7 +47,6 @@ class Trends:
         self.nights: dict[int, Trend] = defaultdict(Trend)
         self._unmerged: dict[str, lines.Update] = {}
         self._clusters: dict[str, str] = {}
-        self._centres: dict[str, list[bytes]] = {}
         self._assigned_at: dict[str, float] = {}
         self._effort: dict[str, tuple[float, float]] = {}
 
@@ -61,9 +59,7 @@ class Trends:
         trend = self.nights[line.night]
         if isinstance(line, lines.Opened):
             trend.opened_at = line.t
-        if isinstance(line, lines.Regrouped):
-            self._centres = line.centres
-        at_s, trend.centres = line.t - trend.opened_at, self._centres
+        at_s = line.t - trend.opened_at
         match line:
             case lines.Leg(device=device, cluster=cluster):
                 self._assigned_at[device] = line.t

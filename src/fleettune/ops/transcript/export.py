@@ -161,7 +161,8 @@ def _happenings(
         case records.CloseRound(why=why):
             yield lines.Closed(why, **place)
         case records.BacklogReport(device, _, kind, total, cluster, excuse):
-            yield lines.BacklogReport(device, kind, total, cluster, excuse, **place)
+            position, counts = state.devices[device].position, msgspec.structs.asdict(record.lines)
+            yield lines.BacklogReport(device, kind, total, cluster, excuse, position, counts, **place)
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)

@@ -39,6 +39,9 @@ class BacklogReport(Line, tag="backlog"):
     total: int
     cluster: str | None
     excuse: str | None
+    position: int = 0
+    lines: dict[str, int] = {}
+    """What the device made of its new lines: how many were usable, broken, held back, and so on."""
 
 
 class Regrouped(Line):

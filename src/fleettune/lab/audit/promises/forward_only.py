@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings
+from fleettune.lab.runs.history import Event
 from fleettune.ops.transcript import lines
-from fleettune.ops.transcript.history import Event
 from fleettune.wire.refusals import Reason
 
 PROMISE = "Versions only move forward, and no device is handed one older than it has had."

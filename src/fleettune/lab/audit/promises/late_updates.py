@@ -4,8 +4,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
+from fleettune.lab.runs.history import Event
 from fleettune.ops.transcript import lines
-from fleettune.ops.transcript.history import Event
 
 PROMISE = "An update that arrives after its round has closed is refused with a reason or carried, never dropped."
 

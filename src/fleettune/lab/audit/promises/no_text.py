@@ -10,7 +10,7 @@ import msgspec
 from fleettune.lab.audit.canaries import Canaries
 from fleettune.lab.audit.capture import Capture, search_folder
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.ops.transcript.run_info import RunInfo
+from fleettune.lab.runs.run_info import RunInfo
 
 PROMISE = "Only activations, fingerprints and adapter factors leave a device. Raw examples never do."
 

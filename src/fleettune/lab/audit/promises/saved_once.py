@@ -5,8 +5,8 @@ from itertools import pairwise
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.lab.audit.promises import arithmetic, muting, server_halves
+from fleettune.lab.runs.history import Event
 from fleettune.ops.transcript import lines
-from fleettune.ops.transcript.history import Event
 
 PROMISE = "Every acknowledged update is in exactly one version, never lost and never counted twice."
 

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.ops.transcript.history import Event
+from fleettune.lab.runs.history import Event
 
 PROMISE = "Gradients apply only to the version that produced them, and stale activations are refused."
 

@@ -5,13 +5,7 @@ from pathlib import Path
 import msgspec
 
 from fleettune.errors import UserError
-
-
-class Profile(msgspec.Struct):
-    kind: str
-    normal: bool
-    """It has no slowdown, silence or misbehaviour."""
-    slow: bool
+from fleettune.ops.console.figures import Profile
 
 
 class Fault(msgspec.Struct):
@@ -29,6 +23,8 @@ class Night(msgspec.Struct):
     faults: list[Fault]
     histories_cut_short: list[str] = []
     """Devices whose machine was lost that night, and with it the last lines that they wrote."""
+    split_busy: list[tuple[float, float, float]] = []
+    """The seconds since the round opened, and by then the split servers' total seconds busy and seconds alive."""
 
 
 class RunInfo(msgspec.Struct):

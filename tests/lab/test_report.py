@@ -2,10 +2,12 @@ import json
 
 import pytest
 
-from fleettune.lab.emulator.report import report_run
+from fleettune.lab.emulator.busy import BusyTime
+from fleettune.lab.report.writing import report_run
 from fleettune.ledger import records as r
+from fleettune.store.presence import Member
 from fleettune.wire.refusals import Reason
-from tests.support.scripted import TOKENS_EACH, Script
+from tests.support.scripted import START, TOKENS_EACH, Script
 
 
 @pytest.fixture
@@ -102,3 +104,61 @@ def test_neither_lumping_nor_splitting_passes_for_accuracy(tmp_path, clusters, a
     rows = "".join(f"{name},1,chat,{task}\n" for name, task in zip("abcd", "xxyy", strict=True))
     (tmp_path / "workload/truth.csv").write_text("id,night,first_task,last_task\n" + rows)
     assert report_run(tmp_path)["nights"][0]["clustering"]["accuracy"] == accuracy
+
+
+def test_the_bulk_the_tail_and_the_busy_share(tmp_path):
+    script = Script(dict.fromkeys(("big", "last", "slow"), "box"))
+    script.open()
+    cluster = script.found()
+    for name, examples, wait_s in ("big", 96, 5), ("last", 2, 1), ("slow", 2, 1):
+        script.report_backlog(name, examples, cluster)
+        script.now += wait_s
+        script.leg(name, cluster, examples)
+    script.publish(cluster)
+    emulation = script.write(tmp_path, nights=1, slow=frozenset({"slow"})) / "emulation.json"
+    measured = json.loads(emulation.read_text())
+    measured["nights"][0]["split_busy"] = [(4, 4, 8), (8, 11, 16), (10, 11, 20)]
+    emulation.write_text(json.dumps(measured))
+    (night,) = report_run(tmp_path)["nights"]
+    assert (night["seconds"], night["seconds_to_95"], night["tail_share"]) == (10, 6, 0.2)
+    assert (night["split_busy_share"], night["coordinator_cpu_share"]) == (7.5 / 12, 1 / 16)
+    assert (night["latency_ms"]["slot"]["count"], night["latency_ms"]["slot"]["longest"]) == (2, 5000)
+
+
+def test_busy_time_outlasts_lost_heartbeats_and_restarts():
+    def beat(boot: int, busy_s: float) -> Member:
+        return Member("split", "split-1", "", boot, busy_s=busy_s)
+
+    busy = BusyTime([beat(1, 100.0)])
+    busy.hear(1, [stale := beat(1, 100.5)])
+    busy.hear(2, [stale])
+    busy.hear(4, [beat(1, 103.0)])
+    busy.hear(20, [beat(2, 0.25)])
+    busy.hear(21, [beat(2, 1.25)])
+    assert busy.samples == [(1, 0.5, 1), (2, 0.5, 1), (4, 3, 4), (20, 3, 4), (21, 4, 5)]
+
+
+@pytest.mark.parametrize(("comes_back", "at_work_s"), [(True, 13.02), (False, 41)])
+def test_a_lost_leg_is_a_stall_until_the_next_step_or_the_close(tmp_path, comes_back, at_work_s):
+    script = Script(dict.fromkeys(("struck", "queued"), "box"))
+    script.open()
+    cluster = script.found()
+    for name in script.kinds:
+        script.report_backlog(name, 16, cluster)
+    lost = script.assign("struck", cluster)
+    script.now += 2
+    script.fault("split", "pause", "split0")
+    script.now += 10
+    script.note("struck", "trained", leg=lost.number, step_ms=[1500.0])
+    script.note("struck", "abandoned", leg=lost.number)
+    script.now += 3
+    if comes_back:
+        script.leg("struck", cluster, 16)
+    script.now = START + 42
+    script.leg("queued", cluster, 16)
+    script.publish(cluster)
+    script.close()
+    (fault,) = report_run(script.write(tmp_path, nights=1))["nights"][0]["faults"]
+    worst = {"seconds": 40, "device": "queued"} if comes_back else {"seconds": 41, "device": "struck"}
+    assert fault["without_progress"] == worst | {"at_work_s": at_work_s}
+    assert fault["without_progress_before"] == {"seconds": 2, "device": "queued", "at_work_s": 1.5}

@@ -1,0 +1,1 @@
+"""An emulated run's report: what the ledger says, and what only devices and the emulator know."""
