@@ -49,10 +49,7 @@ def night_figures(nights: Nights, number: int) -> Figures:
     merges = [version for version in ledger.of(lines.Version) if version.merged]
     seconds = (merges or closed or ledger.lines)[-1].t - opened_at
     names = {name for version in merges for name in version.updates}
-    in_versions = [
-        nights.updates[name]
-        for name in {name for version in merges for name in version.updates} & nights.updates.keys()
-    ]
+    in_versions = [nights.updates[name] for name in names & nights.updates.keys()]
     merged = [update for update in in_versions if update.trained_for == number]
     tokens = sum(update.tokens for update in merged)
     normal = {name for name, profile in nights.profiles.items() if profile.normal}
