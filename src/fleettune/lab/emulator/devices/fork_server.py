@@ -100,11 +100,11 @@ def _warm(base: BaseModel, token_limit: int) -> None:
     half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))
 
 
-if __name__ == "__main__":
-    fork_devices(Share.from_arguments(*sys.argv[1:4]), StatusTable(json.loads(sys.argv[4])), json.loads(sys.argv[5]))
-
-
 def _bytes_per_mb(config: ModelConfig, recipe: Recipe, token_limit: int) -> float:
     """The scale of a workload's `memory_mb`, at which a scanner just fits the smallest plan, whatever the model."""
     least = device_bytes(config, 1, SCANNER_RANK, recipe.version_rank, max_positions(recipe.batch, token_limit))
     return _SCANNER_HEADROOM * least / MEMORY_MB["scanner"]
+
+
+if __name__ == "__main__":
+    fork_devices(Share.from_arguments(*sys.argv[1:4]), StatusTable(json.loads(sys.argv[4])), json.loads(sys.argv[5]))
