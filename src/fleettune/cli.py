@@ -19,6 +19,7 @@ COMMANDS = {
     "status": "fleettune.ops.console.commands",
     "check": "fleettune.ops.operator.commands.data",
     "device": "fleettune.device.commands",
+    "forget": "fleettune.device.commands",
     "fetch": "fleettune.device.commands",
     **dict.fromkeys(("init", "keys", "rekey", "up", "reload", "restart"), "fleettune.ops.operator.commands.servers"),
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.ops.operator.commands.fleet"),

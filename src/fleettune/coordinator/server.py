@@ -43,7 +43,7 @@ async def run(context: Context, settings: Settings) -> None:
             settings.light_above_kb,
         )
         forecaster, catch_up = Forecaster(view, planner), LedgerCatchUp(ledger)
-        check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up)
+        check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up, context.replace)
         scheduler, leader = Scheduler(context, view, settings, queue, forecaster), Leader(context.name, view, settings)
 
         def describe() -> Member:

@@ -1,13 +1,44 @@
-"""`fleettune device` and `fetch`."""
+"""`fleettune device`, `fetch` and `forget`."""
 
 import json
 import logging
 import os
+import pkgutil
+import signal
 from pathlib import Path
+from typing import Any
 
 import click
 
+from fleettune.errors import UserError
+
 _COUNT = click.IntRange(min=1)
+
+
+def _functions(_context: click.Context, _option: click.Parameter, names: tuple[str, ...]) -> list[Any]:
+    try:
+        functions = list(map(pkgutil.resolve_name, names))
+    except (ImportError, AttributeError, ValueError) as error:
+        raise UserError(f"Cannot load a --finder ({error}): write MODULE:FUNCTION, and check PYTHONPATH.") from None
+    if not all(map(callable, functions)):
+        raise UserError("A --finder is not a function: write MODULE:FUNCTION.")
+    return functions
+
+
+replace_option = click.option(
+    "--replace",
+    multiple=True,
+    metavar="KIND",
+    help="Swap these for made-up ones: phone, email, card, or a regular expression. May be repeated.",
+)
+finder_option = click.option(
+    "--finder",
+    "finders",
+    multiple=True,
+    metavar="MODULE:FUNCTION",
+    callback=_functions,
+    help="Also swap the secrets that this function lists, given a text.",
+)
 
 
 @click.command()
@@ -51,6 +82,8 @@ _COUNT = click.IntRange(min=1)
     type=click.Path(path_type=Path),
     help="While this file exists, the device hands in what it has and waits. The file may give the reason.",
 )
+@replace_option
+@finder_option
 @click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
 @click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
 @click.option(
@@ -63,11 +96,16 @@ def device(
     memory_mb: int | None,
     mb_a_night: float | None,
     not_now: Path | None,
+    replace: tuple[str, ...],
+    finders: list[Any],
     kind: str,
     nights: int | None,
     retrain_unsure: bool,
 ) -> None:
-    """Be a device: train each night on what is new in a folder."""
+    """Be a device: train each night on what is new in a folder.
+
+    On SIGTERM it hands in the steps that it has done, and ends. A second one ends it at once.
+    """
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fleettune.device.trainer import Trainer
 
@@ -79,7 +117,14 @@ def device(
         kind,
         mb_a_night,
         lambda: _reason_in(not_now) if not_now else None,
+        replace=[*replace, *finders],
     ) as trainer:
+
+        def stop(*_: object) -> None:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            trainer.stop()
+
+        signal.signal(signal.SIGTERM, stop)
         if retrain_unsure:
             trainer.retrain_unsure()
         trainer.train_nightly(data, nights)
@@ -109,3 +154,25 @@ def fetch(state: Path, base: str | None, as_json: bool) -> None:
     folder, cluster, version = fetch_adapter(state, base)
     facts = {"cluster": cluster, "version": version, "folder": str(folder)}
     click.echo(json.dumps(facts) if as_json else f"Version {version} of {cluster} is in {folder}.")
+
+
+@click.command()
+@click.option(
+    "--state",
+    required=True,
+    metavar="FOLDER",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="The state folder of `fleettune device`, which may be running.",
+)
+def forget(state: Path) -> None:
+    """Erase the examples that this device holds back. Its data folder is not touched."""
+    from fleettune.device.disk import HELD_BACK_FILE
+    from fleettune.device.examples.held_back import HeldBack
+
+    if not (state / "keys").is_dir():
+        raise UserError(f"{state} is not a device's state folder: by default that is .fleettune in its data folder.")
+    try:
+        count = HeldBack(state / HELD_BACK_FILE).erase()
+    except OSError as error:
+        raise UserError(f"Cannot erase {error.filename} ({error.strerror}): run this as the device's user.") from None
+    click.echo(f"Erased {count} held-back examples. Adapters may still remember examples that were trained.")

@@ -17,6 +17,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 
 HISTORY_BYTES = 4 << 20
+HELD_BACK_FILE = "held-back.json"
 
 
 @dataclass
@@ -26,6 +27,8 @@ class Notes:
     pace: dict[str, float] = field(default_factory=dict)
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
+    replacing: list[str] = field(default_factory=list)
+    """The kinds of secret that are replaced in all of the held-back examples."""
 
 
 @dataclass(frozen=True)
@@ -54,7 +57,7 @@ class Disk:
             self.notes = Notes()
         self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
         self.inventory = self._load_inventory()
-        self.held_back = HeldBack(folder / "held-back.json")
+        self.held_back = HeldBack(folder / HELD_BACK_FILE)
 
     def save_inventory(self) -> None:
         data = self.inventory.to_bytes()

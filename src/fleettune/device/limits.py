@@ -1,9 +1,9 @@
 """What a device's own application allows it: memory, bytes on its link, and when it may work."""
 
 import logging
-import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from threading import Event
 
 from fleettune.device.memory import resident_bytes
 from fleettune.model.adapter import VERSION_CODEC, packed_size
@@ -30,6 +30,10 @@ _SMALL_CALLS_BYTES = 40_000
 NotNow = Callable[[], str | bool | None]
 
 
+class Stopped(Exception):
+    """The application has told the device to stop."""
+
+
 @dataclass
 class Limits:
     traffic: Traffic = field(default_factory=Traffic)
@@ -40,6 +44,8 @@ class Limits:
     """Both ways together, from one round's opening to the next's."""
     not_now: NotNow = lambda: None
     """The application's reason why the device should not work just now, if it has one."""
+    stopping: Event = field(default_factory=Event)
+    """Once it is set, the device hands in what it has, and its next wait raises `Stopped`."""
     _round: int = 0
     _uncounted: int = 0
 
@@ -52,16 +58,21 @@ class Limits:
         return min(most, max(0, self.process_bytes - resident_bytes() - MEMORY_SLACK) // MEMORY_STEP * MEMORY_STEP)
 
     def why_not_now(self) -> str:
-        why = self.not_now()
+        why = "stopped" if self.stopping.is_set() else self.not_now()
         return "".join(filter(str.isprintable, why if isinstance(why, str) else ""))[:64] or "not now" if why else ""
 
     def wait(self, hang_up: Callable[[], None]) -> None:
+        self.sleep(0)
         if why := self.why_not_now():
             log.info("Paused: %s.", why)
             hang_up()
             while self.not_now():
-                time.sleep(ASK_EVERY_S)
+                self.sleep(ASK_EVERY_S)
             log.info("Going on.")
+
+    def sleep(self, seconds: float) -> None:
+        if self.stopping.wait(seconds):
+            raise Stopped
 
     @property
     def spending(self) -> tuple[int, int]:

@@ -12,8 +12,9 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
-from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
@@ -48,11 +49,14 @@ class Device:
         link: Link,
         limits: Limits | None = None,
         measures: bool = True,
+        replace: Sequence[Rule] = (),
+        on_progress: Callable[[dict[str, Progress]], None] = lambda _: None,
     ) -> None:
         """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
 
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
-        back, and its night may last until the round has closed.
+        back, and its night may last until the round has closed. It replaces the secrets that the deployment names, and
+        those of `replace`.
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
@@ -66,7 +70,9 @@ class Device:
         self._least_leg_bytes = 0
         self._kind = kind
         self._link = link
-        self._measures = measures
+        self._measures, self._on_progress = measures, on_progress
+        self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
+        self._replacer: Replacer | None = None
         self._night = self._token_limit = self._most_held_back = 0
         self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
@@ -75,6 +81,17 @@ class Device:
 
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
+        try:
+            return self._take_part(after)
+        except Refused as refusal:
+            if refusal.reason == Reason.NOT_ENROLLED:
+                self._disk.held_back.erase()
+            raise
+        except Stopped:
+            self._save_notes()
+            raise
+
+    def _take_part(self, after: int) -> int:
         self._disk.trim_history()
         self._deliver()
         self._night = after + 1
@@ -82,6 +99,7 @@ class Device:
             hello = self._wait_for_round(after)
             self._night, self._token_limit = hello.round, hello.token_limit
             self._most_held_back = hello.held_back if self._measures else 0
+            self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
             why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
@@ -108,6 +126,15 @@ class Device:
     @property
     def _will_measure(self) -> bool:
         return bool(self._most_held_back and self._disk.held_back.nights)
+
+    def _start_replacing(self, rules: Sequence[Rule]) -> None:
+        """Examples that were held back under fewer rules may have secrets, which measuring would send to a server."""
+        self._replacer = Replacer(rules, self._replacing_key) if rules else None
+        if (names := self._replacer.names if self._replacer else []) != self._notes.replacing:
+            if set(names) - set(self._notes.replacing):
+                self._disk.held_back.erase()
+            self._notes.replacing = names
+            self._disk.save_notes()
 
     def _wait_for_round(self, after: int) -> pb.HelloReply:
         """After a restore any round counts as later, and what the device had finished may have been lost."""
@@ -151,7 +178,7 @@ class Device:
         held, sources = self._disk.held_back, self._sources(self._night)
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
-        backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most)
+        backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most, self._replacer)
         held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
         self._disk.save_inventory()
         return_freed_memory()
@@ -164,7 +191,9 @@ class Device:
         self.progress, self._saved, self._missing = {}, 0, 0
         backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
-            self.progress = backlog.progress()
+            if self.progress != (progress := backlog.progress()):
+                self.progress = progress
+                self._on_progress(progress)
             if backlog.total > self._inventory.position:
                 self._limits.require(self._least_leg_bytes)
                 if pause := self._limits.why_not_now():
@@ -267,7 +296,7 @@ class Device:
         limits.require(self._least_leg_bytes)
 
         def is_allowed(batch: Batch) -> bool:
-            return limits.affords(step_bytes(config, ticket, batch.layout) + closing) and not limits.not_now()
+            return limits.affords(step_bytes(config, ticket, batch.layout) + closing) and not limits.why_not_now()
 
         return chain([first], takewhile(is_allowed, rest))
 

@@ -2,7 +2,6 @@
 
 import logging
 import random
-import time
 import zlib
 from collections.abc import Sequence
 from contextlib import suppress
@@ -80,7 +79,7 @@ class Servers:
 
     def rest(self, seconds: float) -> None:
         self.leave_for(seconds)
-        time.sleep(seconds)
+        self._limits.sleep(seconds)
 
     def leave_for(self, seconds: float) -> None:
         """A connection that would lie idle for long is closed, so that a server's do not grow with the fleet."""

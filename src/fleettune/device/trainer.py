@@ -6,17 +6,18 @@ with Trainer("/var/lib/fleettune", token) as trainer:
 
 import fcntl
 import logging
-import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
 
-from fleettune.device.disk import Disk
+from fleettune.device.disk import HELD_BACK_FILE, Disk
 from fleettune.device.examples.backlog import Progress
+from fleettune.device.examples.held_back import HeldBack
+from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources
 from fleettune.device.joining import join
-from fleettune.device.limits import Limits, NotNow
+from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
 from fleettune.errors import UserError
@@ -40,12 +41,24 @@ class Trainer:
         kind: str = "device",
         mb_a_night: float | None = None,
         not_now: NotNow = lambda: None,
+        replace: Sequence[Rule] = (),
+        on_progress: Callable[[Progress], None] = lambda _: None,
     ) -> None:
         """`folder` is the device's own, for its key, its layers and its notes. `token` is needed the first time.
 
         `memory_mb` is for the whole process, the application included. `mb_a_night` caps the link, both ways together.
         `not_now` is asked before each step: while it returns a reason, or True, the device hands in and then waits.
+
+        `replace` names secrets to swap for made-up ones, beside the deployment's: "phone", "email", "card", a regular
+        expression, or a function that lists the secrets in a text.
+
+        `on_progress` is called in the training thread, when the examples have been read and whenever more are saved.
         """
+        self._replace = [replace] if isinstance(replace, str) else list(replace)
+        Replacer(self._replace)  # a mistake is reported now, and not in the night
+        self._on_progress = on_progress
+        self.progress = Progress(0, 0)
+        """The latest, over all the sources that the device last read."""
         self._folder, self._kind = Path(folder), kind
         self._memory_bytes = memory_mb << 20 if memory_mb else spare_bytes()
         cap = None if mb_a_night is None else int(mb_a_night * 2**20)
@@ -86,10 +99,27 @@ class Trainer:
         """
         records = examples if isinstance(examples, Sequence) else list(examples)
         source, after = Source(name, lambda: records), 0
-        while True:
-            after, device = self._take_part(lambda _: [source], after, measure)
-            if device.progress:
-                return device.progress[name]
+        self.progress = Progress(0, len(records))
+        with suppress(Stopped):
+            while True:
+                after, device = self._take_part(lambda _: [source], after, measure)
+                if device.progress:
+                    break
+        return self.progress
+
+    def stop(self) -> None:
+        """Makes `train` or `train_nightly` hand in the steps that are done, and return. Any thread may call it.
+
+        This trainer then trains no more. A new one on the same folder goes on from there.
+        """
+        self._limits.stopping.set()
+
+    def forget(self) -> int:
+        """Erases the examples that the device holds back, the only ones of which it has a copy. Returns how many."""
+        try:
+            return HeldBack(self._folder / HELD_BACK_FILE).erase()
+        except OSError as error:
+            raise UserError(self._disk_trouble(error)) from None
 
     def retrain_unsure(self) -> None:
         """Takes the examples that may have been trained already for new. Some may then be trained twice."""
@@ -102,15 +132,19 @@ class Trainer:
 
     def train_nightly(self, data: Path | str, nights: int | None = None) -> None:
         """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk."""
+        if Path(data).resolve() == self._folder.resolve():
+            raise UserError(f"{data} cannot hold both the examples and the device's state: give each its own folder.")
         log.info("This is device %s, with %d MB of memory. Waiting for a round.", self.name, self._memory_bytes >> 20)
         night, said = 0, ""
-        while nights != 0:
+        while nights != 0 and not (said and self._limits.stopping.is_set()):
             try:
                 night, device = self._take_part(lambda _: folder_sources(Path(data)), night, measures=True)
+            except Stopped:
+                return log.info("Stopped. What is not saved yet is trained after the next start.")
             except _Setback as setback:
                 if str(setback) != said:
                     log.error("%s", said := str(setback))
-                time.sleep(RETRY_S)
+                self._limits.stopping.wait(RETRY_S)
                 continue
             said = ""
             if nights is not None and device.progress is not None:
@@ -121,7 +155,7 @@ class Trainer:
             link = GrpcLink(self._credentials, self._limits.traffic)
             device = Device(
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
-                link, self._limits, measures,
+                link, self._limits, measures, self._replace, self._report,
             )  # fmt: skip
             return device.night(after), device
         except OSError as error:
@@ -135,6 +169,11 @@ class Trainer:
         token, self._token = self._token, None
         self._credentials = join(token, self._folder / "keys")
         return self._take_part(sources, after, measures)
+
+    def _report(self, by_source: Mapping[str, Progress]) -> None:
+        each = by_source.values()
+        self.progress = Progress(sum(one.acknowledged for one in each), sum(one.usable for one in each))
+        self._on_progress(self.progress)
 
     def _identify(self) -> Credentials:
         """A device that has joined keeps its name, and takes from a later token only the coordinators' addresses."""

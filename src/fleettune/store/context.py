@@ -54,6 +54,8 @@ class Context:
     stopping: asyncio.Event
     """Once it is set, the server finishes the work in hand and returns."""
     joining: Joining | None = None
+    replace: tuple[str, ...] = ()
+    """The secrets that devices are told to replace."""
     peer_address: str = ""
     """Where other servers reach a split server: directly, never through a proxy."""
     peer_listen: str = ""

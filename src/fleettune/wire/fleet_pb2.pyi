@@ -581,6 +581,7 @@ class HelloReply(_message.Message):
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
+    REPLACE_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -595,6 +596,10 @@ class HelloReply(_message.Message):
     """the most of tonight's new examples to keep out of training"""
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the secrets to replace in its examples: kinds by name, or regular expressions"""
+
     def __init__(
         self,
         *,
@@ -606,10 +611,11 @@ class HelloReply(_message.Message):
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
         held_back: _builtins.int = ...,
+        replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "epoch", b"epoch", "held_back", b"held_back", "model", b"model", "open", b"open", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "epoch", b"epoch", "held_back", b"held_back", "model", b"model", "open", b"open", "replace", b"replace", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

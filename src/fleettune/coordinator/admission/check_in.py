@@ -31,6 +31,7 @@ class CheckInService:
         queue: WaitQueue,
         forecaster: Forecaster,
         catch_up: LedgerCatchUp,
+        replace: tuple[str, ...],
     ) -> None:
         self._view = view
         self._ledger = view.ledger
@@ -39,6 +40,7 @@ class CheckInService:
         self._queue = queue
         self._forecaster = forecaster
         self._catch_up = catch_up
+        self._replace = replace
         self._reporter = BacklogReporter(view.ledger)
         self.expecting_until = 0.0
         """The latest time at which a device that was sent away will call again."""
@@ -56,6 +58,7 @@ class CheckInService:
             call_again_s=again_s + random.uniform(0, min(again_s, timing.SPREAD_S)),
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
+            replace=self._replace,
             held_back=self._settings.held_back,
         )
 

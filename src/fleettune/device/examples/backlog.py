@@ -14,7 +14,8 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.held_back import how_many
 from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.lines import Lines, Status, digest_of, is_saved, is_settled, new_lines
+from fleettune.device.examples.lines import Lines, Status, copies_before, digest_of, is_saved, is_settled, new_lines
+from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.sources import Source, why_unreadable
 from fleettune.model.shapes import Broken, Example, example_of, parse_example
 from fleettune.model.tokens import Encoder, Unusable
@@ -42,7 +43,14 @@ class _Scan(NamedTuple):
 
 
 class Backlog:
-    def __init__(self, inventory: Inventory, sources: Sequence[Source], encoder: Encoder, hold_back: int = 0) -> None:
+    def __init__(
+        self,
+        inventory: Inventory,
+        sources: Sequence[Source],
+        encoder: Encoder,
+        hold_back: int = 0,
+        replacer: Replacer | None = None,
+    ) -> None:
         """Up to `hold_back` of the newest examples are set aside, since they are of the task that the night ends on."""
         self._inventory = inventory
         self.first = self.total = inventory.position
@@ -53,6 +61,7 @@ class Backlog:
         self.counts = Counter(repeated=inventory.reread([scan.lines for scan in scans]), broken=0, skipped=0, trimmed=0)
         new = inventory.count(Status.NEW)
         self._to_queue = new - how_many(new, hold_back)
+        self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []
         for file, scan in enumerate(scans):
             self._queue(file, scan, encoder)
         self.counts.update(usable=self.total - self.first, unsure=inventory.count(Status.UNSURE))
@@ -86,6 +95,8 @@ class Backlog:
         for row, example in _new_examples(scan.source, lines):
             self._to_queue -= 1
             try:
+                if self._replacer:
+                    example = self._replacer.replace(example, int(self._copies[file][row]))
                 encoded = encoder.encode_or_explain(example)
             except Unusable as unusable:
                 lines["status"][row] = Status.SKIPPED

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from fleettune.wire.files import replace_file
+from fleettune.wire.files import erase_file, replace_file
 
 EARLIER_NIGHTS = 3
 ONE_IN = 20
@@ -32,10 +32,20 @@ class Night:
 class HeldBack:
     def __init__(self, path: Path) -> None:
         self._path = path
+
+    @property
+    def nights(self) -> list[Night]:
+        """Read each time, since another process may have erased them."""
         try:
-            self.nights = [Night(**night) for night in json.loads(path.read_bytes())]
+            return [Night(**night) for night in json.loads(self._path.read_bytes())]
         except (FileNotFoundError, ValueError, TypeError):
-            self.nights = []
+            return []
+
+    def erase(self) -> int:
+        """Returns how many there were."""
+        count = sum(len(night.examples) for night in self.nights)
+        erase_file(self._path)
+        return count
 
     def has(self, night: int) -> bool:
         return any(each.number == night for each in self.nights)
@@ -69,4 +79,3 @@ class HeldBack:
     def _replace(self, nights: list[Night]) -> None:
         if nights != self.nights:
             replace_file(self._path, json.dumps(list(map(asdict, nights))).encode(), mode=0o600)
-            self.nights = nights

@@ -47,6 +47,15 @@ def joined(files: list[Lines]) -> Lines:
     return np.concatenate([np.zeros(0, LINE), *files])
 
 
+def copies_before(files: list[Lines]) -> list[np.ndarray]:
+    """For each line of each file, how many earlier lines of any file equal it."""
+    digests = joined(files)["digest"]
+    order = np.argsort(digests, kind="stable")
+    copies = np.empty(len(order), np.uint32)
+    copies[order] = np.arange(len(order)) - np.searchsorted(digests[order], digests[order])
+    return np.split(copies, np.cumsum([len(lines) for lines in files[:-1]], dtype=int))
+
+
 def is_saved(lines: Lines) -> np.ndarray:
     return (lines["status"] == Status.SAVED) | (lines["status"] == Status.FOUND)
 

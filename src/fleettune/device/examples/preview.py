@@ -1,5 +1,6 @@
 """What a device would make of some files, for `fleettune check`."""
 
+import json
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -7,16 +8,19 @@ from itertools import groupby
 from typing import Any
 
 from fleettune.device.examples.findings import Findings
+from fleettune.device.examples.replacing import KINDS, Replacer
 from fleettune.device.examples.sources import Source, why_unreadable
 from fleettune.model.shapes import Broken, Example, parse_example
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 
 SCORED = "⟦{}⟧"
+_KNOWN = Replacer(KINDS)
 
 
 @dataclass
 class Preview:
     encoder: Encoder
+    replacer: Replacer
     to_show: int
     usable: int = 0
     tokens: int = 0
@@ -26,6 +30,9 @@ class Preview:
     broken: Findings = field(default_factory=Findings)
     skipped: Findings = field(default_factory=Findings)
     cut: Findings = field(default_factory=Findings)
+    replaced: Findings = field(default_factory=Findings)
+    exposed: Findings = field(default_factory=Findings)
+    """Examples with secrets of the known kinds that would not be replaced."""
     unused_fields: Counter[str] = field(default_factory=Counter)
     unreadable: list[str] = field(default_factory=list)
 
@@ -54,6 +61,10 @@ class Preview:
         yield from self.skipped.in_words("skipped because")
         yield from self.broken.in_words("broken because")
         yield from (f"{why}." for why in self.unreadable)
+        yield from self.replaced.in_words("with secrets that are replaced, found by")
+        yield from self.exposed.in_words("with secrets that are NOT replaced, of the kind")
+        if kinds := sorted(self.exposed.counts):
+            yield f"An adapter can repeat those to any device, unless you set privacy.replace = {json.dumps(kinds)}."
         if unused := [f'"{name}" ({count:,})' for name, count in self.unused_fields.most_common(8)]:
             yield f"Fields that are not trained on: {', '.join(unused)}."
 
@@ -68,7 +79,7 @@ class Preview:
     def _add(self, record: object, source: str, line: int) -> None:
         try:
             example = parse_example(record)
-            encoded = self.encoder.encode_or_explain(example)
+            encoded = self.encoder.encode_or_explain(self.replacer.replace(example, line))
         except Broken as why:
             return self.broken.add(str(why), source, line)
         except Unusable as why:
@@ -79,6 +90,11 @@ class Preview:
         if encoded.trimmed:
             lost = "end" if "text" in example else "beginning"
             self.cut.add(f"it is over {self.encoder.limit} tokens, and loses its {lost}", source, line)
+        replaced = self.replacer.find(example)
+        for kind in sorted(set(replaced.values())):
+            self.replaced.add(kind, source, line)
+        for kind in sorted({kind for secret, kind in _KNOWN.find(example).items() if secret not in replaced}):
+            self.exposed.add(kind, source, line)
         if isinstance(record, Mapping):
             self.unused_fields.update(_unused_fields(record, example))
         if len(self.shown) < self.to_show:

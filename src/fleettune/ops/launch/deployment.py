@@ -1,6 +1,7 @@
 """The deployment file: which machines there are, what runs on each, and every setting."""
 
 import ipaddress
+import re
 import socket
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -8,10 +9,11 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Self
 
-from pydantic import BaseModel, ConfigDict, Field, PositiveFloat, model_validator
+from pydantic import BaseModel, ConfigDict, Field, PositiveFloat, field_validator, model_validator
 
 from fleettune.aggregator.settings import Settings as AggregatorSettings
 from fleettune.coordinator.settings import Settings as CoordinatorSettings
+from fleettune.device.examples.replacing import Replacer
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.recipe import Recipe
@@ -113,6 +115,25 @@ class StoreSettings(_Section):
     """The disk that each store node may fill."""
 
 
+class Privacy(_Section):
+    replace: list[str] = []
+    """What devices swap for made-up text before they train: "phone", "email", "card", or regular expressions."""
+
+    @field_validator("replace", mode="before")
+    @classmethod
+    def _as_list(cls, rules: Any) -> Any:
+        """A shell leaves phone,email or [phone,email] of a list that was not quoted."""
+        if not isinstance(rules, str):
+            return rules
+        return re.findall(r"\w+", rules) if re.fullmatch(r"\[?[a-z, ]*\]?", rules) else [rules]
+
+    @field_validator("replace")
+    @classmethod
+    def _are_rules(cls, rules: list[str]) -> list[str]:
+        Replacer(rules)
+        return rules
+
+
 class Deployment(_Section):
     model: Path = SMALL_MODEL
     """A Hugging Face folder of the Llama family. By default, the small one that ships. Paths are from this file."""
@@ -130,6 +151,7 @@ class Deployment(_Section):
     aggregator: AggregatorSettings = AggregatorSettings()
     split: SplitSettings = SplitSettings()
     recipe: Recipe = Recipe()
+    privacy: Privacy = Privacy()
 
     @classmethod
     def load(cls, path: Path) -> Self:

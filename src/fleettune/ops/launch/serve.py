@@ -100,6 +100,7 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
         recipe=deployment.recipe,
         token_limit=deployment.token_limit,
         stopping=asyncio.Event(),
+        replace=tuple(deployment.privacy.replace),
         joining=Joining(join_address, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
     )
 

@@ -1,9 +1,13 @@
 """`fleettune check`, which needs only what a device installs unless it reads a deployment file."""
 
 import json
+import os
 from pathlib import Path
+from typing import Any
 
 import click
+
+from fleettune.device.commands import finder_option, replace_option
 
 
 @click.command()
@@ -21,16 +25,26 @@ import click
     help="A Hugging Face folder.  [default: the deployment's; or a device's, in PATH/.fleettune; or the small model]",
 )
 @click.option("--token-limit", type=click.IntRange(min=2), help="[default: the deployment's, or 192]")
+@replace_option
+@finder_option
 @click.option("--show", type=click.IntRange(min=0), default=3, show_default=True, help="Examples to print.")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 def check(
-    path: Path, deployment_file: Path | None, model: Path | None, token_limit: int | None, show: int, as_json: bool
+    path: Path,
+    deployment_file: Path | None,
+    model: Path | None,
+    token_limit: int | None,
+    replace: tuple[str, ...],
+    finders: list[Any],
+    show: int,
+    as_json: bool,
 ) -> None:
     """Show what a device would train from PATH, a file or a data folder, and what it would leave out.
 
     The exit status is 1 if anything would be left out, or if there is nothing to train.
     """
     from fleettune.device.examples.preview import Preview
+    from fleettune.device.examples.replacing import Replacer
     from fleettune.device.examples.sources import files_in, folder_sources, is_data_file, jsonl_source
     from fleettune.model.base import SMALL_MODEL
     from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
@@ -40,9 +54,12 @@ def check(
 
         deployment = Deployment.load(deployment_file or Path("cluster.toml"))
         model, token_limit = model or deployment.model, token_limit or deployment.token_limit
+        replace += tuple(deployment.privacy.replace)
     downloaded = path / ".fleettune" / "model"
     model = model or (downloaded if (downloaded / "tokenizer.json").exists() else SMALL_MODEL)
-    preview = Preview(Encoder(model, token_limit or DEFAULT_LIMIT), show)
+    preview = Preview(
+        Encoder(model, token_limit or DEFAULT_LIMIT), Replacer([*replace, *finders], os.urandom(32)), show
+    )
     preview.read(folder_sources(path) if path.is_dir() else [jsonl_source(path)])
     passed_over = (
         [str(each.relative_to(path)) for each in files_in(path) if not is_data_file(each)] if path.is_dir() else []

@@ -1,0 +1,111 @@
+"""Secrets are swapped on the device for made-up ones of the same shape."""
+
+import json
+import re
+
+import pytest
+
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.replacing import KINDS, Replacer
+from fleettune.device.examples.sources import Source
+from fleettune.errors import UserError
+from fleettune.model.base import SMALL_MODEL
+from fleettune.model.shapes import parse_example
+from fleettune.model.tokens import Unusable
+from fleettune.ops.launch.deployment import Privacy
+from tests.device.test_check import check, jsonl
+
+KEY = bytes(32)
+
+
+def replaced(prompt: str, completion: str = "ok", rules=tuple(KINDS)) -> tuple[str, str]:
+    example = Replacer(rules, KEY).replace({"prompt": prompt, "completion": completion})
+    return example["prompt"], example["completion"]
+
+
+def shape(text: str) -> str:
+    return re.sub("[A-Z]", "A", re.sub("[a-z]", "a", re.sub(r"\d", "0", text)))
+
+
+@pytest.mark.parametrize(
+    "secret",
+    ["555-0134", "5550134", "(415) 555-0134", "+1 415.555.0134", "+44 (0)20 7946 0958", "06 12 34 56 78",
+     "06.12.34.56.78", "Jo.O'Neil+vans@mail.kestrel.co.uk", "4111 1111 1111 1111", "378282246310005"],
+)  # fmt: skip
+def test_a_secret_gets_one_replacement_of_its_shape_in_prompt_and_answer(secret):
+    prompt, completion = replaced(f"Use {secret}, please.", secret)
+    assert prompt == f"Use {completion}, please." and shape(completion) == shape(secret)
+    assert not any(part in completion for part in re.findall(r"\w{4,}", secret))
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["2027-01-05", "05.01.2027 12:30", "2027-01-05 08:15:00", "51.507351, -0.127758", "KF12345678",
+     "Route 12, 45 kg", "a@b"],
+)  # fmt: skip
+def test_what_is_no_secret_stays(text):
+    assert replaced(text) == (text, "ok")
+
+
+def test_a_number_that_is_written_two_ways_is_still_a_copy():
+    prompt, completion = replaced("+1 (415) 555-0134 or 555-0199", "4155550134")
+    assert re.sub(r"\D", "", prompt)[1:11] == completion != "4155550134"
+
+
+def test_a_conversation_is_searched_down_to_the_arguments_of_its_calls():
+    call = {"function": {"name": "dial", "arguments": {"number": 5550134}}}
+    turns = [{"role": "user", "content": "Ring 555-0134"}, {"role": "assistant", "tool_calls": [call]}]
+    example = Replacer(["phone"], KEY).replace(parse_example({"messages": turns}))
+    asked, answered = example["messages"]
+    number = answered["tool_calls"][0]["function"]["arguments"]["number"]
+    assert int(re.sub(r"\D", "", asked["content"])) == number != 5550134
+
+
+def test_what_an_application_finds_once_is_replaced_everywhere():
+    def names(text):
+        return re.findall(r"(?<=Mrs )\w+", text)
+
+    prompt, completion = replaced("Mrs Okafor, account 77", "OKAFOR 77", [names, r"account (?P<secret>\d+)"])
+    name, account = re.fullmatch(r"Mrs (\w+), account (\d\d)", prompt).groups()
+    assert completion == f"{name.upper()} {account}" and name != "Okafor" and account != "77"
+
+
+@pytest.mark.parametrize("finder", [lambda text: text.upper(), lambda text: ["elsewhere"], lambda text: 1 / 0])
+def test_an_example_is_not_trained_if_the_application_s_function_fails(finder):
+    with pytest.raises(Unusable, match="the function"):
+        replaced("Mrs Okafor", rules=[finder])
+
+
+def test_a_mistaken_rule_is_refused():
+    assert Privacy(replace="[phone,email]").replace == ["phone", "email"]
+    for rule in ("phones", "(", ""):
+        with pytest.raises(UserError, match=r"choose from phone|correct it"):
+            Privacy(replace=[rule])
+
+
+def test_each_copy_differs_and_each_reading_agrees_and_saved_examples_are_recognised():
+    tokens, inventory = encoder(SMALL_MODEL, 192), Inventory()
+    lines = [("Number of Ann?", "555-0134")] * 10
+
+    def read(files, key=KEY) -> list[str]:
+        sources = [Source("day", lambda each=each: each) for each in files]
+        backlog = Backlog(inventory, sources, tokens, replacer=Replacer(["phone"], key) if key else None)
+        return [tokens.decode(backlog.examples[index][0].tolist()) for index in range(len(backlog.examples))]
+
+    first = read([lines])
+    assert len(set(first)) == 10 and not any("555-0134" in text for text in first)
+    assert read([lines[:4], lines[4:]]) == first and not set(read([lines], b"another")) & set(first)
+    read([lines])
+    inventory.advance(6)
+    assert read([lines]) == first[6:] and len(read([lines], key=None)) == 4
+
+
+def test_check_says_which_secrets_are_there_and_whether_they_are_replaced(tmp_path):
+    answers = ["555-0134", "ann@example.com", "4111 1111 1111 1111", "none"]
+    (tmp_path / "day.jsonl").write_bytes(jsonl(*({"prompt": "Ann's?", "completion": each} for each in answers)))
+    assert 'privacy.replace = ["card", "email", "phone"]' in check(tmp_path)
+    found = json.loads(check(tmp_path, "--replace", "email", "--json"))
+    assert found["replaced"] == {"email": {"count": 1, "first": ["day.jsonl:2"]}}
+    assert set(found["exposed"]) == {"phone", "card"} and "ann@" not in found["shown"]["day.jsonl:2"]
