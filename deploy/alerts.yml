@@ -1,4 +1,5 @@
 # Prometheus rules, for a job named "fleettune" that scrapes every server. `runbook` is a section of docs/runbook.md.
+# Scrape the pool's servers under another job, such as "fleettune-pool": then one that is off raises no alert.
 groups:
   - name: fleettune
     rules:

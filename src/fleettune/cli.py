@@ -20,10 +20,12 @@ COMMANDS = {
     "device": "fleettune.device.commands",
     "fetch": "fleettune.device.commands",
     **dict.fromkeys(("init", "keys", "rekey", "up", "reload", "restart"), "fleettune.ops.operator.commands.servers"),
+    "lend": "fleettune.ops.operator.commands.servers",
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.ops.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("name", "release", "ask"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("backup", "restore", "scrub", "trim", "vouch"), "fleettune.ops.operator.commands.store"),
+    "rebase": "fleettune.ops.operator.commands.store",
     "plan": "fleettune.ops.capacity.commands",
     "workload": "fleettune.lab.workloads.commands",
 }

@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import re
+import shutil
 import time
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -23,6 +24,7 @@ HISTORY_BYTES = 4 << 20
 class Notes:
     highest_version: int = 0
     epoch: int = 0
+    model: str = ""
     pace: dict[str, float] = field(default_factory=dict)
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
@@ -53,6 +55,7 @@ class Disk:
         except (FileNotFoundError, ValueError, TypeError):
             self.notes = Notes()
         self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
+        self.model = folder / "model"
         self.inventory = self._load_inventory()
         self.held_back = HeldBack(folder / "held-back.json")
 
@@ -77,6 +80,17 @@ class Disk:
         inventory = Inventory.from_bytes(stored[40:end])
         inventory.advance(max([inventory.position, *map(int, re.findall(rb"\n(\d+)\.", stored[end:]))]))
         return inventory
+
+    def use_model(self, identity: str) -> None:
+        """Drops all that was made with another base model: its layers, a fingerprint, tokens held back, and a pace."""
+        if self.notes.model not in ("", identity):
+            shutil.rmtree(self.model, ignore_errors=True)
+            self.fingerprint.unlink(missing_ok=True)
+            self.held_back.drop_unconfirmed(position=0)
+            self.notes.pace = {}
+        if self.notes.model != identity:
+            self.notes.model = identity
+            self.save_notes()
 
     def save_notes(self) -> None:
         replace_file(self._notes, json.dumps(asdict(self.notes)).encode())

@@ -59,7 +59,7 @@ class Device:
         self._disk = Disk(folder)
         self._notes, self._inventory = self._disk.notes, self._disk.inventory
         self._bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
-        self._given_base, self._download = base, Download(self._servers, folder / "model")
+        self._given_base, self._download = base, Download(self._servers, self._disk.model)
         self._sources = sources
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.count_from(*self._notes.spending)
@@ -143,6 +143,7 @@ class Device:
     def _check_model(self, hello: pb.HelloReply) -> None:
         if self._given_base and (own := identity_of(self._given_base)) != hello.model:
             raise Refused(Reason.WRONG_MODEL, f"this device has the model {own} and the cluster {hello.model}")
+        self._disk.use_model(hello.model)
         self._base = self._given_base or self._download.complete(layers=1)
         if not self._base.config.is_small:
             map_large_blocks()

@@ -27,6 +27,12 @@ class Terms(Record, frozen=True):
     version_rank: int
 
 
+class Rebase(Record, frozen=True):
+    """The operator's change of the base model."""
+
+    terms: Terms
+
+
 class Invite(Record, frozen=True):
     """A token, named by the hash of its secret."""
 
@@ -340,6 +346,7 @@ class Restored(Record, frozen=True):
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Retire | Assignment
     | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
+    | Rebase
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fleettune.ledger import clusters, enrollment, lineage, recovery, releases
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
+from fleettune.ledger.rebasing import rebase
 from fleettune.ledger.state import Device, Leg, Round, SavedLeg, SavedReplica, State, Version
 from fleettune.wire.refusals import OWN_LIMITS, Reason
 
@@ -45,6 +46,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.Terms():
             state.terms = state.terms or record
             return _rejected_if(None if state.terms == record else "the cluster has other terms")
+        case r.Rebase():
+            return _rejected_if(rebase(state, record))
         case r.Invite():
             return _rejected_if(enrollment.invite(state, record))
         case r.Withdraw():

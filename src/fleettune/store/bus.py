@@ -26,9 +26,9 @@ class Bus:
         self._sender = secrets.randbits(64)
         self._counter = itertools.count(1)
 
-    async def publish(self, subject: str, data: bytes) -> None:
+    async def publish(self, subject: str, data: bytes, copies: int = _COPIES) -> None:
         stamped = _STAMP.pack(self._sender, next(self._counter)) + data
-        for link in [link for link in self._links if link.is_up][:_COPIES]:
+        for link in [link for link in self._links if link.is_up][:copies]:
             with suppress(NoAnswer):
                 await link.send(f"{BUS_PREFIX}.{subject}", stamped)
 

@@ -99,7 +99,7 @@ def check_terms(own: Terms, cluster: Terms) -> None:
         if mine != (theirs := getattr(cluster, name)):
             raise UserError(
                 f"This machine's {name} is {mine} and the deployment's is {theirs}: give it the same "
-                f"{'model folder' if name == 'model' else 'setting'}, or begin a new deployment with `fleettune init`."
+                f"{'model folder' if name == 'model' else 'setting'}, or see `fleettune rebase --help`."
             )
 
 

@@ -18,6 +18,7 @@ from urllib.parse import unquote
 from hpack import Decoder, HPACKError
 
 from fleettune.wire import frames
+from fleettune.wire.addresses import dial, tls_name
 from fleettune.wire.frames import frame
 from fleettune.wire.traffic import Traffic, delivered_bytes, socket_bytes
 
@@ -58,12 +59,11 @@ class Connection:
         self.address = address
         self._traffic, self._counted = traffic, (0, 0)
         self._server_name = server_name
-        host, _, port = address.rpartition(":")
         try:
-            with socket.create_connection((host.strip("[]"), int(port)), min(dial_s, _until(deadline))) as plain:
+            with dial(address, min(dial_s, _until(deadline))) as plain:
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 plain.settimeout(min(SILENCE_S, _until(deadline)))
-                self._socket = tls.wrap_socket(plain, server_hostname=server_name)
+                self._socket = tls.wrap_socket(plain, server_hostname=tls_name(address, server_name))
         except TimeoutError:
             raise Silence("it did not pick up") from None
         self._decoder, self._received, self._due = Decoder(), bytearray(), bytearray(_OPENING)

@@ -202,7 +202,12 @@ class Signer:
         uses = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if role != "device":
             uses.append(ExtendedKeyUsageOID.SERVER_AUTH)
-            names = [dns_name(role), *hosts, *(("localhost", "127.0.0.1") if role == "store" else ())]
+            names = [
+                dns_name(role),
+                f"*.{dns_name(role)}",
+                *hosts,
+                *(("localhost", "127.0.0.1") if role == "store" else ()),
+            ]
             builder = builder.add_extension(x509.SubjectAlternativeName(map(_host, dict.fromkeys(names))), False)
         builder = builder.add_extension(x509.ExtendedKeyUsage(uses), critical=False)
         return builder.sign(self.key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)

@@ -1,5 +1,16 @@
 rule_files: [../../../deploy/alerts.yml]
 tests:
+  - name: a pool server that drains for five minutes and goes, beside a listed server that dies
+    interval: 1m
+    input_series:
+      - { series: 'up{job="fleettune-pool", instance="rented"}', values: 1x15 0x25 }
+      - { series: 'fleettune_healthy{job="fleettune-pool", instance="rented"}', values: 1x9 0x5 stale }
+      - { series: 'up{job="fleettune", instance="listed"}', values: 1x30 0x10 }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[30m])', eval_time: 30m, exp_samples: [] }
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{ labels: '{instance="listed"}', value: 1 }]
   - name: a healthy night, and then one that stalls with a store node down
     interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 """The deployment file: which machines there are, what runs on each, and every setting."""
 
 import ipaddress
+import re
 import socket
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -21,6 +22,8 @@ from fleettune.split.settings import Settings as SplitSettings
 from fleettune.store.layout import NODES_PER_GROUP
 
 LOOPBACK = "127.0.0.1"
+MOST_SPLIT_SERVERS = 130
+"""On one machine."""
 
 _FIRST_PORT = {"store": 0, "coordinator": 30, "aggregator": 40, "split": 60}
 """Above a machine's `port`. Each role has its own range, so that adding a server moves no other."""
@@ -46,6 +49,15 @@ class Server:
     def join_port(self) -> int:
         """A coordinator's, for devices that have a token and no certificate yet."""
         return self.port + _JOIN_PORTS_ABOVE
+
+    @property
+    def route(self) -> str:
+        """Its name as one DNS label, by which a proxy finds it."""
+        return re.sub("[^a-z0-9]", "-", self.name.lower())
+
+    @property
+    def join_route(self) -> str:
+        return f"{self.route}-join"
 
     @property
     def peer_port(self) -> int:
@@ -89,7 +101,7 @@ class Machines(_Section):
     """Store nodes on each machine. Every three in the file form a group, and the first group holds the ledger."""
     coordinator: int = Field(default=0, ge=0, le=10)
     aggregator: int = Field(default=0, ge=0, le=20)
-    split: int = Field(default=0, ge=0, le=130)
+    split: int = Field(default=0, ge=0, le=MOST_SPLIT_SERVERS)
     """A split server uses one core."""
     emulates_devices: bool = False
     """Whether `fleettune emulate` runs a share of the workload's devices here."""
@@ -124,6 +136,10 @@ class Deployment(_Section):
     """A folder for each machine, with its servers' keys. Copy to each machine its own, and no other."""
     data: Path = Path("servers")
     """Each server keeps its disk and its log in a folder of its own under this one."""
+    proxy: str | None = None
+    """The one name and port that devices dial, such as "fleet.example.com:443". Unset, they dial each server."""
+    pool_network: ipaddress.IPv4Network | None = None
+    """Where the proxies may look for the split servers of `fleettune lend`, such as "10.0.8.0/22"."""
     machines: list[Machines]
     store: StoreSettings = StoreSettings()
     coordinator: CoordinatorSettings = CoordinatorSettings()
@@ -167,6 +183,16 @@ class Deployment(_Section):
     def on(self, host: str) -> list[Server]:
         return [server for server in self.servers.values() if server.host == host]
 
+    def public_address(self, server: Server) -> str:
+        """Where devices reach it."""
+        return f"{server.route}@{self.proxy}" if self.proxy else server.address
+
+    def join_address(self, coordinator: Server) -> str:
+        return f"{coordinator.join_route}@{self.proxy}" if self.proxy else f"{coordinator.host}:{coordinator.join_port}"
+
+    def pool_machine(self, host: str, servers: int) -> Machines:
+        return Machines(hosts=[host], port=self.machines[0].port, split=servers)
+
     def folder(self, server: Server) -> Path:
         return self.data / server.name
 
@@ -204,10 +230,12 @@ class Deployment(_Section):
 
     @model_validator(mode="after")
     def _is_whole(self) -> Self:
+        if self.proxy is not None and not re.fullmatch(r"[\w.:\[\]-]+:\d{1,5}", self.proxy):
+            raise ValueError(f"proxy is {self.proxy!r}: write a name and a port, as in fleet.example.com:443")
         if twice := [host for host in self.hosts if self.hosts.count(host) > 1]:
             raise ValueError(f"the host {twice[0]!r} is listed twice: give it one [[machines]] table")
         for role in SERVER_ROLES:
-            if not self.of_role(role):
+            if role != "split" and not self.of_role(role):  # the pool may bring all of those
                 raise ValueError(f"no machine runs the role {role}: set {role} to 1 or more under [[machines]]")
         if (count := len(self.of_role("store"))) % NODES_PER_GROUP:
             raise ValueError(f"there are {count} store nodes: give the machines a multiple of {NODES_PER_GROUP} in all")

@@ -7,7 +7,7 @@ import resource
 import signal
 import sys
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from importlib import import_module
 from pathlib import Path
@@ -19,9 +19,10 @@ from fleettune.model.base import BaseModel
 from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server
 from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
+from fleettune.ops.launch.pool import publish_settings
 from fleettune.ops.launch.vitals import examine_server, examine_store_node
 from fleettune.store.client import Store
-from fleettune.store.context import Context, Joining
+from fleettune.store.context import Context, Joining, running
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.link import Link
 from fleettune.store.node import StoreNode, run_store_node
@@ -80,7 +81,9 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
         monitor.examine = partial(examine_server, context)
         loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:
-            await role.run(context, getattr(deployment, server.role))
+            duties = [publish_settings(context.store.bus, deployment)] if server.role == "coordinator" else []
+            async with running(*duties):
+                await role.run(context, getattr(deployment, server.role))
         finally:
             await context.store.close()
 
@@ -88,9 +91,9 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
 def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: Store) -> Context:
     keys, join_address = deployment.keys_of(server), f"{server.listen_host}:{server.join_port}"
     return Context(
-        credentials=Credentials.load(keys),
+        credentials=replace(Credentials.load(keys), name=server.name),  # the pool's servers share one certificate
         seal=Seal(load_seal_key(keys)),
-        address=server.address,
+        address=deployment.public_address(server),
         listen=f"{server.listen_host}:{wiring.port}",
         peer_address=server.peer_address if server.role == "split" else "",
         peer_listen=f"{server.listen_host}:{wiring.port + PEER_PORTS_ABOVE}" if server.role == "split" else "",

@@ -23,8 +23,8 @@ async def invite(deployment: Deployment, ledger: Ledger, name: str, depot_size: 
     secret, coordinators = secrets.token_bytes(16), deployment.of_role("coordinator")
     invitation = records.Invite(digest(secret), name, depot_size is not None, depot_size or 1, lifetime_s)
     await enact(ledger, invitation, "choose another name")
-    join_addresses = [f"{server.host}:{server.join_port}" for server in coordinators]
-    own, addresses = Credentials.load(deployment.operator_keys), [server.address for server in coordinators]
+    join_addresses = list(map(deployment.join_address, coordinators))
+    own, addresses = Credentials.load(deployment.operator_keys), list(map(deployment.public_address, coordinators))
     return write_token(secret, join_addresses, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name))
 
 

@@ -12,6 +12,8 @@ from fleettune.model.base import SMALL_MODEL, check_whole
 from fleettune.model.gguf import as_folder
 from fleettune.ops.launch.deployment import LOOPBACK, Deployment
 from fleettune.ops.launch.keys import issue_keys
+from fleettune.ops.launch.pool import issue_secret
+from fleettune.ops.launch.proxy import write_proxy_file
 from fleettune.ops.launch.reading import override
 from fleettune.ops.launch.writing import as_toml
 from fleettune.ops.operator.options import DEPLOYMENT_FILE
@@ -38,6 +40,7 @@ def found(
     check_whole(deployment.model)
     try:
         _equip(deployment, Authority.create(deployment.authority))
+        write_proxy_file(deployment, folder)
         file.write_text(as_toml(_portable(deployment, folder.resolve())))
     except OSError as error:
         raise UserError(f"Cannot write in {folder} ({error.strerror}): name a folder that you may write to.") from None
@@ -73,6 +76,7 @@ def is_here(host: str) -> bool:
 def _equip(deployment: Deployment, authority: Authority) -> None:
     authority.issue("operator", "operator").save(deployment.operator_keys)
     issue_keys(deployment, authority, deployment.servers.values())
+    issue_secret(deployment, authority)
 
 
 def _portable(deployment: Deployment, folder: Path) -> Deployment:

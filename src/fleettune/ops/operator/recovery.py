@@ -45,9 +45,7 @@ async def back_up(store: Store, folder: Path) -> Contents:
 
 async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
     """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
-    rosters = [await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")]
-    await asyncio.sleep(LOST_AFTER_S)
-    if running := [member.name for roster in rosters for member in roster.alive()]:
+    if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
     state = _replay(folder, backup.verified(folder))
     taken = await backup.restore(store, folder)
@@ -58,6 +56,12 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
     restored = records.Restored(epoch, missing, ever_revoked(deployment))
     await store.log.append(records.encode(records.Envelope(restored, secrets.randbits(63), None)))
     return _contents(state, taken), epoch
+
+
+async def running_servers(store: Store) -> list[str]:
+    rosters = [await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")]
+    await asyncio.sleep(LOST_AFTER_S)
+    return [member.name for roster in rosters for member in roster.alive()]
 
 
 def _next_epoch(deployment: Deployment, state: State) -> int:

@@ -1,7 +1,10 @@
-"""`fleettune init`, `keys`, `rekey`, `up`, `reload` and `restart`."""
+"""`fleettune init`, `keys`, `rekey`, `up`, `reload`, `restart` and `lend`."""
 
 import logging
+import os
+from ipaddress import IPv4Address
 from pathlib import Path
+from typing import BinaryIO
 
 import click
 
@@ -17,18 +20,27 @@ _ROLES = ("store", "coordinator", "aggregator", "split")
     "--host",
     "hosts",
     multiple=True,
-    help="A server machine, as devices will reach it. Give it once for each.  [default: this one, on loopback]",
+    help="A server machine, as the others will reach it. Give it once for each.  [default: this one, on loopback]",
 )
 @click.option("--cores", type=click.IntRange(min=1), help="Of each server machine.  [default: known only for this one]")
 @click.option("--port", default=7400, show_default=True, help="The first of the 600 that a machine may use.")
 @click.option("--model", type=PATH, help="A Hugging Face folder or a GGUF file.  [default: the small model]")
+@click.option("--proxy", metavar="NAME:PORT", help="The one address that devices dial, as in fleet.example.com:443.")
 @click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any deployment file setting.")
 def init(
-    folder: Path, hosts: tuple[str, ...], cores: int | None, port: int, model: Path | None, assignments: tuple[str, ...]
+    folder: Path,
+    hosts: tuple[str, ...],
+    cores: int | None,
+    port: int,
+    model: Path | None,
+    proxy: str | None,
+    assignments: tuple[str, ...],
 ) -> None:
     """Write a new deployment's file, authority and keys into FOLDER."""
+    from fleettune.ops.launch.proxy import PROXY_FILE
     from fleettune.ops.operator.new_deployment import found, is_here
 
+    assignments += (f'proxy="{proxy}"',) if proxy else ()
     deployment = found(folder, hosts, port, model, assignments, cores)
     click.echo(
         f"Wrote {folder / DEPLOYMENT_FILE}, for {len(deployment.servers)} servers. Every setting is explained there."
@@ -40,15 +52,18 @@ def init(
         )
     if len(deployment.hosts) > 1:
         click.echo(f"Give each machine {DEPLOYMENT_FILE}, the model, and of keys/ only its own folder.")
+    if deployment.proxy:
+        click.echo(f"Run HAProxy with {folder / PROXY_FILE} on each machine that {deployment.proxy} leads to.")
     click.echo(f"Next, in that folder{' on each machine' if len(deployment.hosts) > 1 else ''}: fleettune up")
 
 
 @click.command()
 @deployment_option
 def keys(deployment_file: Path) -> None:
-    """Issue keys for servers that are new in the deployment file."""
+    """Issue keys for servers that are new in the deployment file, and write the proxies' configuration again."""
     from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.launch.keys import issue_keys, lacking_keys
+    from fleettune.ops.launch.proxy import PROXY_FILE, write_proxy_file
     from fleettune.wire.identity import Authority
 
     deployment = Deployment.load(deployment_file)
@@ -59,6 +74,8 @@ def keys(deployment_file: Path) -> None:
         click.echo(f"Copy {deployment.keys / host} to {host}.")
     if not new:
         click.echo("Every server has its keys.")
+    if write_proxy_file(deployment, deployment_file.parent):
+        click.echo(f"Copy {deployment_file.parent / PROXY_FILE} to each proxy, and reload it first.")
 
 
 @click.command()
@@ -70,11 +87,13 @@ def rekey(deployment_file: Path) -> None:
     It is one step of several: see "A server's keys are stolen" in docs/runbook.md.
     """
     from fleettune.ops.launch.deployment import Deployment
+    from fleettune.ops.launch.pool import SECRET_FILE
     from fleettune.ops.operator import new_deployment
 
     new_deployment.rekey(deployment := Deployment.load(deployment_file))
     for host in deployment.hosts:
         click.echo(f"Copy {deployment.keys / host} to {host}.")
+    click.echo(f"Give the pool's machines the new {deployment.keys / SECRET_FILE}.")
     click.echo(f"Renew your copy of {deployment.authority}. Then restore the backup, and enroll every device again.")
 
 
@@ -139,3 +158,43 @@ def restart(names: tuple[str, ...], deployment_file: Path, machine: str | None) 
     for server in chosen:
         session.run(servers.restart(deployment, server))
         click.echo(f"{server.name} has been restarted.")
+
+
+@click.command()
+@click.option(
+    "--secret",
+    type=click.File("rb"),
+    required=True,
+    envvar="FLEETTUNE_SECRET_FILE",
+    show_envvar=True,
+    help="A copy of keys/pool.secret, or - for standard input.",
+)
+@click.option("--store", multiple=True, required=True, metavar="HOST:PORT", help="Any of the first three store nodes.")
+@click.option("--servers", type=click.IntRange(1, 128), help="How many split servers.  [default: one for each core]")
+@click.option(
+    "--host",
+    type=IPv4Address,
+    metavar="IP",
+    help="This machine, as servers and proxies reach it.  [default: the address from which it reaches the store]",
+)
+@click.option("--logs", type=PATH, default="servers", show_default=True, help="A folder for the servers' logs.")
+@click.option(
+    "--set", "assignments", multiple=True, metavar="KEY=VALUE", help="Such as model=FOLDER or split.gpu=true."
+)
+def lend(
+    secret: BinaryIO,
+    store: tuple[str, ...],
+    servers: int | None,
+    host: IPv4Address | None,
+    logs: Path,
+    assignments: tuple[str, ...],
+) -> None:
+    """Run split servers on a machine that is in no deployment file.
+
+    They join at once, even in mid-round. Ctrl-C or SIGTERM lets the legs under way end first.
+    """
+    from fleettune.ops.operator import lending, session
+
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
+    servers = servers or min(len(os.sched_getaffinity(0)), 128)
+    session.run(lending.lend(secret.read(), store, host, servers, logs, assignments))

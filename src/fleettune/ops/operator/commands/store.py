@@ -1,7 +1,8 @@
-"""`fleettune backup`, `restore`, `scrub`, `trim` and `vouch`."""
+"""`fleettune backup`, `restore`, `rebase`, `scrub`, `trim` and `vouch`."""
 
 import json
 from dataclasses import asdict
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -50,6 +51,24 @@ def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
     click.echo("Every token is withdrawn, and a device that joined after that time needs a new one.")
     _say_what_is_missing(contents)
     click.echo("Next, stop `fleettune up --only store` and run `fleettune up`.")
+
+
+@click.command()
+@click.argument("folder", type=PATH)
+@deployment_option
+def rebase(folder: Path, deployment_file: Path) -> None:
+    """Move to the base model that the deployment file now names. Devices stay enrolled.
+
+    Adapters start from nothing, and the old ones are first backed up into a new FOLDER. Stop every server, and run
+    `fleettune up --only store` first.
+    """
+    from fleettune.ops.operator import rebasing, session
+
+    devices = session.on_ledger(deployment_file, partial(rebasing.change_model, backup_folder=folder))
+    click.echo(f"The model is changed, and {devices} devices stay enrolled. To go back, restore {folder}.")
+    click.echo(
+        "Next, give every machine the model and the file, stop `fleettune up --only store` and run `fleettune up`."
+    )
 
 
 @click.command()

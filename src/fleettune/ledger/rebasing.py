@@ -1,0 +1,19 @@
+"""A change of the base model, which keeps the fleet and nothing that was learnt."""
+
+from fleettune.ledger.records import Rebase
+from fleettune.ledger.state import Device, State
+
+
+def rebase(state: State, record: Rebase) -> str | None:
+    """Devices go back to their first example, so what the old adapters had learnt is learnt again where it is kept."""
+    if record.terms == state.terms:
+        return "the deployment has this model already"
+    if not state.settled:
+        return f"round {state.round.number} is {'open' if state.round.open else 'still being merged'}"
+    state.terms, state.clusters, state.legs = record.terms, {}, {}
+    state.grouping += 1
+    state.devices = {
+        name: Device(revoked=device.revoked, highest_version=device.highest_version)
+        for name, device in state.devices.items()
+    }
+    return None

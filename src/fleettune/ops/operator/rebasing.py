@@ -1,0 +1,30 @@
+"""`fleettune rebase`: moves a deployment to the base model that its file now names."""
+
+from copy import copy
+from pathlib import Path
+
+from fleettune.errors import UserError
+from fleettune.ledger import records
+from fleettune.ledger.rebasing import rebase
+from fleettune.model.base import BaseModel, check_whole
+from fleettune.model.parts import identity_of
+from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.operator.recovery import back_up, running_servers
+from fleettune.ops.operator.session import enact
+from fleettune.store.client import Store
+from fleettune.store.follower import Ledger
+
+_ADVICE = "close the round and let it finish on the old model, and then set `model` in the deployment file"
+
+
+async def change_model(deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path) -> int:
+    """Returns how many devices stay enrolled. The backup comes first, since the old adapters are then deleted."""
+    check_whole(deployment.model)
+    record = records.Rebase(records.Terms(identity_of(BaseModel(deployment.model)), deployment.recipe.version_rank))
+    if running := await running_servers(store):
+        raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
+    if why := rebase(copy(ledger.state), record):
+        raise UserError(f"Nothing was done, since {why}: {_ADVICE}.")
+    await back_up(store, backup_folder)
+    await enact(ledger, record, _ADVICE)
+    return sum(not device.revoked for device in ledger.state.devices.values())

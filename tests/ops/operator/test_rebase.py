@@ -1,0 +1,65 @@
+"""A change of the base model under a device that keeps running, and the way back."""
+
+import shutil
+
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers
+
+from fleettune.model.base import SMALL_MODEL
+from tests.support.models import random_model
+from tests.support.site import running_site, until
+
+EXAMPLES = 60
+
+
+def other_model(folder):
+    """Of another width and depth, with a vocabulary in which most of the small model's tokens do not exist."""
+    vocabulary = {piece: index for index, piece in enumerate(["<|endoftext|>", *pre_tokenizers.ByteLevel.alphabet()])}
+    random_model(folder, vocab_size=len(vocabulary), bos_token_id=0, eos_token_id=0)
+    tokenizer = Tokenizer(models.BPE(vocabulary, []))
+    tokenizer.pre_tokenizer, tokenizer.decoder = pre_tokenizers.ByteLevel(), decoders.ByteLevel()
+    tokenizer.save(str(folder / "tokenizer.json"))
+    return folder
+
+
+def test_devices_stay_enrolled_and_train_their_examples_again_on_the_new_model(tmp_path):
+    def night(number):
+        site.run("open", "--wait")
+        until(lambda: any(line["night"] == number for line in site.history("van", "finished")) or van.poll())
+        assert van.poll() is None, site.log("van")
+        site.run("export", "c1", f"night-{number}")
+        sent = [line for line in site.history("van", "sent") if line["night"] == number]
+        return sent[0]["position"], sum(line["examples"] for line in sent)
+
+    model = other_model(tmp_path / "other")
+    with running_site(tmp_path, "coordinator.held_back=3") as site:
+        site.write("van/day.jsonl", EXAMPLES)
+        site.device("van")
+        van = site.processes["van"]
+        assert night(1) == (0, EXAMPLES - 3)
+        assert "is running" in site.run("rebase", "before", code=1)
+        site.stop("up")
+        site.up("--only", "store")
+        assert "has this model already" in site.run("rebase", "before", code=1)
+        site.edit("# model =", f'model = "{model}"')
+        assert "1 devices stay enrolled" in site.run("rebase", "before")
+        site.stop("up")
+        site.up()
+        position, examples = night(2)
+        assert position == 0 and examples >= EXAMPLES - 6
+        assert not site.history("van", "refused", "abandoned") and "damaged" not in site.log("van")
+        assert (tmp_path / "van/.fleettune/model/tokenizer.json").read_bytes() == (
+            model / "tokenizer.json"
+        ).read_bytes()
+
+        site.stop("up")
+        shutil.rmtree(tmp_path / "servers")
+        site.edit(f'model = "{model}"', "# model =")
+        site.up("--only", "store")
+        site.run("restore", "before")
+        site.stop("up")
+        site.up()
+        site.run("export", "c1", "again")
+        [old], [again] = (list((tmp_path / each).rglob("*.safetensors")) for each in ("night-1", "again"))
+        assert old.read_bytes() == again.read_bytes()
+        own = tmp_path / "van/.fleettune/model/config.json"
+        until(lambda: own.exists() and own.read_bytes() == (SMALL_MODEL / "config.json").read_bytes())
