@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install demo test lint bench gpu proto rules-lock
+.PHONY: install demo test lint bench gpu image arm proto rules-lock
 
 install: .venv/installed
 
@@ -37,6 +37,12 @@ bench: .venv/installed-dev .venv-flower/installed
 gpu: .venv/installed-dev
 	$(BIN)/pytest tests/model/test_gpu.py
 	$(BIN)/python -m benchmarks.speed.gpu runs/llama-1b
+
+image: .venv/installed-dev
+	$(BIN)/python -m benchmarks.deployment.image
+
+arm: .venv/installed-dev
+	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/python -m benchmarks.deployment.arm
 
 proto: .venv/installed-dev
 	PATH=$(BIN):$$PATH python -m grpc_tools.protoc -Isrc --python_out=src --mypy_out=src src/fleettune/wire/fleet.proto

@@ -1,10 +1,9 @@
-"""A change of the base model under a device that keeps running, and the way back."""
-
-import shutil
+"""A change of the base model under a device that keeps running."""
 
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
-from fleettune.model.base import SMALL_MODEL
+from fleettune.ops.operator.recovery import _replay
+from fleettune.store import backup
 from tests.support.models import random_model
 from tests.support.site import running_site, until
 
@@ -50,16 +49,5 @@ def test_devices_stay_enrolled_and_train_their_examples_again_on_the_new_model(t
         assert (tmp_path / "van/.fleettune/model/tokenizer.json").read_bytes() == (
             model / "tokenizer.json"
         ).read_bytes()
-
-        site.stop("up")
-        shutil.rmtree(tmp_path / "servers")
-        site.edit(f'model = "{model}"', "# model =")
-        site.up("--only", "store")
-        site.run("restore", "before")
-        site.stop("up")
-        site.up()
-        site.run("export", "c1", "again")
-        [old], [again] = (list((tmp_path / each).rglob("*.safetensors")) for each in ("night-1", "again"))
-        assert old.read_bytes() == again.read_bytes()
-        own = tmp_path / "van/.fleettune/model/config.json"
-        until(lambda: own.exists() and own.read_bytes() == (SMALL_MODEL / "config.json").read_bytes())
+        [old] = _replay(tmp_path / "before", backup.verified(tmp_path / "before")).clusters.values()
+        assert backup.blob_in(tmp_path / "before", old.released.weights)

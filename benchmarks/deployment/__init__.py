@@ -1,0 +1,1 @@
+"""Nights through proxies, from the image, and on ARM."""
