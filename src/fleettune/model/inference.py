@@ -1,6 +1,9 @@
 """The whole model with an adapter, run forward on one machine: its loss on examples, and its answer to a prompt."""
 
-from collections.abc import Collection, Sequence
+import copy
+import os
+from collections.abc import Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -31,6 +34,13 @@ class Inference:
             scored += int(batch.scored_A.sum())
         return total / scored
 
+    def each_loss(self, examples: Sequence[Tokens]) -> Iterator[float]:
+        """Each example's mean loss, in order, with a batch on each usable core. BLAS should have one thread."""
+        batches = [examples[first : first + _BATCH] for first in range(0, len(examples), _BATCH)]
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
+            for losses in threads.map(self._each_loss, batches):
+                yield from losses
+
     def answer(self, prompt: Sequence[int], most_tokens: int, end_ids: Collection[int] = ()) -> list[int]:
         """The likeliest token each time, up to the eos or any of `end_ids`."""
         ids, eos_id = list(prompt), self._base.config.eos_id
@@ -40,6 +50,13 @@ class Inference:
                 break
             ids.append(token)
         return ids[len(prompt) :]
+
+    def _each_loss(self, examples: Sequence[Tokens]) -> list[float]:
+        own, batch = copy.copy(self), Batch.of(examples)
+        own._device = copy.copy(self._device)  # it remembers its batch; the weights stay shared
+        losses_A, ends = own._device.losses(own._predict(batch)), np.cumsum(batch.layout.answers)[:-1]
+        pairs = zip(np.split(losses_A, ends), np.split(batch.scored_A, ends), strict=True)
+        return [float(losses[scored].mean()) for losses, scored in pairs]
 
     def _predict(self, batch: Batch) -> Prediction:
         return self._server.forward(self._device.forward(batch), batch.layout, cut=1, keep_graph=False)[0]

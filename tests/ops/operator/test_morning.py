@@ -24,7 +24,11 @@ def test_a_named_clusters_release_answers_on_the_device_and_off_it(tmp_path):
         assert "Cluster weights (c1)" in site.run("status")
         assert site.run("ask", "weights", QUESTION) == "3 kilos"
 
-        exported, fetched = site.json("export", "weights", "out"), site.json("fetch", "--state", "a/.fleettune")
+        exported, fetched = (
+            site.json("export", "weights", "out", "--gguf"),
+            site.json("fetch", "--state", "a/.fleettune"),
+        )
+        assert (site.folder / "out/adapter.gguf").read_bytes().startswith(b"GGUF")
         assert (fetched["cluster"], fetched["version"]) == ("weights", exported["version"])
         assert site.metric("coordinator-1", "fleettune_released_version", cluster="weights") == exported["version"]
     files = [tmp_path / folder / "adapter_model.safetensors" for folder in ("out", fetched["folder"])]

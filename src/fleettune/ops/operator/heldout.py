@@ -1,9 +1,11 @@
 """The operator's own examples, as a check on each version that the fleet makes."""
 
 import asyncio
+import sys
 from dataclasses import dataclass
 from pathlib import Path
 
+import click
 import numpy as np
 
 from fleettune.coordinator.clusters.clustering import centres_message
@@ -55,7 +57,8 @@ async def evaluate(deployment: Deployment, store: Store, state: State, path: Pat
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
         if version.weights not in losses:
             adapter = await versions.read(deployment, store, base, version)
-            losses[version.weights] = await asyncio.to_thread(_losses, base, adapter, examples)
+            label = f"Measuring version {version.number}" if version.weights else "Measuring the base model"
+            losses[version.weights] = await asyncio.to_thread(_losses, base, adapter, examples, label)
     by_version = {version.number: losses[version.weights] for version in kept}
     means = {number: float(losses_E.mean()) for number, losses_E in by_version.items()}
     return Evaluation(
@@ -79,6 +82,7 @@ def _warn(name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray) -> s
     return None
 
 
-def _losses(base: BaseModel, adapter: Adapter, examples: Examples) -> np.ndarray:
-    model = Inference(base, adapter)
-    return np.array([model.loss([examples[index]]) for index in range(len(examples))])
+def _losses(base: BaseModel, adapter: Adapter, examples: Examples, label: str) -> np.ndarray:
+    losses = Inference(base, adapter).each_loss([examples[index] for index in range(len(examples))])
+    with click.progressbar(losses, len(examples), label, show_pos=True, file=sys.stderr) as counted:
+        return np.fromiter(counted, float)

@@ -11,6 +11,7 @@ from fleettune.ledger.state import State, Version
 from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.export import export_peft
+from fleettune.model.gguf_adapter import export_gguf
 from fleettune.model.inference import Inference
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
@@ -95,7 +96,13 @@ async def read(deployment: Deployment, store: Store, base: BaseModel, version: V
 
 
 async def export(
-    deployment: Deployment, store: Store, state: State, kept: KeptVersion, folder: Path, base_name: str | None
+    deployment: Deployment,
+    store: Store,
+    state: State,
+    kept: KeptVersion,
+    folder: Path,
+    base_name: str | None,
+    with_gguf: bool,
 ) -> None:
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise UserError(f"{folder} is in the way: remove it, or name a new folder.")
@@ -103,6 +110,8 @@ async def export(
     adapter = await read(deployment, store, base, kept.version)
     try:
         export_peft(adapter, base.config, folder, base_name or str(base.folder.resolve()))
+        if with_gguf:
+            export_gguf(adapter, base, folder / "adapter.gguf")
         (folder / "README.md").write_text(_model_card(deployment, state, base, kept))
     except OSError as error:
         raise UserError(f"Cannot write {folder} ({error.strerror}): name a folder that you may write to.") from None

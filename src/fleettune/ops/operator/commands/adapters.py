@@ -1,6 +1,7 @@
 """The commands for clusters' adapters. A TASK is a cluster of devices: c1, or the name that it was given."""
 
 import json
+import os
 import re
 from collections import Counter
 from dataclasses import asdict
@@ -10,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from fleettune.errors import UserError
+from fleettune.ops.launch.children import ONE_THREAD
 from fleettune.ops.operator.options import PATH, deployment_option, json_option
 
 if TYPE_CHECKING:
@@ -109,9 +111,12 @@ def release(task: str, deployment_file: Path, as_json: bool) -> None:
 @click.argument("folder", type=PATH)
 @_version_option
 @click.option("--base", help="Where its user will find the base model: a folder or a hub name.  [default: this one]")
+@click.option("--gguf", "with_gguf", is_flag=True, help="Also write adapter.gguf, for llama.cpp's --lora.")
 @deployment_option
 @json_option
-def export(task: str, folder: Path, number: int | None, base: str | None, deployment_file: Path, as_json: bool) -> None:
+def export(
+    task: str, folder: Path, number: int | None, base: str | None, with_gguf: bool, deployment_file: Path, as_json: bool
+) -> None:
     """Write the released version as a PEFT adapter with a model card.
 
     TASK is a cluster of devices, such as c1. FOLDER must be new.
@@ -120,7 +125,7 @@ def export(task: str, folder: Path, number: int | None, base: str | None, deploy
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
         kept = versions.find(ledger.state, task, number)
-        await versions.export(deployment, store, ledger.state, kept, folder, base)
+        await versions.export(deployment, store, ledger.state, kept, folder, base, with_gguf)
         if (found := ledger.state.clusters[kept.cluster]).is_unreleased:
             click.echo(f"Warning: {versions.in_words(found.reviews[-1], task)}", err=True)
         return kept.version.number
@@ -189,6 +194,7 @@ def evaluate(files: tuple[Path, ...], task: str | None, deployment_file: Path, a
     Each of the FILES is JSONL, of one task. If the newest version is worse than an older one, this warns and ends
     with code 3.
     """
+    os.environ.update(ONE_THREAD)  # before numpy loads: each core takes a batch of its own
     from fleettune.ops.operator import heldout, session
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> list["Evaluation"]:
