@@ -1,5 +1,7 @@
 # Outages and clocks: two ways in which a round closed with hours left
 
+Removed: the rule of the first half, which guessed at outages. [Closing a round](closing-a-round.md) says why. The second half stands.
+
 ## An outage looked like a finished fleet
 
 300 devices were cut off from all servers for 90 s, and the round closed after 43 s with a third of its examples trained. The

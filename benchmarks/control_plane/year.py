@@ -48,7 +48,7 @@ FILE = "cluster.toml"
 async def running_store(folder: Path) -> AsyncIterator[tuple[Deployment, Store]]:
     with free_ports() as port:
         machine = {"hosts": [LOOPBACK], "port": port, "store": 3, "coordinator": 1, "aggregator": 1, "split": 1}
-        deployment = Deployment.of({"machines": [machine], "coordinator": {"grace_s": DAY_S}}, folder, "the benchmark")
+        deployment = Deployment.of({"machines": [machine]}, folder, "the benchmark")
         authority = Authority.create(deployment.authority)
         authority.issue("operator", "operator").save(deployment.operator_keys)
         issue_keys(deployment, authority, deployment.servers.values())

@@ -19,7 +19,6 @@ from fleettune.coordinator.admission.planning import (
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.coordinator.admission.slowdowns import SlowdownEstimator
 from fleettune.coordinator.rounds import timing
-from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import CloseRound
 from fleettune.model.base import SMALL_MODEL
@@ -212,22 +211,6 @@ def test_a_newcomer_is_feared_slow_only_in_a_fleet_that_has_slow_devices():
     for index in range(300):
         slowdowns.note(f"d{index}", 0.9)
     assert slowdowns.worst == 1
-
-
-def test_a_round_closes_when_all_are_done_or_unheard_or_its_window_ends():
-    script = Script("a", "b")
-
-    def why(now: float, busy_until: float = 0) -> str | None:
-        return timing.why_close(script.state, FleetCensus.of(script.state), now, busy_until, grace_s=30)
-
-    script.report_backlog("a", 8)
-    script.hand_in(script.assign("a"), at=5)
-    assert why(34) is None
-    assert why(36) == "1 devices have been unheard for 30 s"
-    assert why(999, busy_until=999) is None
-    assert why(1000, busy_until=999) == "its window has ended"
-    script.report_backlog("b", 0, at=6)
-    assert why(6) == "every device is done"
 
 
 def test_the_schedule_opens_one_round_a_night_for_what_is_left_of_its_window():

@@ -1,4 +1,4 @@
-"""Real devices against real servers: poison that is held back past the close, and an outage longer than the grace."""
+"""Real devices against real servers: poison that is held back past the close, and an outage of the whole fleet."""
 
 import asyncio
 import threading
@@ -48,9 +48,9 @@ async def test_an_update_that_is_withheld_until_the_close_does_not_outlive_revok
         assert cluster.head.weights == cluster.released.weights == good.weights
 
 
-async def test_a_fleet_that_is_cut_off_for_longer_than_the_grace_still_finishes_its_night(tmp_path):
+async def test_a_fleet_that_is_cut_off_still_finishes_its_night(tmp_path):
     async with running_servers(tmp_path) as servers:
-        await servers.start_all(grace_s=1.0)
+        await servers.start_all()
         state, names, healed_at = servers.ledger.state, "abc", time.monotonic() + 8
 
         def cut(_):
@@ -60,4 +60,4 @@ async def test_a_fleet_that_is_cut_off_for_longer_than_the_grace_still_finishes_
         await servers.open_round(names)
         devices = [servers.device(name, sums(16), Interfering(servers.link(name), cut)) for name in names]
         await asyncio.gather(*(asyncio.to_thread(device.night) for device in devices))
-        assert sum(state.devices[name].position for name in names) >= 32  # the last one back is one of a few
+        assert sum(state.devices[name].position for name in names) == 48

@@ -26,7 +26,7 @@ HOUR_S = 3600
 SKEWS_S = (5 * HOUR_S, -5 * HOUR_S, 20 * HOUR_S, 400 * 24 * HOUR_S)
 ACTIONS = ("slow_disk", "wrong_clock", "power_cut", "empty_disk", "kill", "pause", "pause_machine", "restart", "outage")
 MEMORY_MB = {"scanner": 160, "tablet": 320, "box": 640}
-GRACE_S = 15
+OUTAGE_S = 30
 DEVICES_RESTARTED = 0.15
 """With each fault."""
 
@@ -48,8 +48,8 @@ class CommandsTrial:
         _drop_repeated_lines(workload)
         with (workload / "devices.csv").open() as file:
             memory_mb = {row["id"]: MEMORY_MB[row["kind"]] for row in csv.DictReader(file)}
-        settings = f"coordinator.grace_s={GRACE_S}", f"coordinator.held_back={self.held_back}"
-        with deployed(folder / "run", memory_mb, "coordinator.idle_call_s=1", *settings) as deployment:
+        settings = "coordinator.idle_call_s=1", f"coordinator.held_back={self.held_back}"
+        with deployed(folder / "run", memory_mb, *settings) as deployment:
             saboteur, deck = Saboteur(deployment, list(memory_mb), dice), _dealt(self.actions, dice)
             for night in range(1, self.nights + 1):
                 for device in memory_mb:
@@ -124,8 +124,8 @@ class Saboteur:
         self._site.run("restart", "--machine", host)
 
     def outage(self, *_: object) -> Line:
-        """No device is heard for twice as long as a finished fleet would be waited for."""
-        _pause([psutil.Process(self._site.processes[name].pid) for name in self._devices], 2 * GRACE_S)
+        """No device is heard for a while."""
+        _pause([psutil.Process(self._site.processes[name].pid) for name in self._devices], OUTAGE_S)
         return {"role": "devices", "nodes": []}
 
     def _restart_devices(self, night: int) -> None:
@@ -167,7 +167,7 @@ def _write_record(run: Path, workload: Path, faults: list[list[Line]], ended: li
     usual = {"cpu_seconds": {}, "peak_mb": {}, "histories_cut_short": [], "ended": ended}
     nights = [usual | {"night": night, "faults": each} for night, each in enumerate(faults, 1)]
     facts = {"workload": str(workload), "name": "commands", "cores": 0, "devices": {}, "nights": nights}
-    settings = {"coordinator": {"grace_s": GRACE_S, "held_back": held_back}}
+    settings = {"coordinator": {"held_back": held_back}}
     (run / "emulation.json").write_text(json.dumps(facts | {"settings": settings}))
 
 

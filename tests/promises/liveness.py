@@ -9,6 +9,7 @@ from tests.promises.record import Line, Record, file_of
 from tests.promises.safety import Breaches
 
 PAUSE_S = 60.0
+IDLE_S = 75.0  # how long a round may stay open with nobody at work
 CALM_CLOSE_S = 5.0  # how late a round may close when no fault is near
 ELECTION_S = 15.0  # how long after its end a fault is still near
 SLOT_S = 120.0  # a leg's length and the server's patience, with room to spare
@@ -89,7 +90,7 @@ def rounds_close_on_time(record: Record) -> Breaches:
         if closed["t"] > due + (PAUSE_S if troubled else CALM_CLOSE_S):
             yield f"round {night} closed {closed['t'] - due:.0f} s after its window"
         calls = [line["t"] for line in record.events("handed", "sent", "finished") if line["t"] < closed["t"]]
-        if (idle_s := closed["t"] - max([opened["t"], *calls])) > record.grace_s + PAUSE_S:
+        if (idle_s := closed["t"] - max([opened["t"], *calls])) > IDLE_S:
             yield f"round {night} stayed open for {idle_s:.0f} s with nobody at work"
         if any(leg["night"] == night and leg["sequence"] > closed["sequence"] for leg in record.lines("leg")):
             yield f"a leg was started after round {night} had closed"

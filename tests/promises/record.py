@@ -30,7 +30,6 @@ class Record:
             self.devices = {row["id"]: row for row in csv.DictReader(file)}
         self.ledger = _lines(run / "ledger.jsonl")
         emulation = json.loads((run / "emulation.json").read_text())
-        self.grace_s = emulation["settings"]["coordinator"]["grace_s"]
         self.held_back = emulation["settings"]["coordinator"]["held_back"]
         self.faults = [fault for night in emulation["nights"] for fault in night["faults"]]
         self.ended = [device for night in emulation["nights"] for device in night["ended"]]

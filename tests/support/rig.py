@@ -129,7 +129,7 @@ async def running_rig(folder: Path, counts: dict[str, int] | None = None, **sett
     """One server of each role, unless `counts` says otherwise. A round stays open until it is done or is closed."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     counts = {"store": 3, "coordinator": 1, "aggregator": 1, "split": 1} | (counts or {})
-    settings["coordinator"] = {"grace_s": 3600, "held_back": 0} | settings.get("coordinator", {})
+    settings["coordinator"] = {"held_back": 0} | settings.get("coordinator", {})
     with free_ports() as port:
         deployment = Deployment.of(
             {"machines": [{"hosts": [LOOPBACK], "port": port, **counts}], **settings}, folder, "rig"

@@ -48,17 +48,21 @@ class FleetView:
     _usual_paces: dict[str, DevicePace] = field(default_factory=dict)
 
     async def refresh(self) -> NoReturn:
-        """Spends a twentieth of the time at most, whatever the fleet's size."""
-        sequence = 0
         while True:
-            started, state = time.perf_counter(), self.ledger.state
-            if state.sequence != sequence:
-                self.census, sequence = FleetCensus.of(state), state.sequence
             self._usual_paces = usual_paces(self._paces.values())
             self.servers = self.split_servers.serving()
             if speeds := [server.flops_per_s for server in self.servers if server.flops_per_s]:
                 self.server_flops_per_s = median(speeds)
-            await asyncio.sleep(max(0.1, 20 * (time.perf_counter() - started)))
+            await asyncio.sleep(0.1)
+
+    async def keep_census(self) -> NoReturn:
+        """Spends a fiftieth of the time at most, whatever the fleet's size."""
+        sequence = 0
+        while True:
+            started, state = time.thread_time(), self.ledger.state
+            if state.sequence != sequence:
+                self.census, sequence = FleetCensus.of(state, self.census), state.sequence
+            await asyncio.sleep(max(0.1, 50 * (time.thread_time() - started)))
 
     def note_pace(self, device: str, request: pb.CheckInRequest) -> None:
         """Keeps one report for each recent caller, however often it calls."""

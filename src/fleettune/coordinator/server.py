@@ -51,7 +51,6 @@ async def run(context: Context, settings: Settings) -> None:
                 ledger_time=ledger.now(),
                 terms=ledger.state.terms,
                 waiting=len(queue.devices),
-                expecting_until=check_ins.expecting_until,
             )
 
         downloads, joining = ModelDownloads(context.base, catch_up.enrolled), context.joining
@@ -68,7 +67,7 @@ async def run(context: Context, settings: Settings) -> None:
         async with (
             serving_strangers(joining.listen, context.credentials, enrollment) if joining else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS, reach.admit),
-            running(reach.watch()),
+            running(reach.watch(), view.keep_census()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads)),
             running(review_nights(ledger, settings, leader.leads)),

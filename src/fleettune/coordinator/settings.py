@@ -17,12 +17,12 @@ class Settings:
     """Start legs until together they would ask this share of a server's time. More only lengthens the queue."""
     store_mb_s: float = 40.0
     """What updates may write to the store. Cycles and legs lengthen with the fleet to stay under it."""
-    grace_s: float = 30.0
-    """A round closes early once its unfinished devices have been unheard for this long, with all servers up."""
+    close_at_share: float = 1.0
+    """A round closes once this share of the enrolled devices is done. Lower it if some are always switched off."""
     opens_at: datetime.time | None = None
     """The local time at which a round opens each night, such as "22:00". Without it, rounds are opened by hand."""
     window_s: float = 4 * 3600.0
-    """The longest that a round stays open."""
+    """How long a night may take. Its round closes a little sooner, to leave time for measuring and releasing."""
     idle_call_s: float = 10.0
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
     held_back: int = 8
@@ -33,5 +33,7 @@ class Settings:
     """The longest wait for devices to measure a night's last version."""
 
     def __post_init__(self) -> None:
+        if self.close_at_share > 1:
+            raise ValueError("close_at_share is a share, such as 0.98: make it at most 1")
         if not (0 <= self.held_back <= 32 and 2 <= self.changed_after_nights <= 30):
             raise ValueError("held_back may be from 0 to 32, and changed_after_nights from 2 to 30")

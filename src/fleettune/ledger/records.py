@@ -58,8 +58,6 @@ class Revoke(Record, frozen=True):
 class OpenRound(Record, frozen=True):
     number: int
     window_s: float
-    at_least_s: float = 0.0
-    """Before this, a device that has not called yet is not counted as unheard."""
 
 
 class CloseRound(Record, frozen=True):

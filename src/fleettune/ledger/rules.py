@@ -117,7 +117,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
 def _open_round(state: State, record: r.OpenRound) -> Verdict:
     if state.round.open or record.number != state.round.number + 1:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
-    state.round = Round(record.number, True, state.time, record.window_s, record.at_least_s, heard_at=state.time)
+    state.round = Round(record.number, True, state.time, record.window_s)
     for device in state.devices.values():
         device.backlog_report, device.excuse, device.strikes, device.abandoned = None, None, 0, 0
     for cluster in state.clusters.values():
@@ -156,7 +156,6 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         device.excuse = record.excuse
     if record.cluster in state.clusters:
         device.cluster = record.cluster
-    state.round.hear(record.device, state.time)
     return None
 
 
@@ -192,7 +191,6 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
     device.is_slow = record.is_slow
     state.last_assignment[record.server] = state.sequence, record.coordinator
-    state.round.hear(record.device, state.time)
     return leg
 
 
@@ -209,7 +207,6 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
         return Answer(now.number, reason=Reason.LEG_VOID, why="the leg has expired, or a later one has replaced it")
     device, cluster = state.devices[leg.assignment.device], state.clusters[leg.assignment.cluster]
     state.void_leg(device)
-    now.hear(leg.assignment.device, state.time)
     if isinstance(record, r.Refusal):
         device.strikes += 1
         if device.strikes >= MAX_STRIKES:

@@ -22,7 +22,6 @@ from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
 """Version and leg numbers are `epoch * EPOCH + sequence`."""
-LAST_HEARD = 8
 
 
 class Round(Struct):
@@ -30,21 +29,18 @@ class Round(Struct):
     open: bool = False
     opened_at: float = 0.0
     window_s: float = 0.0
-    at_least_s: float = 0.0
-    heard_at: float = 0.0
-    """When a device last caused a record."""
     closed_at: float = 0.0
     why_closed: str = ""
-    last_heard: list[str] = []
-    """The latest devices to have caused a record."""
-
-    def hear(self, device: str, time: float) -> None:
-        self.heard_at = time
-        self.last_heard = [*(name for name in self.last_heard if name != device), device][-LAST_HEARD:]
 
     @property
     def ends_at(self) -> float:
+        """The window's end, when rented servers go."""
         return self.opened_at + self.window_s
+
+    @property
+    def closes_at(self) -> float:
+        """The latest close. The rest of the window is for merging, measuring and releasing."""
+        return self.ends_at - min(self.window_s / 10, 300)
 
     @property
     def merging_in(self) -> int:
@@ -54,7 +50,7 @@ class Round(Struct):
     @property
     def last_call(self) -> float:
         """The time by which every leg must end, so that its update arrives before the round closes."""
-        return self.ends_at - min(self.window_s / 20, 60)
+        return self.closes_at - min(self.window_s / 20, 60)
 
 
 class Version(Struct, frozen=True, gc=False):

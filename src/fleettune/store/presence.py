@@ -31,8 +31,6 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     terms: Terms | None = None
     """The ledger's, likewise."""
     waiting: int = 0
-    expecting_until: float = 0.0
-    """From a coordinator: the latest time at which a device that it sent away will call again."""
 
     slots: int = 0
     slots_taken: int = 0

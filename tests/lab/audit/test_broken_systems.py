@@ -12,7 +12,7 @@ from tests.promises import checker
 from tests.promises.record import Record
 from tests.support.emulation import calm_workload, start, succeed, trouble_devices
 
-FEW_SERVERS = ["--split-servers", 1, "--aggregators", 1, "--coordinators", 1, "--set", "coordinator.grace_s=3"]
+FEW_SERVERS = ["--split-servers", 1, "--aggregators", 1, "--coordinators", 1]
 
 SABOTAGES = [
     ("acknowledge_without_saving", {1}, "the ledger has not saved it"),

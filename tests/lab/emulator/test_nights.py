@@ -56,9 +56,7 @@ def finished(tmp_path_factory) -> Finished:
     ids = dict(zip(TROUBLES, trouble_devices(workload, list(TROUBLES.values())), strict=True))
     (workload / "data" / "k00019" / "night-2.jsonl").unlink()
     add_faults(workload, *FAULTS)
-    succeed(
-        start("emulate", workload, "--out", folder / "run", "--split-servers", 2, "--set", "coordinator.grace_s=15")
-    )
+    succeed(start("emulate", workload, "--out", folder / "run", "--split-servers", 2))
     return Finished(folder / "run", json.loads((folder / "run" / "report.json").read_text())["nights"], ids)
 
 
@@ -86,13 +84,19 @@ def test_each_trouble_really_happens(finished):
     assert {ack["carried"] for ack in finished.events("late", "acked")} == {True}
     assert "not_finite" in {refusal["reason"] for refusal in finished.events("nan", "refused")}
     assert "too_small" in {refusal["reason"] for refusal in finished.events("tiny", "refused")}
-    assert finished.device("silent")["outcome"] != "merged"
+    assert finished.device("silent")["outcome"] in ("went silent", "partial")
     assert finished.device("never joins")["examples_merged"] == 0
     assert finished.device("joins late")["finished_s"] > 3
     for trouble in ("loses acks", "huge"):
         assert finished.events(trouble, "injected")
     for trouble in ("old disk", "same disk"):
         assert [note["night"] for note in finished.events(trouble, "injected")] == [1, 2]
+
+
+def test_each_round_is_closed_once_only_the_silenced_are_left(finished):
+    ledger = map(json.loads, (finished.run / "ledger.jsonl").read_text().splitlines())
+    reasons = [line["why"] for line in ledger if line["kind"] == "closed"]
+    assert reasons[:2] == ["only devices that the emulator had silenced were left (3)"] * 2
 
 
 def test_it_leaves_adapters_and_the_cost_of_every_role(finished):

@@ -41,7 +41,7 @@ def test_it_says_what_the_round_waits_for(script, watch_of):
     assert view.waiting_for == [
         "a server in the role aggregator",
         "1 device training",
-        "1 device waiting for a slot",
+        "1 device between legs",
         "1 device silent past the end of a leg",
         "1 device not heard from in this round",
     ]
@@ -69,18 +69,18 @@ def test_a_large_round_is_read_from_its_last_snapshot_but_one(script, watch_of):
 
 
 def test_it_says_when_the_round_will_end(script, watch_of):
-    # 40 s for the two at work, and the grace for the two that are not.
-    assert overview(watch_of(script)).outlook.startswith("Round 1 should end in about 70 s, with 10 s to spare.")
+    assert overview(watch_of(script)).outlook.startswith("The devices at work should finish in about 40 s.")
+    assert overview(watch_of(script)).outlook.endswith(
+        "The round stays open for 2 absent devices, for up to 70 s, unless you run `fleettune close`."
+    )
+    script.propose(r.Revoke("silent"))
+    script.report_backlog("unheard", 0, "c1")
+    assert overview(watch_of(script)).outlook.startswith("Round 1 should end in about 40 s, with 30 s to spare.")
     script.report_backlog("unheard", 300, "c1")
     assert overview(watch_of(script)).outlook == (
-        "Round 1 will end in 80 s, at this pace 100 examples short. "
+        "Round 1 will end in 70 s, at this pace 150 examples short. "
         "It may take longer: the speed of 3 devices is not known yet."
     )
-    script.now += 20
-    assert "4 of 6 devices are unfinished. That looks like an outage" in overview(watch_of(script)).outlook
-    script.propose(r.Revoke("unheard")), script.propose(r.Revoke("waiting"))
-    assert overview(watch_of(script)).outlook == "Round 1 will end within 15 s unless another device calls."
-    assert overview(watch_of(script, waiting=1)).ends_in_s == 60
     script.close()
     assert explain_round(watch_of(script)).sentences[0] == "Round 1 closed 0 s ago: every device is done."
 

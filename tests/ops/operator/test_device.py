@@ -48,7 +48,7 @@ main()
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     """With a round open, which a device that never calls keeps so."""
-    with running_site(tmp_path_factory.mktemp("site"), "coordinator.grace_s=3000") as site:
+    with running_site(tmp_path_factory.mktemp("site")) as site:
         Trainer(site.folder / "keeper", site.run("enroll", "keeper")).close()
         site.run("open")
         yield site

@@ -6,7 +6,6 @@ import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
 from fleettune.coordinator.admission.forecaster import Forecaster
-from fleettune.coordinator.admission.pacing import LONGEST_AWAY_S
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.validation import validate_check_in
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
@@ -40,8 +39,6 @@ class CheckInService:
         self._forecaster = forecaster
         self._catch_up = catch_up
         self._reporter = BacklogReporter(view.ledger)
-        self.expecting_until = 0.0
-        """The latest time at which a device that was sent away will call again."""
 
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
         await self._catch_up.enrolled(name)
@@ -85,7 +82,7 @@ class CheckInService:
                 not device.done or device.excuse or cluster != device.cluster or has_new_counts(device, request)
             )
             if has_changed and not await self._reporter.record(name, request, cluster):
-                return self._send_away(RATE_LIMITED_S)
+                return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
@@ -98,14 +95,13 @@ class CheckInService:
             raise
         has_changed = is_news(device, request, candidate.cluster)
         if has_changed and not await self._reporter.record(name, request, candidate.cluster or None):
-            return self._send_away(RATE_LIMITED_S)
+            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         if (cut := self._forecaster.cut_to_fetch_for(request)) > request.layers:
-            self._send_away(LONGEST_AWAY_S)  # the round waits for it as for any device that was asked to come back
             return pb.CheckInReply(fetch_layers=cut)
         # Each of these costs the ledger a record, and no update comes of it.
         is_wasteful = device.leg is not None or request.highest_version > device.highest_version
         if is_wasteful and not self._reporter.may_cause_record(name):
-            return self._send_away(RATE_LIMITED_S)
+            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return await self._hold(WaitingDevice(candidate, request, asyncio.get_running_loop().create_future()))
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
@@ -115,10 +111,8 @@ class CheckInService:
         finally:
             still_queued = self._queue.leave(waiting)
         if still_queued:
-            return self._send_away(0.0)
+            return pb.CheckInReply(call_again_s=0.0)
         reply = await waiting.reply
-        return reply or self._send_away(self._forecaster.retry_after_s(waiting.request, self._queue.peak_legs))
-
-    def _send_away(self, seconds: float) -> pb.CheckInReply:
-        self.expecting_until = max(self.expecting_until, self._ledger.now() + seconds)
-        return pb.CheckInReply(call_again_s=seconds)
+        return reply or pb.CheckInReply(
+            call_again_s=self._forecaster.retry_after_s(waiting.request, self._queue.peak_legs)
+        )

@@ -1,10 +1,10 @@
 """A count of what the fleet has left to do. It reads every device, so it is taken now and then and not at each call."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from statistics import median_low
 
-from fleettune.coordinator.rounds.outage import outage
+import numpy as np
+
 from fleettune.ledger.state import State
 
 MOST_OVER_USUAL = 30
@@ -22,30 +22,49 @@ class FleetCensus:
     unfinished: int = 0
     examples: dict[str, float] = field(default_factory=dict)
     """Each cluster's examples in this round, trained or not."""
-    outage: str | None = None
-    """Set if silence from now on should be taken for an outage, not for the end of the night. It gives the reason."""
+    unable: int = 0
+    """Of those that are not unfinished: the ones that were refused, or whose data cannot be trained."""
+    grew_at: float = 0.0
+    """When a census last found that more devices had called."""
     sizes: Counter[str | None] = field(default_factory=Counter)
     """Each cluster's devices that have called in this round."""
 
     @classmethod
-    def of(cls, state: State) -> "FleetCensus":
-        devices = [device for device in state.devices.values() if not device.revoked]
-        reported = [device for device in devices if device.backlog_report]
-        remaining: Counter[str | None] = Counter()
-        claims = [(device.cluster, left) for device in reported if (left := device.remaining)]
-        unfinished = len(devices) - len(reported) + len(claims)
-        if claims:
-            trained = sum(cluster.trained for cluster in state.clusters.values())
-            usual = median_low([left for _, left in claims] + [0] * (len(reported) - len(claims)))
-            most = MOST_OVER_USUAL * max(usual + trained // len(reported), FEWEST_USUAL)
-            for cluster, left in claims:
-                remaining[cluster] += min(left, most)
+    def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
+        enrolled = unfinished = unable = 0
+        claims: dict[str | None, list[int]] = defaultdict(list)
+        for device in state.devices.values():
+            if not device.revoked:
+                enrolled += 1
+                if device.backlog_report is None:
+                    unfinished += 1
+                    continue
+                claims[device.cluster].append(left := device.remaining)
+                if left or not device.done:
+                    unfinished += 1
+                elif device.excuse or device.is_blocked_by_data:
+                    unable += 1
+        sizes = Counter({cluster: len(each) for cluster, each in claims.items()})
+        reported, remaining = sizes.total(), _believed(state, claims)
         centres = state.centres
         # Devices that are not in a cluster yet are taken to divide as the others do.
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
-        sizes = Counter(device.cluster for device in reported)
-        return cls(state.round.number, len(devices), len(reported), unfinished, examples, outage(state), sizes)
+        number = state.round.number
+        grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
+        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes)
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
+
+
+def _believed(state: State, claims: dict[str | None, list[int]]) -> Counter[str | None]:
+    """Each cluster's remaining examples, from what each of its devices says that it has left."""
+    if not claims:
+        return Counter()
+    lefts = {cluster: np.array(each, float) for cluster, each in claims.items()}
+    every = np.concatenate(list(lefts.values()))
+    trained = sum(cluster.trained for cluster in state.clusters.values())
+    usual = np.quantile(every, 0.5, method="lower") + trained // len(every)
+    most = MOST_OVER_USUAL * max(float(usual), FEWEST_USUAL)
+    return Counter({cluster: int(np.minimum(each, most).sum()) for cluster, each in lefts.items()})

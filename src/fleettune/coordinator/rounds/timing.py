@@ -14,23 +14,20 @@ SPREAD_S = 30.0
 LONGEST_IDLE_S = 3600
 
 
-def why_close(state: State, census: FleetCensus, now: float, busy_until: float, grace_s: float) -> str | None:
-    """`busy_until` is the last time at which a device was waiting or expected, or the servers could not serve it."""
-    this = state.round
+def why_close(state: State, census: FleetCensus, now: float, close_at_share: float) -> str | None:
+    """Silence is never a reason: a device that is switched off looks the same as one whose carrier has failed."""
+    this, done = state.round, census.enrolled - census.unfinished
     if not this.open:
         return None
-    if now >= this.ends_at:
-        return "its window has ended"
-    if census.round != this.number:
+    if now >= this.closes_at:
+        return "its window is ending"
+    if census.round != this.number or (census.unfinished and done / census.enrolled < close_at_share):
         return None
-    if census.unfinished == 0:
+    if not (census.unfinished or census.unable):
         return "every device is done"
-    if census.outage:
-        return None
-    legs_end = max((leg.ends for leg in state.legs.values() if leg.assignment.round == this.number), default=0.0)
-    if now >= max(this.heard_at, this.opened_at + this.at_least_s, legs_end, busy_until) + grace_s:
-        return f"{census.unfinished} devices have been unheard for {grace_s:.0f} s"
-    return None
+    tally = f"{done - census.unable:,} of {census.enrolled:,} devices are done"
+    tally += f", and {census.unable:,} cannot train" if census.unable else ""
+    return f"{tally}, which meets close_at_share" if census.unfinished else tally
 
 
 def since_opening_time(settings: Settings, local: datetime.datetime) -> float | None:
@@ -57,15 +54,9 @@ def idle_call_s(settings: Settings, local: datetime.datetime) -> float:
     return min(DAY_S - since_s, LONGEST_IDLE_S)
 
 
-def waking_s(settings: Settings, by_hand: bool) -> float:
-    """How long after a round opens the last waiting device calls."""
-    asleep_s = LONGEST_IDLE_S if by_hand and settings.opens_at is not None else settings.idle_call_s
-    return asleep_s + SPREAD_S
-
-
 def may_regroup(state: State, census: FleetCensus, now: float) -> bool:
     """The first clusters wait until most of the fleet has called, or enough of it, or the calls have paused."""
     if state.centres:
         return True
     enough = census.reported >= min(0.9 * census.enrolled, ENOUGH_FINGERPRINTS)
-    return census.round == state.round.number and (enough or now > state.round.heard_at + QUIET_S)
+    return census.round == state.round.number and (enough or now > census.grew_at + QUIET_S)

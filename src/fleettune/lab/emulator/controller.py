@@ -5,6 +5,7 @@ import textwrap
 from collections.abc import Callable
 from contextlib import suppress
 
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.errors import UserError
 from fleettune.lab.emulator.display import Display
 from fleettune.lab.emulator.faults import schedule
@@ -21,7 +22,6 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Roster
 
-_JOINING_MARGIN_S = 5.0
 _ROLL_CALL_S = 10.0
 _STARTING_S = 120.0
 _OVERDUE_S = 300.0
@@ -61,12 +61,13 @@ class Controller:
         await self._machines.tell(injections=())
         await self._machines.bring_to(Stage(night, Phase.PREPARING))
         await self._wait_for_servers()
-        opening = records.OpenRound(night, workload.window_s, workload.last_join_s + _JOINING_MARGIN_S)
+        opening = records.OpenRound(night, workload.window_s)
         await self._insist(opening, lambda: state.round.number >= night)
         taken = (injection for machine in self._machines.present() for injection in machine.taken)
         before_a_restart = tuple(injection for injection in taken if workload.faults[injection.fault].night == night)
         await self._machines.tell(stage=Stage(night, Phase.OPEN), injections=before_a_restart)
-        async with running(self._call_faults(night), self._display.follow(night, self._ledger, self._machines)):
+        following = self._display.follow(night, self._ledger, self._machines)
+        async with running(self._call_faults(night), self._close_for_the_silenced(night), following):
             await self._wait_for(lambda: not state.round.open, workload.window_s, "has not closed", "coordinator")
             await self._machines.tell(stage=Stage(night, Phase.CLOSED))
             await self._wait_for(lambda: state.settled, 0, "has no last version", "aggregator")
@@ -74,6 +75,27 @@ class Controller:
             measure_s = self._share.deployment.coordinator.measure_s
             await self._wait_for(lambda: state.reviewed, measure_s, "has not been reviewed", "coordinator")
         await self._machines.bring_to(Stage(night, Phase.SETTLED))
+
+    async def _close_for_the_silenced(self, night: int) -> None:
+        """Closes the round once only devices that the emulator has silenced, or has lost, are unfinished."""
+        ledger, machines = self._ledger, self._machines
+
+        def at_rest() -> bool:
+            return all(machine.stage.night == night and machine.is_at_rest for machine in machines.present())
+
+        while ledger.state.round.open:
+            await until(at_rest)
+            with suppress(StoreUnavailable):
+                if len(machines.present()) < len(self._share.deployment.hosts):
+                    await ledger.propose(records.Tick())
+                    await asyncio.sleep(_ROLL_CALL_S)  # machines also seem lost when the store has only just come back
+                await ledger.propose(records.Tick())
+                is_early = ledger.now() < ledger.state.round.last_call  # from then on, the window stops every device
+                if is_early and at_rest() and (left := FleetCensus.of(ledger.state).unfinished):
+                    why = f"only devices that the emulator had silenced were left ({left:,})"
+                    if await ledger.propose(records.CloseRound(night, why)) is None:
+                        await ledger.save_snapshot()
+            await asyncio.sleep(1)
 
     async def _merge_what_was_carried(self, number: int) -> None:
         state = self._ledger.state

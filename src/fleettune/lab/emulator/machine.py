@@ -75,6 +75,7 @@ class Machine:
             examples=int(rows["examples"].sum()),
             trained=int(rows["trained"].sum()),
             finished=int((rows["finished"] >= self.stage.night).sum()),
+            is_at_rest=self.stage.phase >= Phase.OPEN and self._fleet.all_are("stopped", self.stage.night),
             ended=self._fleet.ended(),
             usage=self._meter.usage,
             fired=list(self._fired),

@@ -62,6 +62,8 @@ class Progress(Struct, frozen=True):
     examples: int
     trained: int
     finished: int
+    is_at_rest: bool
+    """Each of its devices is done for the night, or has been silenced for the rest of it."""
     ended: dict[str, str]
     """Devices whose process has ended, with the reason."""
     usage: Usage

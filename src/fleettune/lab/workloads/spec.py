@@ -123,10 +123,6 @@ class Workload:
         header, devices = _read_header(folder), _read_devices(folder)
         return cls(folder.resolve(), header.name, header.nights, header.window_s, header.faults, devices)
 
-    @property
-    def last_join_s(self) -> float:
-        return max((device.join_s for device in self.devices if device.join_s < self.window_s), default=0.0)
-
     def data_folder(self, device: DeviceSpec) -> Path:
         return self.folder / "data" / device.id
 

@@ -1,11 +1,13 @@
 """How each device's night went: what it had, what was merged, and why not if not."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from fleettune.ops.transcript import lines
 from fleettune.ops.transcript.history import Event
+from fleettune.wire.refusals import Reason
 
 
 @dataclass(slots=True)
@@ -46,6 +48,7 @@ class DeviceNights:
     def __init__(self, ledger: lines.Transcript) -> None:
         self._nights: dict[tuple[str, int], DeviceNight] = defaultdict(DeviceNight)
         self._saved: dict[str, list[lines.Update]] = defaultdict(list)
+        self._closed_at = {line.night: line.t for line in ledger.of(lines.Closed)}
         in_a_version = {update for version in ledger.of(lines.Version) for update in version.merged}
         for line in ledger.lines:
             if isinstance(line, lines.Update):
@@ -76,7 +79,9 @@ class DeviceNights:
                 totals[event.night] = (event.position or 0) + event.usable
                 night.held_back = max(night.held_back, event.held_back)
                 night.unusable = event.broken + event.skipped
-            elif event.event == "refused":
+            elif event.leg is not None and event.t > self._closed_at.get(event.night, math.inf):
+                continue  # what a device meets when it wakes after the close is not why its night was lost
+            elif event.event == "refused" and event.reason != Reason.NO_SLOT:
                 night.setback = f"refused: {event.reason}"
             elif event.event == "abandoned":
                 night.setback = night.setback or "lost its leg"

@@ -9,9 +9,10 @@ from fleettune.errors import UserError
 from fleettune.ledger.answers import ANSWER_ROUNDS
 from fleettune.ledger.state import Leg, SavedLeg
 from fleettune.ops.console.data_health import device_in_words, fleet_in_words
-from fleettune.ops.console.overview import STAGES, overview, stage_of
+from fleettune.ops.console.overview import overview
 from fleettune.ops.console.watch import Watch
 from fleettune.ops.console.words import brief, count, duration, plural
+from fleettune.ops.operator.stages import STAGES, stage_of
 
 
 class Explanation(NamedTuple):
@@ -26,7 +27,11 @@ def explain_round(watch: Watch) -> Explanation:
         sentences += ["It is waiting for:", *(f"  {wait}" for wait in view.waiting_for)]
     if view.round:
         sentences.append(f"Examples: {count(view.examples_saved)} saved, {count(view.examples_left)} left.")
-    stages = ", ".join(f"{number:,} {stage}" for stage, number in view.stages.items() if number)
+    stages = ", ".join(
+        f"{number:,} {STAGES[stage] if stage == 'waiting' else stage}"
+        for stage, number in view.stages.items()
+        if number
+    )
     sentences.append(f"Devices: {stages or 'none is enrolled'}.")
     sentences += [fleet_in_words(kind, problem) for kind, problem in view.data_problems.items()]
     for cluster in view.clusters:
@@ -37,7 +42,7 @@ def explain_round(watch: Watch) -> Explanation:
             sentences.append(f"  Version {cluster.released} is the released one.")
         if (review := cluster.review) and review.losses:
             losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
-            sentences.append(f"  Held-out loss after round {review.round}: {', '.join(losses)}.")
+            sentences.append(f"  Held-out loss of version {review.version} ({review.outcome}): {', '.join(losses)}.")
     if view.refusals:
         when = " lately" if view.counted_from_s else ""
         sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")

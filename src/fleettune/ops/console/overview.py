@@ -6,29 +6,17 @@ from typing import Literal
 
 from msgspec import Struct
 
-from fleettune.coordinator.rounds.outage import outage
 from fleettune.ledger.records import Review
-from fleettune.ledger.state import Device, State
+from fleettune.ledger.state import State
 from fleettune.ops.console.data_health import Problem, problems
 from fleettune.ops.console.forecast import forecast
 from fleettune.ops.console.trends import Trend
 from fleettune.ops.console.watch import Watch
 from fleettune.ops.console.words import count, duration, plural
+from fleettune.ops.operator.stages import AWAITED, STAGES, Stage, stage_of
 from fleettune.ops.operator.versions import in_words
 from fleettune.store.presence import Member
 
-Stage = Literal["done", "training", "waiting", "silent", "paused", "unusable", "refused", "unheard"]
-
-STAGES: dict[Stage, str] = {
-    "done": "with nothing left to train",
-    "training": "training",
-    "waiting": "waiting for a slot",
-    "silent": "silent past the end of a leg",
-    "paused": "paused by its application",
-    "unusable": "left with data that cannot be trained",
-    "refused": "refused for this round",
-    "unheard": "not heard from in this round",
-}
 MOST_KINDS = 8
 PACE_OVER_S = 300
 STORE_SILENT_S = 5
@@ -87,20 +75,6 @@ class Overview(Struct):
     """Of any kind, by the servers that are running, since each started."""
 
 
-def stage_of(state: State, device: Device, now: float) -> Stage:
-    if device.revoked or device.excuse:
-        return "refused"
-    if device.backlog_report is None:
-        return "unheard"
-    if device.backlog_report.pause:
-        return "paused"
-    if device.done:
-        return "unusable" if device.is_blocked_by_data else "done"
-    if (leg := state.legs.get(device.leg or 0)) and leg.assignment.round == state.round.number:
-        return "training" if now < leg.ends + leg.assignment.patience_s else "silent"
-    return "waiting"
-
-
 def overview(watch: Watch) -> Overview:
     state, now = watch.state, watch.now()
     this, trend = state.round, watch.trends.nights[state.round.number]
@@ -148,20 +122,17 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -
         return None, "No round has opened yet."
     if not this.open:
         return None, f"Round {this.number} closed {duration(now - this.closed_at)} ago: {this.why_closed}."
-    window_s = max(this.ends_at - now, 0)
-    coordinators = watch.rosters["coordinator"].alive()
-    if coordinators and not stages["training"] and not any(member.waiting for member in coordinators):
-        legs_end = (leg.ends for leg in state.legs.values() if leg.assignment.round == this.number)
-        expected = (member.expecting_until for member in coordinators)
-        quiet_since = max(this.heard_at, this.opened_at + this.at_least_s, *legs_end, *expected)
-        ends_s = quiet_since + watch.deployment.coordinator.grace_s - now
-        if now >= quiet_since and (why := outage(state)):
-            return window_s, (
-                f"No device has been heard for {duration(now - this.heard_at)}, and {why}. That looks like an outage, "
-                f"so round {this.number} will wait up to {duration(window_s)}, unless you run `fleettune close`."
-            )
-        if 0 <= ends_s < window_s:
-            return ends_s, f"Round {this.number} will end within {duration(ends_s)} unless another device calls."
+    window_s = max(this.closes_at - now, 0)
+    needed = watch.deployment.coordinator.close_at_share * sum(stages.values())
+    absent = stages["silent"] + stages["paused"] + stages["unheard"]
+    held_open = (
+        f" The round stays open for {plural(absent, 'absent device')}, for up to {duration(window_s)}, "
+        "unless you run `fleettune close`."
+        if sum(stages.values()) - absent < needed
+        else ""
+    )
+    if held_open and not stages["training"] and not stages["waiting"]:
+        return window_s, f"No device is at work in round {this.number}.{held_open}"
     if not pace:
         return window_s, f"Round {this.number} will end within {duration(window_s)}. Nothing has been merged lately."
     at_work = [name for name, each in state.devices.items() if stage_of(state, each, now) in ("training", "waiting")]
@@ -175,8 +146,8 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -
         return window_s, (
             f"Round {this.number} will end in {duration(window_s)}, at this pace {count(short)} examples short.{tail}"
         )
-    if stages["silent"] or stages["unheard"]:
-        ends_s = min(ends_s + watch.deployment.coordinator.grace_s, window_s)
+    if held_open:
+        return window_s, f"The devices at work should finish in about {duration(ends_s)}.{tail}{held_open}"
     spare = duration(window_s - ends_s)
     return ends_s, f"Round {this.number} should end in about {duration(ends_s)}, with {spare} to spare.{tail}"
 
@@ -188,8 +159,7 @@ def _waiting_for(state: State, stages: dict[Stage, int], left: int, servers: lis
         waits += [f"a server in the role {role}" for role in sorted({server.role for server in servers} - serving)]
         if left and not state.centres:
             waits.append("enough fingerprints to find the first clusters")
-        unfinished = [stage for stage in STAGES if stages[stage] and stage not in ("done", "unusable", "refused")]
-        waits += [f"{plural(stages[stage], 'device')} {STAGES[stage]}" for stage in unfinished]
+        waits += [f"{plural(stages[stage], 'device')} {STAGES[stage]}" for stage in AWAITED if stages[stage]]
     if unmerged := sum(len(state.mergeable(cluster)) for cluster in state.clusters.values()):
         waits.append(f"{plural(unmerged, 'saved update')} to be merged")
     for name, cluster in state.clusters.items():

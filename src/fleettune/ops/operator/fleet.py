@@ -1,20 +1,24 @@
 """The operator's control of the fleet: who is in it, and when it trains."""
 
+import asyncio
+import datetime
 import re
 import secrets
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from fleettune.coordinator.rounds import timing
 from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.session import enact
+from fleettune.ops.operator.stages import awaited
 from fleettune.store.follower import Ledger
 from fleettune.wire.enrollment import digest, write_token
 from fleettune.wire.identity import Credentials, derive_key
 
 _NAME = re.compile(r"[\w.-]{1,40}", re.ASCII)
+FIRST_WORD_S, NEXT_WORD_S = 5.0, 30.0
 
 
 async def invite(deployment: Deployment, ledger: Ledger, name: str, depot_size: int | None, lifetime_s: float) -> str:
@@ -51,8 +55,8 @@ async def open_round(deployment: Deployment, ledger: Ledger, window_s: float | N
     state, settings = ledger.state, deployment.coordinator
     if all(device.revoked for device in state.devices.values()):
         raise UserError("No device has joined, so the round would close at once: start with `fleettune enroll`.")
-    number, waking_s = state.round.number + 1, timing.waking_s(settings, by_hand=True)
-    opening = records.OpenRound(number, window_s or settings.window_s, waking_s)
+    number = state.round.number + 1
+    opening = records.OpenRound(number, window_s or settings.window_s)
     await enact(ledger, opening, "wait for it, or end it with `fleettune close`")
     return number
 
@@ -64,9 +68,17 @@ async def close_round(ledger: Ledger) -> int:
     return number
 
 
-async def wait_for_last_versions(ledger: Ledger, number: int) -> None:
-    while ledger.state.round.number == number and not ledger.state.reviewed:
-        await ledger.changed(ledger.state.sequence, 1.0)
+async def wait_for_last_versions(ledger: Ledger, number: int, say: Callable[[str], object]) -> None:
+    """Says now and then whom the round is waiting for, if that has changed."""
+    state, due, said = ledger.state, ledger.now() + FIRST_WORD_S, ""
+    while state.round.number == number and not state.reviewed:
+        if state.round.open and (now := ledger.now()) >= due:
+            due = now + NEXT_WORD_S
+            if (whom := "; ".join(awaited(state, now))) and whom != said:
+                left = datetime.timedelta(seconds=max(0, round(state.round.closes_at - now)))
+                say(f"Waiting for {whom}. The round closes in {left} at the latest, or now with `fleettune close`.")
+                said = whom
+        await asyncio.sleep(0.1)
 
 
 def _revoked_file(deployment: Deployment) -> Path:

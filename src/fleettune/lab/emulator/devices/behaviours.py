@@ -43,6 +43,7 @@ class Late(Wrapper):
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
         if call is HAND_IN and not self.setting.wait_for(Phase.CLOSED, 0):
             self.setting.note("late")
+            self.setting.stop_for()
             self.setting.wait_for(Phase.CLOSED)
         return self.inner.call(address, call, request, timeout_s)
 

@@ -1,6 +1,7 @@
 """Wrappers around a device's link that make it slow, silent or unreliable."""
 
 import json
+import math
 import os
 import time
 from collections.abc import Callable
@@ -32,6 +33,7 @@ class Setting:
     status_table: StatusTable
     row: np.void
     night: int = 0
+    window_s: float = math.inf
     traffic: Traffic = field(default_factory=Traffic)
 
     def has_trained(self, share: float | None) -> bool:
@@ -39,6 +41,11 @@ class Setting:
 
     def wait_for(self, phase: Phase, timeout_s: float | None = None) -> bool:
         return self.status_table.wait(Stage(self.night, phase), timeout_s)
+
+    def stop_for(self, seconds: float | None = None) -> None:
+        """The round need not stay open for a device that is away for longer than its window."""
+        if seconds is None or seconds >= self.window_s:
+            self.row["stopped"] = self.night
 
     def note(self, what: str, **details: object) -> None:
         line = {
@@ -80,8 +87,15 @@ class Counting(Wrapper):
             left = request.backlog.total - request.backlog.position
             row["examples"] = max(row["examples"], left) if row["trained"] else left
             row["trained"] = row["examples"] - left
-        reply = self.inner.call(address, call, request, timeout_s)
-        if call is FORWARD:
+        try:
+            reply = self.inner.call(address, call, request, timeout_s)
+        except Refused:
+            if call is CHECK_IN:
+                self.setting.stop_for()
+            raise
+        if call is CHECK_IN and reply.HasField("finished"):
+            self.setting.stop_for()
+        elif call is FORWARD:
             row["trained"] = min(row["examples"], row["trained"] + len(request.lengths))
         return reply
 
@@ -133,6 +147,7 @@ class Silent(Wrapper):
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
         if call is BACKWARD and self.setting.has_trained(self.spec.silent_at) and self.first_time_tonight():
             self.setting.note("silent")
+            self.setting.stop_for(self.spec.silent_for_s)
             self.setting.wait_for(Phase.SETTLED, self.spec.silent_for_s)
         return self.inner.call(address, call, request, timeout_s)
 

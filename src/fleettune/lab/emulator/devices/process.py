@@ -60,6 +60,7 @@ class DeviceProcess:
             return [_of_night(jsonl_source(data(night)), night)] if data(night).is_file() else []
 
         setting = links.Setting(spec, self.share.device_folder(spec), self.status_table, row)
+        setting.window_s = self.share.workload.window_s
         setting.folder.mkdir(parents=True, exist_ok=True)
         (setting.folder / "history.jsonl").touch()
         restarted_on = int(row["ready"])
@@ -80,7 +81,7 @@ class DeviceProcess:
             if night == restarted_on or self._join(setting, data(night)):
                 device.night(after=night - 1)
                 link.hang_up()
-            row["finished"] = night
+            row["stopped"] = row["finished"] = night
         setting.wait_for(Phase.SETTLED)  # the meter cannot read a process that has gone
 
     def _join(self, setting: links.Setting, data: Path) -> bool:
@@ -92,6 +93,7 @@ class DeviceProcess:
         row["examples"], row["trained"] = _count_lines(data), 0
         row["ready"] = setting.night
         setting.wait_for(Phase.OPEN)
+        setting.stop_for(spec.join_s)
         return not setting.wait_for(Phase.CLOSED, spec.join_s)
 
     def _link(self, link: Link, setting: links.Setting, restarted_on: int) -> Link:

@@ -55,7 +55,7 @@ def revoke(name: str, deployment_file: Path) -> None:
 @deployment_option
 @json_option
 def open(window: float | None, wait: bool, deployment_file: Path, as_json: bool) -> None:
-    """Open a round now. It closes when every device is done.
+    """Open a round now. It closes when every device is done, or as its window ends.
 
     For a round every night, set opens_at in the deployment file instead.
     """
@@ -89,7 +89,7 @@ async def _follow(ledger: "Ledger", number: int, wait: bool, as_json: bool) -> N
     if this.open and not as_json:
         click.echo(f"Round {number} is open. `fleettune status` shows how it is going.")
     if wait:
-        await fleet.wait_for_last_versions(ledger, number)
+        await fleet.wait_for_last_versions(ledger, number, say=(lambda _: None) if as_json else click.echo)
     examples = sum(cluster.trained for cluster in state.clusters.values())
     reviews = [review for cluster in state.clusters.values() for review in cluster.reviews if review.round == number]
     if as_json:

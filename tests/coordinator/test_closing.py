@@ -1,9 +1,10 @@
-"""Neither an outage nor a wrong clock ends a round, and a few silent devices do not keep it open."""
+"""A round closes when all are done, as its window ends, or when told. Neither silence nor a wrong clock ends it."""
 
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -11,15 +12,17 @@ from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.ops.operator import fleet as operator
 from fleettune.wire.enrollment import name_in_depot
+from fleettune.wire.refusals import Reason
 from tests.support.states import Script
 
 FLEET = [name_in_depot(f"depot{number % 10}", f"{number:016x}") for number in range(300)]
 HOUR_S = 3600
 
 
-def why_close(script: Script, now: float) -> str | None:
-    return timing.why_close(script.state, FleetCensus.of(script.state), now, busy_until=0, grace_s=30)
+def why_close(script: Script, now: float, share: float = 1.0) -> str | None:
+    return timing.why_close(script.state, FleetCensus.of(script.state), now, share)
 
 
 def night(fleet: list[str], stop_early: list[str], stop_last: list[str]) -> Script:
@@ -39,20 +42,60 @@ def night(fleet: list[str], stop_early: list[str], stop_last: list[str]) -> Scri
         pytest.param(FLEET, FLEET[::10], [], id="one depot"),
         pytest.param(FLEET, [], FLEET[:6], id="the last few at work"),
         pytest.param(FLEET[:3], [], FLEET[:2], id="most of a tiny fleet"),
+        pytest.param(FLEET, FLEET[:51], [], id="the sixth that one carrier serves"),
+        pytest.param(FLEET, FLEET[:1], [], id="one device"),
     ],
 )
 def test_a_round_waits_out_its_window_for_devices_that_were_cut_off(fleet, stop_early, stop_last):
     script = night(fleet, stop_early, stop_last)
-    assert why_close(script, 999) is None
-    assert why_close(script, 1000) == "its window has ended"
+    assert why_close(script, 899) is None
+    assert why_close(script, 900) == "its window is ending"
 
 
 def test_a_round_waits_for_a_fleet_that_was_cut_off_before_it_opened():
-    assert why_close(Script(*FLEET), 999) is None
+    assert why_close(Script(*FLEET), 899) is None
 
 
-def test_scattered_silent_devices_cost_only_the_grace():
-    assert why_close(night(FLEET, FLEET[:28], FLEET[28:30]), 41) == "30 devices have been unheard for 30 s"
+def test_a_round_closes_at_once_when_every_device_is_done():
+    assert why_close(night(FLEET, [], []), 6) == "every device is done"
+
+
+def test_a_round_closes_at_the_share_that_the_operator_set():
+    script = night(FLEET, FLEET[:6], [])
+    assert why_close(script, 6, share=0.99) is None
+    assert why_close(script, 6, share=0.98) == "294 of 300 devices are done, which meets close_at_share"
+
+
+def test_refused_devices_are_not_called_done():
+    script = Script("a", "b", "c")
+    script.report_backlog("a", 0)
+    for name in "bc":
+        script.report_backlog(name, 8)
+        script.write(replace(script.state.devices[name].backlog_report, excuse=Reason.TOO_SMALL))
+    assert why_close(script, 1) == "1 of 3 devices are done, and 2 cannot train"
+
+
+def test_no_leg_runs_into_the_time_for_measuring():
+    script = Script("a")
+    script.report_backlog("a", 8, at=849.9)
+    this = script.state.round
+    assert script.assign("a").ends == this.last_call < this.closes_at < this.ends_at
+
+
+async def test_waiting_for_a_round_says_whom_it_waits_for_and_how_to_close_it(monkeypatch):
+    monkeypatch.setattr(operator, "FIRST_WORD_S", 0)
+    script, said = night(list("abcdef"), ["b"], []), []
+    script.write(r.Enroll(list("wxyz")))
+
+    def say(words: str) -> None:
+        said.append(words)
+        script.state.round = replace(script.state.round, number=2)
+
+    await operator.wait_for_last_versions(Mock(state=script.state, now=lambda: 300), 1, say)
+    assert said == [
+        "Waiting for 1 device between legs (b); 4 devices not heard from in this round (w, x, y, ...). "
+        "The round closes in 0:10:00 at the latest, or now with `fleettune close`."
+    ]
 
 
 @pytest.mark.parametrize("error_s", [5 * HOUR_S, -5 * HOUR_S])
@@ -71,7 +114,7 @@ async def test_a_quiet_ledger_is_told_the_time():
     view = Mock(ledger=Mock(state=script.state, now=lambda: 20 * HOUR_S))
     view.ledger.propose = AsyncMock(side_effect=lambda _: ticked.set())
     lead = Leader("k", view, Settings())
-    lead.leads, lead._busy_until = lambda: True, lambda now: now
+    lead.leads = lambda: True
     keeping = asyncio.create_task(lead.keep_time())
     async with asyncio.timeout(10):
         await ticked.wait()

@@ -1,0 +1,49 @@
+"""How far each device is in the round, as far as the ledger can tell."""
+
+from collections import defaultdict
+from typing import Literal
+
+from fleettune.ledger.state import Device, State
+
+Stage = Literal["done", "training", "waiting", "silent", "paused", "unusable", "refused", "unheard"]
+
+STAGES: dict[Stage, str] = {
+    "done": "with nothing left to train",
+    "training": "training",
+    "waiting": "between legs",
+    "silent": "silent past the end of a leg",
+    "paused": "paused by its application",
+    "unusable": "left with data that cannot be trained",
+    "refused": "refused for this round",
+    "unheard": "not heard from in this round",
+}
+"""The ledger cannot tell a device that waits for a slot from one that has fallen silent between two legs."""
+AWAITED: tuple[Stage, ...] = ("training", "waiting", "silent", "paused", "unheard")
+NAMED = 3
+
+
+def stage_of(state: State, device: Device, now: float) -> Stage:
+    if device.revoked or device.excuse:
+        return "refused"
+    if device.backlog_report is None:
+        return "unheard"
+    if device.backlog_report.pause:
+        return "paused"
+    if device.done:
+        return "unusable" if device.is_blocked_by_data else "done"
+    if (leg := state.legs.get(device.leg or 0)) and leg.assignment.round == state.round.number:
+        return "training" if now < leg.ends + leg.assignment.patience_s else "silent"
+    return "waiting"
+
+
+def awaited(state: State, now: float) -> list[str]:
+    """The devices that keep the round open: a phrase for each stage, which names the first few."""
+    names: dict[Stage, list[str]] = defaultdict(list)
+    for name, device in state.devices.items():
+        names[stage_of(state, device, now)].append(name)
+    return [_phrase(stage, names[stage]) for stage in AWAITED if names[stage]]
+
+
+def _phrase(stage: Stage, names: list[str]) -> str:
+    some = ", ".join(names[:NAMED]) + (", ..." if names[NAMED:] else "")
+    return f"{len(names):,} device{'s' if names[1:] else ''} {STAGES[stage]} ({some})"
