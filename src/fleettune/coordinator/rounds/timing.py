@@ -16,11 +16,12 @@ LONGEST_IDLE_S = 3600
 
 def why_close(state: State, census: FleetCensus, now: float, close_at_share: float) -> str | None:
     """Silence is never a reason: a device that is switched off looks the same as one whose carrier has failed."""
-    this, done = state.round, census.enrolled - census.unfinished
+    this = state.round
     if not this.open:
         return None
     if now >= this.closes_at:
         return "its window is ending"
+    done = census.enrolled - census.unfinished
     if census.round != this.number or (census.unfinished and done / census.enrolled < close_at_share):
         return None
     if not (census.unfinished or census.unable):

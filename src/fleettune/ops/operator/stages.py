@@ -13,7 +13,7 @@ STAGES: dict[Stage, str] = {
     "waiting": "between legs",
     "silent": "silent past the end of a leg",
     "paused": "paused by its application",
-    "unusable": "left with data that cannot be trained",
+    "unusable": "left with no data, or data that cannot be trained",
     "refused": "refused for this round",
     "unheard": "not heard from in this round",
 }
