@@ -69,7 +69,7 @@ def test_a_round_closes_at_the_share_that_the_operator_set():
 def test_refused_devices_are_not_called_done():
     script = Script("a", "b", "c")
     script.report_backlog("a", 8)
-    script.hand_in(script.assign("a"))
+    script.hand_in(script.assign("a"), at=0)
     for name in "bc":
         script.report_backlog(name, 8)
         script.write(replace(script.state.devices[name].backlog_report, excuse=Reason.TOO_SMALL))
