@@ -1,5 +1,6 @@
 """What the devices' own histories say of a night, beyond the ledger."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -10,6 +11,7 @@ from fleettune.lab.runs.run_info import Night
 from fleettune.ops.console.devices import DeviceNight
 from fleettune.ops.console.figures import Nights
 from fleettune.ops.transcript import lines
+from fleettune.wire.refusals import Reason
 
 
 @dataclass
@@ -34,7 +36,7 @@ def hear_devices(
         for number in {event.night for event in history}:
             events, testimony = [event for event in history if event.night == number], testimonies[number]
             earlier = sum(examples for night, examples in saved[device].items() if night < number)
-            _complete(night := nights.devices[device, number], events, earlier)
+            _complete(night := nights.devices[device, number], events, earlier, closed_at.get(number, math.inf))
             testimony.refusals.update(event.reason for event in events if event.event == "refused")
             testimony.bytes_up[device] = sum(event.bytes_up for event in events)
             testimony.bytes_down[device] = sum(event.bytes_down for event in events)
@@ -46,13 +48,15 @@ def hear_devices(
     return testimonies
 
 
-def _complete(night: DeviceNight, events: Sequence[Event], saved_earlier: int) -> None:
+def _complete(night: DeviceNight, events: Sequence[Event], saved_earlier: int, closed_at: float) -> None:
     if reads := [event for event in events if event.event == "read"]:
         night.usable = max(0, (reads[-1].position or 0) + reads[-1].usable - saved_earlier)
         night.line_counts = {kind: getattr(reads[0], kind) for kind in ("broken", "skipped", "trimmed")}
         night.line_counts["held_back"] = max(read.held_back for read in reads)
     for event in events:
-        if event.event == "refused":
+        if event.leg is not None and event.t > closed_at:
+            continue  # what a device meets when it wakes after the close is not why its night was lost
+        if event.event == "refused" and event.reason != Reason.NO_SLOT:
             night.setback = f"refused: {event.reason}"
         elif event.event == "abandoned":
             night.setback = night.setback or "lost its leg"
