@@ -68,7 +68,9 @@ def night(folder: Path, way: str) -> dict[str, object]:
             "legs abandoned": len(lines(site, "abandoned")),
             "longest step, ms": max(steps := [ms for line in lines(site, "trained") for ms in line["step_ms"]]),
             "median step, ms": statistics.median(steps),
-            "devices' MB": round(sum(line["bytes_up"] + line["bytes_down"] for line in finished) / 1e6, 1),
+            "devices' MB": round(
+                sum(line["bytes_up"] + line["bytes_down"] for line in finished + lines(site, "trained")) / 1e6, 1
+            ),
             "proxies' CPU, s": round(cpu_s(*relays) - relays_s, 2),
             "servers' CPU, s": round(cpu_s(servers) - servers_s, 2),
         }
