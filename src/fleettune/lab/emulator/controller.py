@@ -5,6 +5,7 @@ import textwrap
 from collections.abc import Callable
 from contextlib import suppress
 
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.errors import UserError
 from fleettune.lab.emulator.busy import BusyTime
 from fleettune.lab.emulator.display import Display
@@ -22,7 +23,6 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Roster
 
-_JOINING_MARGIN_S = 5.0
 _ROLL_CALL_S = 10.0
 _STARTING_S = 120.0
 _OVERDUE_S = 300.0
@@ -62,7 +62,7 @@ class Controller:
         await self._machines.tell(injections=())
         await self._machines.bring_to(Stage(night, Phase.PREPARING))
         await self._wait_for_servers()
-        opening = records.OpenRound(night, workload.window_s, workload.last_join_s + _JOINING_MARGIN_S)
+        opening = records.OpenRound(night, workload.window_s)
         await self._insist(opening, lambda: state.round.number >= night)
         busy = BusyTime((splits := self._rosters["split"]).alive())
         taken = (injection for machine in self._machines.present() for injection in machine.taken)
@@ -71,6 +71,7 @@ class Controller:
         async with running(
             busy.follow(splits, lambda: self._ledger.now() - state.round.opened_at),
             self._call_faults(night),
+            self._close_for_the_silenced(night),
             self._display.follow(night, self._ledger, self._machines),
         ):
             await self._wait_for(lambda: not state.round.open, workload.window_s, "has not closed", "coordinator")
@@ -81,6 +82,27 @@ class Controller:
             await self._wait_for(lambda: state.reviewed, measure_s, "has not been reviewed", "coordinator")
         await self._machines.bring_to(Stage(night, Phase.SETTLED))
         return busy
+
+    async def _close_for_the_silenced(self, night: int) -> None:
+        """Closes the round once only devices that the emulator has silenced, or has lost, are unfinished."""
+        ledger, machines = self._ledger, self._machines
+
+        def at_rest() -> bool:
+            return all(machine.stage.night == night and machine.is_at_rest for machine in machines.present())
+
+        while ledger.state.round.open:
+            await until(at_rest)
+            with suppress(StoreUnavailable):
+                if len(machines.present()) < len(self._share.deployment.hosts):
+                    await ledger.propose(records.Tick())
+                    await asyncio.sleep(_ROLL_CALL_S)  # machines also seem lost when the store has only just come back
+                await ledger.propose(records.Tick())
+                is_early = ledger.now() < ledger.state.round.last_call  # from then on, the window stops every device
+                if is_early and at_rest() and (left := FleetCensus.of(ledger.state).unfinished):
+                    why = f"only devices that the emulator had silenced were left ({left:,})"
+                    if await ledger.propose(records.CloseRound(night, why)) is None:
+                        await ledger.save_snapshot()
+            await asyncio.sleep(1)
 
     async def _merge_what_was_carried(self, number: int) -> None:
         state = self._ledger.state
