@@ -58,6 +58,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 ## Security and operation
 
 - [Real data on a scanner](real-data.md): chat templates without marks, long examples, and a tokenizer that doubled the memory.
+- [Data that trained wrongly](data-read-rightly.md): which lines and files are read, and which are refused.
 - [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
 - [Hostile devices](hostile-devices.md): what one can do to the servers.
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.
