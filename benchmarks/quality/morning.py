@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from benchmarks.nights import fleettune
-from fleettune.ops.console.forecast import forecast
-from fleettune.ops.console.overview import pace_of
-from fleettune.ops.console.trends import Trends
+from fleettune.ops.status.forecast import forecast
+from fleettune.ops.status.progress import pace_of
+from fleettune.ops.status.trends import Trends
 from fleettune.ops.transcript import lines
 
 SHARES = (0.1, 0.25, 0.5, 0.75, 0.9)

@@ -11,7 +11,7 @@ from fleettune.device import servers as servers_module
 from fleettune.device.limits import Limits
 from fleettune.device.memory import resident_bytes
 from fleettune.ledger import records
-from fleettune.ops.console.overview import stage_of
+from fleettune.ops.status.stages import stage_of
 from fleettune.split.slot import Slot
 from fleettune.wire import calls, identity
 from fleettune.wire import fleet_pb2 as pb

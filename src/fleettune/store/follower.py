@@ -28,6 +28,8 @@ class Ledger:
 
     def __init__(self, store: Store, state: State) -> None:
         self.state = state
+        self.apply: Callable[[State, int, float, records.Envelope], rules.Verdict] = rules.apply
+        """May be replaced by a function that does the same, and also takes note of what each record did."""
         self._store = store
         self._verdicts: dict[int, asyncio.Future[rules.Verdict]] = {}
         self._changed = asyncio.Event()
@@ -93,7 +95,7 @@ class Ledger:
     async def _follow(self) -> None:
         async for entry in self._store.log.follow(self.state.sequence):
             envelope = records.decode(entry.data)
-            verdict = rules.apply(self.state, entry.sequence, entry.time, envelope)
+            verdict = self.apply(self.state, entry.sequence, entry.time, envelope)
             self._clock_offset = max(self._clock_offset, self.state.time - time.monotonic())
             if (waiting := self._verdicts.get(envelope.nonce)) and not waiting.done():
                 waiting.set_result(verdict)

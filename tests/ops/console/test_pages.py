@@ -27,10 +27,10 @@ async def test_the_report_draws_a_night_from_one_file(page, tmp_path):
     assert "scanner" in await card(page, "Coverage by kind").inner_text()
 
 
-async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, watch_of):
+async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, console_of):
     script = busy_night(devices=30, cycles=4, close=False)
-    watch = watch_of(script, down={"split-2"})
-    async with Dashboard(watch, "secret").serving("127.0.0.1", 0) as port:
+    console = console_of(script, down={"split-2"})
+    async with Dashboard(*console, "secret").serving("127.0.0.1", 0) as port:
         await page.goto(f"http://127.0.0.1:{port}/?token=secret")
         assert "secret" not in page.url
         assert "Down: split-2." in await page.inner_text("main")
@@ -42,7 +42,7 @@ async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, wa
         leg = script.assign("k00001", "c1")
         script.hand_in(leg, script.train(leg, 8), r.Refusal(leg.number, Reason.NOT_FINITE, "a NaN"))
         for line in script.lines[heard:]:
-            watch.hear(line)
+            console.digest.hear(line)
         await card(page, "Refusals").get_by_text("not_finite").wait_for()
         assert script.kinds["k00001"] in await card(page, "Devices").inner_text()
 
@@ -52,14 +52,14 @@ async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, wa
     await page.get_by_text("This page is out of date").wait_for()
 
 
-async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, watch_of, tmp_path):
+async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, console_of, tmp_path):
     script = busy_night(devices=30, cycles=4)
     script.propose(r.NameCluster("c1", "damage"))
-    assert await Dashboard(watch_of(script), None).write_report(tmp_path) is None  # not reviewed yet
+    assert await Dashboard(*console_of(script), None).write_report(tmp_path) is None  # not reviewed yet
     for name, cluster in script.state.clusters.items():
         outcome, losses = "held" if name == "c1" else "released", {"all": r.Loss(8, 3, 1), "slow": r.Loss(2, 4, 1)}
         script.propose(r.Reviewed(r.Review(name, 1, cluster.head.number, cluster.head.weights, outcome, "", 1, losses)))
-    dashboard = Dashboard(watch_of(script), None)
+    dashboard = Dashboard(*console_of(script), None)
     folder = await dashboard.write_report(tmp_path)
     assert await dashboard.write_report(tmp_path) is None
 
@@ -90,18 +90,18 @@ async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, watc
         ("secret", "GET", "/panels", {"Cookie": "fleettune=secret"}, 200),
     ],
 )
-async def test_who_may_look(watch_of, token, method, path, headers, status):
+async def test_who_may_look(console_of, token, method, path, headers, status):
     async with (
-        Dashboard(watch_of(Script({})), token).serving("127.0.0.1", 0) as port,
+        Dashboard(*console_of(Script({})), token).serving("127.0.0.1", 0) as port,
         aiohttp.request(method, f"http://127.0.0.1:{port}{path}", headers=headers) as response,
     ):
         assert response.status == status
 
 
-async def test_the_page_stays_small_with_40_000_devices(watch_of):
-    watch = watch_of(busy_night(devices=40_000, cycles=1, close=False))
+async def test_the_page_stays_small_with_40_000_devices(console_of):
+    console = console_of(busy_night(devices=40_000, cycles=1, close=False))
     async with (
-        Dashboard(watch, None).serving("127.0.0.1", 0) as port,
+        Dashboard(*console, None).serving("127.0.0.1", 0) as port,
         aiohttp.request("GET", f"http://127.0.0.1:{port}/") as response,
     ):
         html = await response.text()

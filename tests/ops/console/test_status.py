@@ -1,3 +1,4 @@
+import asyncio
 import json
 import time
 
@@ -9,11 +10,11 @@ from fleettune.cli import main
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger.state import State
-from fleettune.ledger.versioning import RULES
-from fleettune.ops.console.explain import explain_device, explain_round, explain_update
-from fleettune.ops.console.overview import overview
-from fleettune.ops.console.watch import Watch, lately
-from fleettune.store.snapshots import Snapshot
+from fleettune.ops.console import watch
+from fleettune.ops.console.overview import explain_round
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.explain import explain_device, explain_update
+from fleettune.ops.status.progress import progress
 from fleettune.wire.refusals import Reason
 from tests.support.emulation import calm_workload, start, trouble_devices
 from tests.support.scripted import Script
@@ -36,8 +37,8 @@ def script():
     return script
 
 
-def test_it_says_what_the_round_waits_for(script, watch_of):
-    view = overview(watch_of(script, down={"aggregator-1"}))
+def test_it_says_what_the_round_waits_for(script, console_of):
+    view = console_of(script, down={"aggregator-1"}).overview()
     assert view.waiting_for == [
         "a server in the role aggregator",
         "1 device training",
@@ -46,46 +47,46 @@ def test_it_says_what_the_round_waits_for(script, watch_of):
         "1 device not heard from in this round",
     ]
     assert (view.examples_saved, view.examples_left, view.refusals) == (100, 400, {"too_small": 1})
-    assert all(explain_device(watch_of(script), name).facts["stage"] == name for name in script.kinds)
-
-
-def test_a_large_round_is_read_from_its_last_snapshot_but_one(script, watch_of):
-    small, large = ([Snapshot(each * step, 1, RULES, 1, "") for each in (1, 2, 3)] for step in (10, 40_000))
-    assert lately(small)[0] is None and lately(large)[0] == large[1]
-
-    whole = watch_of(script)
-    late = Watch(
-        whole.deployment, msgspec.msgpack.decode(msgspec.msgpack.encode(script.state), type=State), whole.rosters
+    assert all(
+        explain_device(console_of(script).digest, script.now, name).facts["stage"] == name for name in script.kinds
     )
+
+
+def test_a_reader_that_begins_in_the_middle_of_a_round_counts_from_there(script, console_of):
+    late = Digest(msgspec.msgpack.decode(msgspec.msgpack.encode(script.state), type=State))
     late.state, heard = script.state, len(script.lines)
     script.now += 4
     script.leg("waiting", "c1", 60)
     script.publish("c1")
     for line in script.lines[heard:]:
         late.hear(line)
-    view = overview(late)
-    assert view.stages_by_kind == overview(watch_of(script)).stages_by_kind
+    view = progress(late, script.now, 1.0)
+    assert view.stages_by_kind == console_of(script).overview().stages_by_kind
     assert (view.counted_from_s, view.examples_per_s) == (20, 60 / (view.elapsed_s - 20))
 
 
-def test_it_says_when_the_round_will_end(script, watch_of):
-    assert overview(watch_of(script)).outlook.startswith("The devices at work should finish in about 40 s.")
-    assert overview(watch_of(script)).outlook.endswith(
-        "The round stays open for 2 absent devices, for up to 70 s, unless you run `fleettune close`."
+def test_it_says_when_the_round_will_end(script, console_of):
+    assert console_of(script).overview().outlook.startswith("The devices at work should finish in about 40 s.")
+    assert (
+        console_of(script)
+        .overview()
+        .outlook.endswith(
+            "The round stays open for 2 absent devices, for up to 70 s, unless you run `fleettune close`."
+        )
     )
     script.propose(r.Revoke("silent"))
     script.report_backlog("unheard", 0, "c1")
-    assert overview(watch_of(script)).outlook.startswith("Round 1 should end in about 40 s, with 30 s to spare.")
+    assert console_of(script).overview().outlook.startswith("Round 1 should end in about 40 s, with 30 s to spare.")
     script.report_backlog("unheard", 300, "c1")
-    assert overview(watch_of(script)).outlook == (
+    assert console_of(script).overview().outlook == (
         "Round 1 will end in 70 s, at this pace 150 examples short. "
         "It may take longer: the speed of 3 devices is not known yet."
     )
     script.close()
-    assert explain_round(watch_of(script)).sentences[0] == "Round 1 closed 0 s ago: every device is done."
+    assert explain_round(console_of(script).overview()).sentences[0] == "Round 1 closed 0 s ago: every device is done."
 
 
-def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(watch_of):
+def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(console_of):
     script = Script(dict.fromkeys(("slow", "a", "b", "c"), "scanner"))
     script.open(window_s=1000)
     script.found()
@@ -97,17 +98,17 @@ def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(wa
     script.now += 7
     script.hand_in(slow, script.train(slow, 10))
     script.publish("c1")
-    view = overview(watch_of(script, waiting=1))
+    view = console_of(script).overview()
     assert view.examples_left / view.examples_per_s < 1
     assert view.ends_in_s == pytest.approx(100) and "1 slow device will be the last" in view.outlook
     script.assign("slow", "c1")
     script.now += 5
-    assert overview(watch_of(script, waiting=1)).ends_in_s == pytest.approx(95)
+    assert console_of(script).overview().ends_in_s == pytest.approx(95)
 
 
-def test_it_follows_an_update_through_its_life(script, watch_of):
+def test_it_follows_an_update_through_its_life(script, console_of):
     def facts():
-        return explain_update(watch_of(script), leg.update_id).facts
+        return explain_update(console_of(script).digest, script.now, leg.update_id).facts
 
     leg = script.assign("waiting", "c1")
     assert facts()["outcome"] == "not handed in"
@@ -120,12 +121,15 @@ def test_it_follows_an_update_through_its_life(script, watch_of):
     leg = script.assign("waiting", "c1")
     script.propose(r.Refusal(leg.number, Reason.NOT_FINITE, "a NaN"))
     assert facts()["reason"] == "not_finite"
-    assert explain_update(watch_of(script), "u99999").facts["outcome"] == "unknown"
+    assert explain_update(console_of(script).digest, script.now, "u99999").facts["outcome"] == "unknown"
     with pytest.raises(UserError, match="like u1234"):
-        explain_update(watch_of(script), "yesterday's")
+        explain_update(console_of(script).digest, script.now, "yesterday's")
 
 
-def test_on_a_running_cluster(tmp_path):
+def test_on_a_running_cluster_a_coordinator_answers_and_without_one_the_ledger_is_read(tmp_path, monkeypatch):
+    async def never(*_):
+        await asyncio.Event().wait()
+
     workload = calm_workload(tmp_path / "workload", devices=2, examples=24, nights=1, window_s=1000)
     absent, present = trouble_devices(workload, [{"join_s": 900}, {}])
     few = ("--split-servers", 1, "--aggregators", 1, "--coordinators", 1)
@@ -141,7 +145,13 @@ def test_on_a_running_cluster(tmp_path):
         while not (history.exists() and '"finished"' in history.read_text()):
             assert night.poll() is None, night.stdout.read()
             time.sleep(0.2)
+        with monkeypatch.context() as patch:
+            patch.setattr(watch, "ask", never)
+            patch.setattr(watch, "ANSWER_PATIENCE_S", 0.1)
+            read_here = json.loads(status("--json"))
+        monkeypatch.delattr(watch, "following")
         view = json.loads(status("--json"))
+        assert (view["stages"], view["examples_saved"]) == (read_here["stages"], read_here["examples_saved"])
         assert "1 device not heard from in this round" in view["waiting_for"]
         assert [server["health"] for server in view["servers"] if server["role"] == "store"] == ["up"] * 3
         assert f"{absent} is not heard from" in status("--device", absent)
@@ -152,7 +162,7 @@ def test_on_a_running_cluster(tmp_path):
         night.communicate()
 
 
-def test_it_passes_on_what_a_store_node_says_of_itself(script, watch_of):
-    watch = watch_of(script)
-    watch.store_troubles = {"store-2": "its disk is slow"}
-    assert "store-2 runs, but its disk is slow." in explain_round(watch).sentences
+def test_it_passes_on_what_a_store_node_says_of_itself(script, console_of):
+    console = console_of(script)
+    console.watch.store_troubles = {"store-2": "its disk is slow"}
+    assert "store-2 runs, but its disk is slow." in explain_round(console.overview()).sentences

@@ -8,8 +8,8 @@ from typing import Any
 import click
 
 from fleettune.errors import UserError
-from fleettune.ops.console.words import count, percent
 from fleettune.ops.launch.children import ONE_THREAD
+from fleettune.ops.status.words import count, percent
 
 _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
 

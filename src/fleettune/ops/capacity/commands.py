@@ -10,7 +10,7 @@ from click.core import ParameterSource
 
 from fleettune.errors import UserError
 from fleettune.ops.capacity.device_kinds import LINKS, SLOWDOWN
-from fleettune.ops.console.words import duration, percent
+from fleettune.ops.status.words import duration, percent
 
 if TYPE_CHECKING:
     from fleettune.ops.capacity.limits import Devices, Projection

@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.ledger.state import State
-from fleettune.ops.console import words
-from fleettune.ops.console.trends import Trend
+from fleettune.ops.status import words
+from fleettune.ops.status.trends import Trend
 
 WIDTH, HEIGHT = 520, 230
 LEFT, RIGHT, TOP, BOTTOM = 46, 500, 14, 206

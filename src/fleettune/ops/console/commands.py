@@ -4,12 +4,18 @@ import json
 import os
 import secrets
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
 from fleettune.errors import UserError
 from fleettune.ops.launch.children import ONE_THREAD
 from fleettune.ops.operator.options import PATH, deployment_option, json_option
+
+if TYPE_CHECKING:
+    from fleettune.ops.launch.deployment import Deployment
+    from fleettune.ops.status.explain import Explanation
+    from fleettune.store.client import Store
 
 
 @click.command(context_settings={"show_default": True})
@@ -19,20 +25,26 @@ from fleettune.ops.operator.options import PATH, deployment_option, json_option
 @json_option
 def status(deployment_file: Path, device: str | None, update: str | None, as_json: bool) -> None:
     """Say what the round is waiting for, and when it will end."""
-    from fleettune.ops.console import explain
-    from fleettune.ops.console.watch import watching
-    from fleettune.ops.launch.deployment import Deployment
-    from fleettune.ops.operator.session import run
+    os.environ.update(ONE_THREAD)  # before numpy loads, since starting its threads takes time
+    from fleettune.ops.console.overview import explain_round, overview
+    from fleettune.ops.console.watch import Watch, look_up
+    from fleettune.ops.operator.session import on_store
+    from fleettune.ops.status.questions import Question
 
-    async def look() -> explain.Explanation:
-        async with watching(Deployment.load(deployment_file), is_quick=not update) as watch:
-            if device:
-                return explain.explain_device(watch, device)
-            return explain.explain_update(watch, update) if update else explain.explain_round(watch)
+    async def look(deployment: "Deployment", store: "Store") -> "Explanation":
+        async with Watch.of(deployment, store) as watch:
+            answer = await look_up(store, watch, Question(device, update))
+        if answer.records_behind:
+            click.echo(f"The coordinator that answered is {answer.records_behind:,} records behind.", err=True)
+        if answer.progress:
+            return explain_round(overview(answer.progress, watch))
+        if answer.explanation:
+            return answer.explanation
+        raise UserError(answer.error)
 
     if device and update:
         raise UserError("Give --device or --update, not both.")
-    sentences, facts = run(look())
+    sentences, facts = on_store(deployment_file, look)
     click.echo(json.dumps(facts) if as_json else "\n".join(sentences))
 
 
@@ -47,24 +59,25 @@ def dashboard(deployment_file: Path, host: str, port: int, token: str | None, re
 
     It speaks plain HTTP. To reach it across a network that you do not trust, use an SSH tunnel or a TLS proxy.
     """
-    os.environ.update(ONE_THREAD)  # before numpy loads: on a busy machine its threads make the map far slower
     import asyncio
     from contextlib import suppress
     from urllib.parse import quote
 
     from fleettune.ops.console.dashboard import Dashboard, is_loopback
     from fleettune.ops.console.tonight import Tonight
-    from fleettune.ops.console.watch import watching
-    from fleettune.ops.launch.deployment import Deployment
-    from fleettune.ops.operator.session import run
+    from fleettune.ops.console.watch import Watch, before_the_latest_round, following
+    from fleettune.ops.operator.session import on_store
 
     token = token or (None if is_loopback(host) else secrets.token_urlsafe(24))
 
-    async def serve() -> None:
+    async def serve(deployment: "Deployment", store: "Store") -> None:
+        tonight = Tonight()
         async with (
-            watching(Deployment.load(deployment_file), Tonight()) as watch,
-            (page := Dashboard(watch, token)).serving(host, port) as bound,
+            Watch.of(deployment, store) as watch,
+            following(store, before_the_latest_round, tonight.hear) as digest,
+            (page := Dashboard(watch, digest, tonight, token)).serving(host, port) as bound,
         ):
+            await watch.first_look()
             click.echo(f"The dashboard is at http://{host}:{bound}/" + (f"?token={quote(token)}" if token else ""))
             while True:
                 try:
@@ -75,7 +88,7 @@ def dashboard(deployment_file: Path, host: str, port: int, token: str | None, re
                 await asyncio.sleep(0.2)
 
     with suppress(KeyboardInterrupt):
-        run(serve())
+        on_store(deployment_file, serve)
 
 
 @click.command()

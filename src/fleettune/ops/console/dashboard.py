@@ -14,13 +14,16 @@ from aiohttp.typedefs import Handler
 
 from fleettune.errors import UserError
 from fleettune.ops.console import charts
-from fleettune.ops.console.explain import explain_device, explain_update
 from fleettune.ops.console.figures import night_figures
 from fleettune.ops.console.overview import Overview, overview
 from fleettune.ops.console.pages import render
 from fleettune.ops.console.report import write_report
-from fleettune.ops.console.trends import Trend
+from fleettune.ops.console.tonight import Tonight
 from fleettune.ops.console.watch import Watch
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.explain import explain_device, explain_update
+from fleettune.ops.status.progress import progress
+from fleettune.ops.status.trends import Trend
 
 FRESH_S = 1.0
 COOKIE = "fleettune"
@@ -41,10 +44,9 @@ def is_loopback(host: str | None) -> bool:
 
 
 class Dashboard:
-    def __init__(self, watch: Watch, token: str | None) -> None:
-        self._watch = watch
+    def __init__(self, watch: Watch, digest: Digest, tonight: Tonight, token: str | None) -> None:
+        self._watch, self._digest, self._tonight = watch, digest, tonight
         self._token = token
-        self._drawing = asyncio.Lock()
         self._panels = ""
         self._drawn_at = -math.inf
         self._reported = 0
@@ -52,16 +54,15 @@ class Dashboard:
 
     async def write_report(self, reports: Path) -> Path | None:
         """Once for each night, when it has been reviewed. Returns the folder if it wrote one."""
-        watch, state = self._watch, self._watch.state
-        if not (state.reviewed and watch.tonight and watch.tonight.is_whole) or self._reported == state.round.number:
+        state = self._digest.state
+        if not (state.reviewed and self._tonight.is_whole) or self._reported == state.round.number:
             return None
         self._reported, folder = state.round.number, reports / f"night-{state.round.number}"
-        read, number = watch.tonight.as_nights(state), state.round.number
+        read, number = self._tonight.as_nights(state), state.round.number
 
         def write() -> None:
-            write_report(
-                folder, nights := read(), {"name": f"round {number}", "nights": [night_figures(nights, number)]}
-            )
+            nights = read()
+            write_report(folder, nights, {"name": f"round {number}", "nights": [night_figures(nights, number)]})
 
         folder.mkdir(parents=True, exist_ok=True)
         await asyncio.to_thread(write)
@@ -105,10 +106,10 @@ class Dashboard:
         return hmac.compare_digest(given.encode(errors="replace"), (self._token or "").encode())
 
     async def _page(self, request: web.Request) -> web.Response:
-        return web.Response(text=render("dashboard.html", panels=await self._draw()), content_type="text/html")
+        return web.Response(text=render("dashboard.html", panels=self._draw()), content_type="text/html")
 
     async def _live(self, request: web.Request) -> web.Response:
-        return web.Response(text=await self._draw(), content_type="text/html")
+        return web.Response(text=self._draw(), content_type="text/html")
 
     async def _last_report(self, request: web.Request) -> web.Response:
         if self._report is None or not self._report.exists():
@@ -120,23 +121,23 @@ class Dashboard:
 
     async def _explain(self, request: web.Request) -> web.Response:
         name = request.query.get("name", "").strip()[:100]
-        is_update = name not in self._watch.state.devices and name.removeprefix("u").isdecimal()
+        is_update = name not in self._digest.state.devices and name.removeprefix("u").isdecimal()
+        now = self._watch.now(self._digest.state)
         try:
-            sentences = (explain_update if is_update else explain_device)(self._watch, name).sentences
+            sentences = (explain_update if is_update else explain_device)(self._digest, now, name).sentences
         except UserError as error:
             sentences = [str(error)]
         return web.Response(text=" ".join(sentences))
 
-    async def _draw(self) -> str:
-        async with self._drawing:
-            if time.monotonic() > self._drawn_at + FRESH_S:
-                trend = self._watch.trends.nights[self._watch.state.round.number]
-                view = overview(self._watch)
-                plots = _plots(view, trend) | {"held_out": charts.held_out_plot(self._watch.state)}
-                title = self._watch.title
-                self._panels = render("live.html", title, view=view, trend=trend, plots=plots)
-                self._drawn_at = time.monotonic()
-            return self._panels
+    def _draw(self) -> str:
+        if time.monotonic() > self._drawn_at + FRESH_S:
+            watch, state = self._watch, self._digest.state
+            trend, share = self._digest.trends.nights[state.round.number], watch.deployment.coordinator.close_at_share
+            view = overview(progress(self._digest, watch.now(state), share), watch)
+            plots = _plots(view, trend) | {"held_out": charts.held_out_plot(state)}
+            self._panels = render("live.html", state.title, view=view, trend=trend, plots=plots)
+            self._drawn_at = time.monotonic()
+        return self._panels
 
 
 def _plots(view: Overview, trend: Trend) -> dict[str, charts.Plot]:

@@ -7,7 +7,7 @@ from typing import Any
 from msgspec import Struct
 
 from fleettune.ops.console.devices import DeviceNight, device_nights
-from fleettune.ops.console.trends import Trends
+from fleettune.ops.status.trends import Trends
 from fleettune.ops.transcript import lines
 
 Figures = dict[str, Any]

@@ -1,41 +1,23 @@
-"""The state of the night at a glance: what the round is waiting for, when it will end, and who is well."""
+"""The night at a glance: the round's progress, and which servers are well."""
 
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from typing import Literal
 
+import msgspec
 from msgspec import Struct
 
-from fleettune.ledger.records import Review
-from fleettune.ledger.state import State
-from fleettune.ops.console.data_health import Problem, problems
-from fleettune.ops.console.forecast import forecast
-from fleettune.ops.console.trends import Trend
 from fleettune.ops.console.watch import Watch
-from fleettune.ops.console.words import count, duration, plural
-from fleettune.ops.operator.stages import AWAITED, STAGES, Stage, stage_of
 from fleettune.ops.operator.versions import in_words
+from fleettune.ops.status.data_health import fleet_in_words
+from fleettune.ops.status.explain import Explanation
+from fleettune.ops.status.progress import Progress
+from fleettune.ops.status.stages import STAGES
+from fleettune.ops.status.words import brief, count, duration, plural
 from fleettune.store.presence import Member
 
-MOST_KINDS = 8
-PACE_OVER_S = 300
 STORE_SILENT_S = 5
 NEARLY_FULL = 0.8
-
-
-class ClusterView(Struct):
-    name: str
-    devices: int
-    version: int
-    versions_tonight: int
-    loss: float | None
-    unmerged: int
-    owner: str | None
-    title: str
-    """Its label, if it has one."""
-    released: int | None
-    review: Review | None
-    """Of its latest night."""
 
 
 class ServerView(Struct):
@@ -48,128 +30,63 @@ class ServerView(Struct):
     budget_bytes: int = 0
 
 
-class Overview(Struct):
-    round: int
-    open: bool
-    elapsed_s: float
-    window_s: float
-    ends_in_s: float | None
-    """A forecast, and never later than the window's end. None once the round has closed."""
-    outlook: str
-    waiting_for: list[str]
+class Overview(Progress):
     warnings: list[str]
-    examples_saved: int
-    examples_left: int
-    """Of the devices that have called."""
-    examples_per_s: float
-    data_problems: dict[str, Problem]
-    stages: dict[Stage, int]
-    stages_by_kind: dict[str, dict[Stage, int]]
-    clusters: list[ClusterView]
     servers: list[ServerView]
-    refusals: dict[str, int]
-    """In this round's ledger: updates that were refused, and devices that cannot train."""
-    counted_from_s: float
-    """Refusals and versions are counted from so long after the round's opening. It is 0 unless the round is large."""
     calls_refused: dict[str, int]
     """Of any kind, by the servers that are running, since each started."""
 
 
-def overview(watch: Watch) -> Overview:
-    state, now = watch.state, watch.now()
-    this, trend = state.round, watch.trends.nights[state.round.number]
-    devices = {name: device for name, device in state.devices.items() if not device.revoked}
-    tally = Counter((watch.kinds.get(name), stage_of(state, device, now)) for name, device in devices.items())
-    stages = {stage: sum(number for (_, at), number in tally.items() if at == stage) for stage in STAGES}
-    elapsed_s = (now if this.open else this.closed_at) - this.opened_at
-    left, pace = sum(device.remaining for device in devices.values()), pace_of(trend, elapsed_s)
-    ends_in_s, outlook = _forecast(watch, now, stages, pace)
-    servers = _servers(watch)
-    excuses = Counter(str(device.excuse) for device in devices.values() if device.excuse and not device.strikes)
-    return Overview(
-        round=this.number,
-        open=this.open,
-        elapsed_s=elapsed_s,
-        window_s=this.window_s,
-        ends_in_s=ends_in_s,
-        outlook=outlook,
-        waiting_for=_waiting_for(state, stages, left, servers),
-        warnings=_warnings(watch, servers) + _unreleased(state),
-        examples_saved=sum(cluster.trained for cluster in state.clusters.values()),
-        examples_left=sum(device.unsaved for device in devices.values()),
-        examples_per_s=pace,
-        data_problems=problems(state),
-        stages=stages,
-        stages_by_kind=_by_kind(tally),
-        clusters=_clusters(state, trend),
+def overview(progress: Progress, watch: Watch) -> Overview:
+    servers, refused = _servers(watch), sum((Counter(member.refusals) for member in watch.members()), Counter())
+    unreleased = [in_words(each.review, each.title) for each in progress.clusters if each.review and each.is_unreleased]
+    view = Overview(
+        **msgspec.structs.asdict(progress),
+        warnings=_warnings(watch, servers) + unreleased,
         servers=servers,
-        refusals=dict((trend.refusals + excuses).most_common()),
-        counted_from_s=trend.merged[0][0],
-        calls_refused=dict(sum((Counter(member.refusals) for member in watch.members()), Counter()).most_common()),
+        calls_refused=dict(refused.most_common()),
     )
+    if view.open:
+        missing = {server.role for server in servers} - {server.role for server in servers if server.health == "up"}
+        view.waiting_for = [*(f"a server in the role {role}" for role in sorted(missing)), *view.waiting_for]
+    return view
 
 
-def pace_of(trend: Trend, elapsed_s: float) -> float:
-    """Examples merged a second, lately."""
-    from_s = max(elapsed_s - PACE_OVER_S, elapsed_s / 2, trend.merged[0][0])
-    since_s, before = max(point for point in trend.merged if point[0] <= from_s)
-    return (trend.merged[-1][1] - before) / max(elapsed_s - since_s, 1e-3)
-
-
-def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -> tuple[float | None, str]:
-    state, this = watch.state, watch.state.round
-    if not this.number:
-        return None, "No round has opened yet."
-    if not this.open:
-        return None, f"Round {this.number} closed {duration(now - this.closed_at)} ago: {this.why_closed}."
-    window_s = max(this.closes_at - now, 0)
-    needed = watch.deployment.coordinator.close_at_share * sum(stages.values())
-    absent = stages["silent"] + stages["paused"] + stages["unheard"]
-    held_open = (
-        f" The round stays open for {plural(absent, 'absent device')}, for up to {duration(window_s)}, "
-        "unless you run `fleettune close`."
-        if sum(stages.values()) - absent < needed
-        else ""
+def explain_round(view: Overview) -> Explanation:
+    sentences = [view.outlook, *view.warnings]
+    if view.waiting_for:
+        sentences += ["It is waiting for:", *(f"  {wait}" for wait in view.waiting_for)]
+    if view.round:
+        sentences.append(f"Examples: {count(view.examples_saved)} saved, {count(view.examples_left)} left.")
+    stages = ", ".join(
+        f"{number:,} {STAGES[stage] if stage == 'waiting' else stage}"
+        for stage, number in view.stages.items()
+        if number
     )
-    if held_open and not stages["training"] and not stages["waiting"]:
-        return window_s, f"No device is at work in round {this.number}.{held_open}"
-    if not pace:
-        return window_s, f"Round {this.number} will end within {duration(window_s)}. Nothing has been merged lately."
-    at_work = [name for name, each in state.devices.items() if stage_of(state, each, now) in ("training", "waiting")]
-    left = {name: state.devices[name].remaining for name in at_work}
-    in_leg_s, rates = {leg.assignment.device: now - leg.assigned_at for leg in state.legs.values()}, watch.trends.rates
-    ends_s, short, slow = forecast(left, in_leg_s, rates, pace, window_s)
-    tail = f" {plural(slow, 'slow device')} will be the last." if 0 < slow < len(left) / 2 else ""
-    if unknown := len(left.keys() - rates.keys()):
-        tail += f" It may take longer: the speed of {plural(unknown, 'device')} is not known yet."
-    if ends_s >= window_s:
-        return window_s, (
-            f"Round {this.number} will end in {duration(window_s)}, at this pace {count(short)} examples short.{tail}"
-        )
-    if held_open:
-        return window_s, f"The devices at work should finish in about {duration(ends_s)}.{tail}{held_open}"
-    spare = duration(window_s - ends_s)
-    return ends_s, f"Round {this.number} should end in about {duration(ends_s)}, with {spare} to spare.{tail}"
-
-
-def _waiting_for(state: State, stages: dict[Stage, int], left: int, servers: list[ServerView]) -> list[str]:
-    waits = []
-    if state.round.open:
-        serving = {server.role for server in servers if server.health == "up"}
-        waits += [f"a server in the role {role}" for role in sorted({server.role for server in servers} - serving)]
-        if left and not state.centres:
-            waits.append("enough fingerprints to find the first clusters")
-        waits += [f"{plural(stages[stage], 'device')} {STAGES[stage]}" for stage in AWAITED if stages[stage]]
-    if unmerged := sum(len(state.mergeable(cluster)) for cluster in state.clusters.values()):
-        waits.append(f"{plural(unmerged, 'saved update')} to be merged")
-    for name, cluster in state.clusters.items():
-        if cluster.measuring and cluster.measuring.awaited:
-            waits.append(f"{plural(len(cluster.measuring.awaited), 'device')} to measure {state.title(name)}")
-    return waits
+    sentences.append(f"Devices: {stages or 'none is enrolled'}.")
+    sentences += [fleet_in_words(kind, problem) for kind, problem in view.data_problems.items()]
+    for cluster in view.clusters:
+        loss = f", loss {brief(cluster.loss)}" if cluster.loss is not None else ""
+        title = cluster.name if cluster.title == cluster.name else f"{cluster.title} ({cluster.name})"
+        sentences.append(f"Cluster {title}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}.")
+        if cluster.released:
+            sentences.append(f"  Version {cluster.released} is the released one.")
+        if (review := cluster.review) and review.losses:
+            losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
+            sentences.append(f"  Held-out loss of version {review.version} ({review.outcome}): {', '.join(losses)}.")
+    if view.refusals:
+        when = " lately" if view.counted_from_s else ""
+        sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")
+    roles = Counter(server.role for server in view.servers)
+    up = Counter(server.role for server in view.servers if server.health == "up")
+    sentences.append(f"Servers up: {', '.join(f'{role} {up[role]} of {roles[role]}' for role in roles)}.")
+    return Explanation(sentences, msgspec.to_builtins(view))
 
 
 def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     warnings = [f"{name} runs, but {trouble}." for name, trouble in watch.store_troubles.items()]
+    if watch.store_answered_at is None:
+        return ["The store's log does not answer, so all of this may be out of date.", *warnings]
     if (silent_s := time.monotonic() - watch.store_answered_at) > STORE_SILENT_S:
         return [f"The store has not answered for {duration(silent_s)}, so all of this may be out of date.", *warnings]
     stream, used = watch.fullest_stream
@@ -178,39 +95,6 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     if down := [server.name for server in servers if server.health == "down"]:
         warnings.append(f"Down: {', '.join(down[:5])}{f' and {len(down) - 5} more' if down[5:] else ''}.")
     return warnings
-
-
-def _unreleased(state: State) -> list[str]:
-    waiting = (name for name, cluster in state.clusters.items() if cluster.is_unreleased and not cluster.ended)
-    return [in_words(state.clusters[name].reviews[-1], state.title(name)) for name in waiting]
-
-
-def _by_kind(tally: Counter[tuple[str | None, Stage]]) -> dict[str, dict[Stage, int]]:
-    """A kind is whatever a device says it is, so only the commonest get a row of their own."""
-    sizes: Counter[str | None] = Counter()
-    for (kind, _), number in tally.items():
-        sizes[kind] += number
-    rows = {kind: kind or "unknown" for kind, _ in sizes.most_common(MOST_KINDS)}
-    by_kind: dict[str, dict[Stage, int]] = defaultdict(lambda: dict.fromkeys(STAGES, 0))
-    for (kind, stage), number in sorted(tally.items(), key=lambda item: -sizes[item[0][0]]):
-        by_kind[rows.get(kind, "other")][stage] += number
-    return dict(by_kind)
-
-
-def _clusters(state: State, trend: Trend) -> list[ClusterView]:
-    sizes = Counter(device.cluster for device in state.devices.values() if not device.revoked)
-    views = []
-    for name, cluster in state.clusters.items():
-        if cluster.pending or not cluster.ended:
-            merges = trend.merges.get(name, [])
-            loss, unmerged = merges[-1].loss if merges else None, len(cluster.pending)
-            morning = state.title(name), cluster.released.number or None, next(reversed(cluster.reviews), None)
-            views.append(
-                ClusterView(
-                    name, sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner, *morning
-                )
-            )
-    return views
 
 
 def _servers(watch: Watch) -> list[ServerView]:

@@ -6,9 +6,10 @@ from typing import Any, NamedTuple
 
 import jinja2
 
-from fleettune.ops.console import charts, words
-from fleettune.ops.console.data_health import PROBLEMS
-from fleettune.ops.console.trends import Trend
+from fleettune.ops.console import charts
+from fleettune.ops.status import words
+from fleettune.ops.status.data_health import PROBLEMS
+from fleettune.ops.status.trends import Trend
 
 COLOURS = 10
 

@@ -1,90 +1,66 @@
-"""A live view of a running deployment that writes nothing: the ledger as it grows, and the servers' heartbeats."""
+"""A live view of a running deployment that writes nothing: its servers' health, and its ledger."""
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
-from contextlib import aclosing, asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from typing import NoReturn
 
-from fleettune.ledger import records
 from fleettune.ledger.state import State
-from fleettune.ops.console.tonight import Tonight
-from fleettune.ops.console.trends import Trend, Trends
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.health import reported_troubles
-from fleettune.ops.operator.session import store_of
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.questions import Answer, Question, answer, ask
 from fleettune.ops.transcript import lines
-from fleettune.ops.transcript.export import transcribe
 from fleettune.store.client import Store
 from fleettune.store.context import running
-from fleettune.store.errors import StoreUnavailable, Trimmed
+from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import BEAT_S, Member, Roster
-from fleettune.store.snapshots import Snapshot, newest_first, starting_state
+from fleettune.store.snapshots import Preference, Snapshot, newest_first, starting_state
 
 POLL_S = 1.0
 HEALTH_POLL_S = 5.0
-NIGHTS_REMEMBERED = 2
-QUICK_RECORDS = 50_000
-"""A quick view skips most of a longer round. A large fleet's has ten times as many records, and takes minutes."""
+FIRST_LOOK_S = 2.5
+ANSWER_PATIENCE_S = 10.0
 
 
 class Watch:
-    def __init__(
-        self, deployment: Deployment, state: State, rosters: dict[str, Roster], tonight: Tonight | None = None
-    ) -> None:
+    """The servers' heartbeats, and what the store says of itself."""
+
+    def __init__(self, deployment: Deployment, rosters: dict[str, Roster]) -> None:
         self.deployment = deployment
         self.rosters = rosters
-        self.tonight = tonight
-        self.kinds: dict[str, str] = {}
-        self.fates: dict[int, dict[str, tuple[str, int]]] = {}
-        """By night, for each update that was merged: the cluster and the version."""
         self.store_nodes_up: set[str] = set()
         self.store_troubles: dict[str, str] = {}
-        self.store_answered_at = time.monotonic()
+        self.store_answered_at: float | None = None
         self.fullest_stream = "", 0.0
-        self._begin_at(state)
+        self._began_at, self._has_polled_health = time.monotonic(), False
 
-    def _begin_at(self, state: State) -> None:
-        """In the middle of a round, its trend covers only what follows."""
-        self.state, self.trends = state, Trends(self.title)
-        self.kinds |= {name: each.backlog_report.kind for name, each in state.devices.items() if each.backlog_report}
-        if state.round.open:
-            since_s = state.time - state.round.opened_at
-            self.trends.nights[state.round.number] = Trend(state.store_time - since_s, merged=[(since_s, 0.0)])
+    @classmethod
+    @asynccontextmanager
+    async def of(cls, deployment: Deployment, store: Store) -> AsyncIterator["Watch"]:
+        roles = ("coordinator", "aggregator", "split")
+        watch = cls(deployment, {role: await Roster.of(store, role) for role in roles})
+        async with running(watch._poll(store), watch._poll_store_health()):
+            yield watch
 
-    def now(self) -> float:
+    async def first_look(self) -> None:
+        """Returns once every live server has had time to be heard. A store node that hangs is not waited for."""
+        await asyncio.sleep(self._began_at + 1.5 * BEAT_S - time.monotonic())
+        while time.monotonic() < self._began_at + FIRST_LOOK_S:
+            if self._has_polled_health and self.store_answered_at:
+                break
+            await asyncio.sleep(0.05)
+
+    def now(self, state: State) -> float:
         """On the ledger's clock."""
         from_coordinators = self.rosters["coordinator"].ledger_time()
-        return max(self.state.time, from_coordinators or self.state.time + time.time() - self.state.store_time)
-
-    def title(self, cluster: str) -> str:
-        return self.state.title(cluster)
+        return max(state.time, from_coordinators or state.time + time.time() - state.store_time)
 
     def members(self) -> list[Member]:
         return [member for roster in self.rosters.values() for member in roster.alive()]
 
-    def hear(self, line: lines.AnyLine) -> None:
-        self.trends.hear(line)
-        if self.tonight is not None:
-            self.tonight.hear(line)
-        if isinstance(line, lines.BacklogReport):
-            self.kinds[line.device] = line.device_kind
-        elif isinstance(line, lines.Version):
-            self.fates.setdefault(line.night, {}).update(dict.fromkeys(line.merged, (line.cluster, line.version)))
-        elif isinstance(line, lines.Opened):
-            self.fates.pop(line.night - NIGHTS_REMEMBERED, None)
-            self.trends.nights.pop(line.night - NIGHTS_REMEMBERED, None)
-
-    async def follow(self, store: Store) -> NoReturn:
-        while True:
-            with suppress(Trimmed):
-                async with aclosing(store.log.follow(self.state.sequence)) as entries:
-                    async for entry in entries:
-                        for line in transcribe(self.state, entry.sequence, entry.time, records.decode(entry.data)):
-                            self.hear(line)
-            self._begin_at(await starting_state(store))
-
-    async def poll(self, store: Store) -> NoReturn:
+    async def _poll(self, store: Store) -> NoReturn:
         while True:
             self.store_nodes_up = store.reachable()
             with suppress(StoreUnavailable, TimeoutError):
@@ -93,42 +69,41 @@ class Watch:
                 self.fullest_stream = await asyncio.wait_for(store.fullest(), 2 * POLL_S)
             await asyncio.sleep(POLL_S)
 
-    async def poll_store_health(self) -> NoReturn:
+    async def _poll_store_health(self) -> NoReturn:
         while True:
+            self.store_troubles = await reported_troubles(self.deployment.of_role("store"))
+            self._has_polled_health = True
             await asyncio.sleep(HEALTH_POLL_S)
-            await self.read_store_health()
 
-    async def read_store_health(self) -> None:
-        self.store_troubles = await reported_troubles(self.deployment.of_role("store"))
+
+async def look_up(store: Store, watch: Watch, question: Question) -> Answer:
+    """Asks the coordinators. If none is up or none answers, reads the ledger here, from its newest snapshot."""
+    with suppress(StoreUnavailable, TimeoutError):
+        question.sequence = await asyncio.wait_for(store.log.last_sequence(), POLL_S)
+    asking = asyncio.create_task(ask(store, question))
+    await watch.first_look()
+    if asking.done() or watch.rosters["coordinator"].alive():
+        with suppress(TimeoutError):
+            return await asyncio.wait_for(asking, ANSWER_PATIENCE_S)
+    asking.cancel()
+    async with following(store, newest_first) as digest:
+        return answer(question, digest, watch.now(digest.state), watch.deployment.coordinator.close_at_share)
 
 
 @asynccontextmanager
-async def watching(
-    deployment: Deployment, tonight: Tonight | None = None, is_quick: bool = False
-) -> AsyncIterator[Watch]:
-    """A view that has caught up, and has had time to hear every server. A quick one may skip most of the round."""
-    async with store_of(deployment) as store:
-        rosters = {role: await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")}
-        all_heard_at = time.monotonic() + 1.5 * BEAT_S
-        state = await starting_state(store, lately if is_quick else _before_the_latest_round)
-        watch = Watch(deployment, state, rosters, tonight)
-        end = await store.log.last_sequence()
-        async with running(watch.follow(store), watch.poll(store), watch.poll_store_health()):
-            await watch.read_store_health()
-            while watch.state.sequence < end or time.monotonic() < all_heard_at:
-                await asyncio.sleep(0.05)
-            yield watch
+async def following(
+    store: Store, prefer: Preference, *listeners: Callable[[lines.AnyLine], None]
+) -> AsyncIterator[Digest]:
+    """A digest that has caught up, and keeps reading."""
+    digest, end = Digest(await starting_state(store, prefer)), await store.log.last_sequence()
+    digest.listeners += listeners
+    async with running(digest.follow(store)):
+        while digest.state.sequence < end:
+            await asyncio.sleep(0.05)
+        yield digest
 
 
-def _before_the_latest_round(kept: list[Snapshot]) -> list[Snapshot | None]:
+def before_the_latest_round(kept: list[Snapshot]) -> list[Snapshot | None]:
     """A snapshot is taken as each round closes, so reading on from there shows the whole of the latest round."""
     earlier = [each for each in kept if each.round < kept[-1].round]
     return [*newest_first(earlier), *kept[len(earlier) :]]
-
-
-def lately(kept: list[Snapshot]) -> list[Snapshot | None]:
-    """The last snapshot but one, so that there are always enough records to tell the fleet's pace."""
-    whole_round = _before_the_latest_round(kept)
-    if kept and kept[-1].sequence - (whole_round[0].sequence if whole_round[0] else 0) > QUICK_RECORDS:
-        return [*kept[-2:], *whole_round]
-    return whole_round

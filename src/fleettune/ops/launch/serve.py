@@ -6,11 +6,13 @@ import os
 import resource
 import signal
 import sys
+from collections.abc import Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from importlib import import_module
 from pathlib import Path
+from typing import Any
 
 import uvloop
 
@@ -21,6 +23,7 @@ from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
 from fleettune.ops.launch.pool import publish_settings
 from fleettune.ops.launch.vitals import examine_server, examine_store_node
+from fleettune.ops.status.questions import answer_questions
 from fleettune.store.client import Store
 from fleettune.store.context import Context, Joining, running
 from fleettune.store.disk_probe import DiskProbe
@@ -81,11 +84,17 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
         monitor.examine = partial(examine_server, context)
         loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:
-            duties = [publish_settings(context.store.bus, deployment)] if server.role == "coordinator" else []
+            duties = _coordinators_duties(context, deployment) if server.role == "coordinator" else []
             async with running(*duties):
                 await role.run(context, getattr(deployment, server.role))
         finally:
             await context.store.close()
+
+
+def _coordinators_duties(context: Context, deployment: Deployment) -> list[Coroutine[Any, Any, object]]:
+    """What a coordinator does for operators and for new servers, beside its work for devices."""
+    share = deployment.coordinator.close_at_share
+    return [publish_settings(context.store.bus, deployment), answer_questions(context, share)]
 
 
 def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: Store) -> Context:

@@ -12,7 +12,7 @@ from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.session import enact
-from fleettune.ops.operator.stages import awaited
+from fleettune.ops.status.stages import awaited
 from fleettune.store.follower import Ledger
 from fleettune.wire.enrollment import digest, write_token
 from fleettune.wire.identity import Credentials, derive_key

@@ -61,6 +61,13 @@ async def export_ledger(store: Store, path: Path) -> None:
 
 def transcribe(state: State, sequence: int, store_time: float, envelope: records.Envelope) -> list[lines.AnyLine]:
     """Applies one record to `state`. Updates and versions are read off the state, not taken on the record's word."""
+    return judge(state, sequence, store_time, envelope)[1]
+
+
+def judge(
+    state: State, sequence: int, store_time: float, envelope: records.Envelope
+) -> tuple[rules.Verdict, list[lines.AnyLine]]:
+    """The same, with the rules' verdict."""
     record = envelope.record
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
     pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
@@ -70,17 +77,19 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
     if isinstance(verdict, rules.Rejected):
-        return [lines.Rejected(type(record).__name__, verdict.why, **place)]
+        return verdict, [lines.Rejected(type(record).__name__, verdict.why, **place)]
     if isinstance(verdict, Leg):
-        return [_leg(verdict, place)]
+        return verdict, [_leg(verdict, place)]
     if isinstance(verdict, Answer):
         assert isinstance(record, records.Update | records.Refusal)
         if verdict.reason is None:
-            return list(_saved(state, record, verdict, place))
-        return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
+            return verdict, list(_saved(state, record, verdict, place))
+        return verdict, (
+            [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
+        )
     versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
     releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
-    return [*_happenings(state, heads, record, place), *versions, *releases]
+    return verdict, [*_happenings(state, heads, record, place), *versions, *releases]
 
 
 def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Released]:

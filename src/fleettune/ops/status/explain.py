@@ -1,6 +1,5 @@
-"""What `fleettune status` says: of the round, of one device, or of one update."""
+"""What `fleettune status` says: of one device, or of one update."""
 
-from collections import Counter
 from typing import Any, NamedTuple
 
 import msgspec
@@ -8,11 +7,10 @@ import msgspec
 from fleettune.errors import UserError
 from fleettune.ledger.answers import ANSWER_ROUNDS
 from fleettune.ledger.state import Leg, SavedLeg
-from fleettune.ops.console.data_health import device_in_words, fleet_in_words
-from fleettune.ops.console.overview import overview
-from fleettune.ops.console.watch import Watch
-from fleettune.ops.console.words import brief, count, duration, plural
-from fleettune.ops.operator.stages import STAGES, stage_of
+from fleettune.ops.status.data_health import device_in_words
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.stages import STAGES, stage_of
+from fleettune.ops.status.words import duration, plural
 
 
 class Explanation(NamedTuple):
@@ -20,44 +18,12 @@ class Explanation(NamedTuple):
     facts: dict[str, Any]
 
 
-def explain_round(watch: Watch) -> Explanation:
-    view = overview(watch)
-    sentences = [view.outlook, *view.warnings]
-    if view.waiting_for:
-        sentences += ["It is waiting for:", *(f"  {wait}" for wait in view.waiting_for)]
-    if view.round:
-        sentences.append(f"Examples: {count(view.examples_saved)} saved, {count(view.examples_left)} left.")
-    stages = ", ".join(
-        f"{number:,} {STAGES[stage] if stage == 'waiting' else stage}"
-        for stage, number in view.stages.items()
-        if number
-    )
-    sentences.append(f"Devices: {stages or 'none is enrolled'}.")
-    sentences += [fleet_in_words(kind, problem) for kind, problem in view.data_problems.items()]
-    for cluster in view.clusters:
-        loss = f", loss {brief(cluster.loss)}" if cluster.loss is not None else ""
-        title = cluster.name if cluster.title == cluster.name else f"{cluster.title} ({cluster.name})"
-        sentences.append(f"Cluster {title}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}.")
-        if cluster.released:
-            sentences.append(f"  Version {cluster.released} is the released one.")
-        if (review := cluster.review) and review.losses:
-            losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
-            sentences.append(f"  Held-out loss of version {review.version} ({review.outcome}): {', '.join(losses)}.")
-    if view.refusals:
-        when = " lately" if view.counted_from_s else ""
-        sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")
-    roles = Counter(server.role for server in view.servers)
-    up = Counter(server.role for server in view.servers if server.health == "up")
-    sentences.append(f"Servers up: {', '.join(f'{role} {up[role]} of {roles[role]}' for role in roles)}.")
-    return Explanation(sentences, msgspec.to_builtins(view))
-
-
-def explain_device(watch: Watch, name: str) -> Explanation:
-    state, now = watch.state, watch.now()
+def explain_device(digest: Digest, now: float, name: str) -> Explanation:
+    state = digest.state
     if (device := state.devices.get(name)) is None:
         raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
     stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
-    saved, kind = device.position, watch.kinds.get(name)
+    saved, kind = device.position, digest.kinds.get(name)
     pending = (
         each.leg
         for cluster in state.clusters.values()
@@ -101,8 +67,8 @@ def explain_device(watch: Watch, name: str) -> Explanation:
     return Explanation(sentences, facts)
 
 
-def explain_update(watch: Watch, name: str) -> Explanation:
-    state, digits = watch.state, name.removeprefix("u")
+def explain_update(digest: Digest, now: float, name: str) -> Explanation:
+    state, digits = digest.state, name.removeprefix("u")
     if not (digits.isascii() and digits.isdecimal()):
         raise UserError(f"{name!r} is not an update's id: write it as a device's history does, like u1234.")
     number = int(digits)
@@ -113,7 +79,7 @@ def explain_update(watch: Watch, name: str) -> Explanation:
 
     if leg := state.legs.get(number):
         sentence = f"{name} has not been handed in yet by {leg.assignment.device}."
-        return fate("not handed in", sentence, *_leg_in_words(leg, watch.now()), device=leg.assignment.device)
+        return fate("not handed in", sentence, *_leg_in_words(leg, now), device=leg.assignment.device)
     if answer is None:
         why = f"its leg was lost or never existed, or it is over {ANSWER_ROUNDS} rounds old"
         return fate("unknown", f"The ledger has no answer for {name}: {why}.")
@@ -125,11 +91,10 @@ def explain_update(watch: Watch, name: str) -> Explanation:
             waits = f"round {saved.round}" if saved.round > state.round.number else "that cluster's next version"
             sentence = f"{name} was saved {how}, for cluster {state.title(home)}. It waits for {waits}."
             return fate("saved", sentence, cluster=home, carried=answer.carried)
-    for merged in watch.fates.values():
-        if name in merged:
-            home, version = merged[name]
-            sentence = f"{name} was saved {how}. It is in version {version} of cluster {state.title(home)}."
-            return fate("merged", sentence, cluster=home, version=version, carried=answer.carried)
+    if merged := digest.version_with(number):
+        home, version = merged
+        sentence = f"{name} was saved {how}. It is in version {version} of cluster {state.title(home)}."
+        return fate("merged", sentence, cluster=home, version=version, carried=answer.carried)
     return fate("merged", f"{name} was saved {how}, and has been merged.", carried=answer.carried)
 
 

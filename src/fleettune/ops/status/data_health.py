@@ -7,7 +7,7 @@ from msgspec.structs import asdict
 
 from fleettune.ledger.records import LineCounts
 from fleettune.ledger.state import State
-from fleettune.ops.console.words import plural
+from fleettune.ops.status.words import plural
 
 PROBLEMS = {
     "broken": "broken",

@@ -1,0 +1,1 @@
+"""What `fleettune status` says of the ledger, worked out by a coordinator, which has read it already."""

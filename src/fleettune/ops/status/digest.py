@@ -1,0 +1,68 @@
+"""The ledger's state, with what the records of its latest rounds add up to over time."""
+
+from array import array
+from collections.abc import Callable
+from contextlib import aclosing, suppress
+from typing import NoReturn
+
+from fleettune.ledger import records, rules
+from fleettune.ledger.state import State
+from fleettune.ops.status.trends import Trend, Trends
+from fleettune.ops.transcript import lines
+from fleettune.ops.transcript.export import judge
+from fleettune.store.client import Store
+from fleettune.store.errors import Trimmed
+from fleettune.store.snapshots import starting_state
+
+NIGHTS_REMEMBERED = 2
+
+
+class Digest:
+    def __init__(self, state: State) -> None:
+        self.listeners: list[Callable[[lines.AnyLine], None]] = []
+        self.kinds: dict[str, str] = {}
+        self._merges: dict[int, list[tuple[str, int, array[int]]]] = {}
+        """By night: each version's cluster, its number and its updates' numbers."""
+        self._begin_at(state)
+
+    def _begin_at(self, state: State) -> None:
+        """In the middle of a round, its trend covers only what follows."""
+        self.state, self.trends = state, Trends(lambda cluster: self.state.title(cluster))
+        self.kinds |= {name: each.backlog_report.kind for name, each in state.devices.items() if each.backlog_report}
+        if state.round.open:
+            since_s = state.time - state.round.opened_at
+            self.trends.nights[state.round.number] = Trend(state.store_time - since_s, merged=[(since_s, 0.0)])
+
+    def apply(self, state: State, sequence: int, store_time: float, envelope: records.Envelope) -> rules.Verdict:
+        """`rules.apply`, for the state that this digests."""
+        verdict, written = judge(state, sequence, store_time, envelope)
+        for line in written:
+            self.hear(line)
+        return verdict
+
+    def hear(self, line: lines.AnyLine) -> None:
+        self.trends.hear(line)
+        for listener in self.listeners:
+            listener(line)
+        if isinstance(line, lines.BacklogReport):
+            self.kinds[line.device] = line.device_kind
+        elif isinstance(line, lines.Version) and line.merged:
+            numbers = array("q", (int(update.removeprefix("u")) for update in line.merged))
+            self._merges.setdefault(line.night, []).append((line.cluster, line.version, numbers))
+        elif isinstance(line, lines.Opened):
+            self._merges.pop(line.night - NIGHTS_REMEMBERED, None)
+            self.trends.nights.pop(line.night - NIGHTS_REMEMBERED, None)
+
+    def version_with(self, update: int) -> tuple[str, int] | None:
+        """The cluster and the version that an update was merged in, if that was seen."""
+        merges = (merge for night in self._merges.values() for merge in night)
+        return next(((cluster, version) for cluster, version, updates in merges if update in updates), None)
+
+    async def follow(self, store: Store) -> NoReturn:
+        """For a reader with no `Ledger` of its own. It writes nothing."""
+        while True:
+            with suppress(Trimmed):
+                async with aclosing(store.log.follow(self.state.sequence)) as entries:
+                    async for entry in entries:
+                        self.apply(self.state, entry.sequence, entry.time, records.decode(entry.data))
+            self._begin_at(await starting_state(store))
