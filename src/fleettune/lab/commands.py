@@ -1,5 +1,6 @@
 """The commands that judge a run: its promises, and what it learned."""
 
+import gc
 import json
 import os
 from functools import partial
@@ -10,22 +11,43 @@ from typing import Any
 import click
 
 from fleettune.errors import UserError
+from fleettune.ops.operator.options import PATH, deployment_option
 
 
 @click.command()
-@click.argument("run", type=click.Path(path_type=Path))
+@click.argument("folder", type=PATH, required=False)
+@click.option("--devices", type=PATH, help="Holds a copy of each device's folder, under the device's name.")
+@click.option("--servers", type=PATH, help="Holds each split server's folder, with its log.")
+@deployment_option
 @click.option("--json", "as_json", is_flag=True, help="Print every finding, for a script.")
-def audit(run: Path, as_json: bool) -> None:
-    """Check the run in the folder RUN against each of the five promises.
+def audit(
+    folder: Path | None, devices: Path | None, servers: Path | None, deployment_file: Path, as_json: bool
+) -> None:
+    """Check the running deployment against the five promises; or its archive, or an emulated run, in FOLDER.
 
-    It compares what the devices recorded with the ledger and the servers' logs, and says what it could not check.
+    It compares the ledger with the servers' logs and the devices' histories, and says what it could not check.
     The exit status is 0 if no promise was broken, and otherwise 1.
     """
+    from tempfile import TemporaryDirectory
+
     import msgspec
 
     from fleettune.lab.audit.verdict import audit_run, describe
 
-    verdicts = audit_run(run)
+    gc.disable()  # a large night is millions of records, none in a cycle
+    click.get_current_context().call_on_close(gc.enable)
+    if folder:
+        verdicts = audit_run(folder, servers, devices)
+    else:
+        from fleettune.ops.console.archive import archive
+        from fleettune.ops.launch.deployment import Deployment
+        from fleettune.ops.operator.session import on_store
+
+        here = Deployment.load(deployment_file).data
+        with TemporaryDirectory() as copy:
+            if not on_store(deployment_file, lambda _, store: archive(store, Path(copy))).file:
+                raise UserError("The store holds no records, since it is new or just trimmed: name an archive.")
+            verdicts = audit_run(Path(copy), servers or (here if here.is_dir() else None), devices)
     if as_json:
         click.echo(msgspec.json.encode([msgspec.structs.asdict(each) | {"outcome": each.outcome} for each in verdicts]))
     else:

@@ -1,5 +1,6 @@
 """What an audit looks at, and what it can find. Nothing here or in `promises` imports the ledger's rules."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -7,7 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from fleettune.lab.runs.run_info import RunInfo
+from fleettune.lab.audit.sources import Sources
+from fleettune.lab.runs.history import Event
 from fleettune.ops.transcript import lines
 
 
@@ -42,9 +44,8 @@ class ServerLeg(msgspec.Struct, gc=False):
 
 
 class Evidence:
-    def __init__(self, run: Path) -> None:
-        self.run = run
-        self.ledger = lines.Transcript.read(run / "ledger.jsonl")
+    def __init__(self, sources: Sources) -> None:
+        self.run, self.ledger, self.emulation = sources.folder, sources.ledger, sources.emulation
         self.legs = {line.leg: line for line in self.ledger.of(lines.Leg)}
         self.updates = {line.update: line for line in self.ledger.of(lines.Update)}
         self.replica_updates = {line.update: line for line in self.ledger.of(lines.ReplicaUpdate)}
@@ -64,21 +65,60 @@ class Evidence:
             for name in version.updates:
                 self.merged_in[name].append(version)
         self.server_legs: dict[int, list[ServerLeg]] = defaultdict(list)
-        for leg in _server_legs(run):
+        for leg in _server_legs(sources.servers) if sources.servers else ():
             self.server_legs[leg.leg].append(leg)
-        nights = RunInfo.read(run).nights
-        self._cut_short = {(device, night.night) for night in nights for device in night.histories_cut_short}
+        nights = self.emulation.nights if self.emulation else []
+        self._cut_short = {device for night in nights for device in night.histories_cut_short}
+        self._gaps = sources.gaps
+        self._unknown: set[int] = set()
+        """Legs that were under way as a gap began, and versions that took their weights from within one."""
+        for after, last in self._gaps:
+            latest = {leg.device: number for number, leg in self.legs.items() if number <= after}
+            self._unknown.update(leg for leg in latest.values() if last < math.inf or f"u{leg}" not in self.updates)
+        for version in self.ledger.of(lines.Version):
+            if version.origin and not version.merged and self._lacks(version.origin[1]):
+                self._unknown.add(version.version)
+        self._last_merge = {line.cluster: line for line in self.ledger.of(lines.Version) if line.merged}
 
-    def missing_line(self, device: str, night: int, breach: Breach) -> Breach | Unchecked:
-        """A line that a history lacks proves nothing if the device's machine was lost that night."""
-        if (device, night) in self._cut_short:
-            return Unchecked("updates whose device's last lines were lost with its machine")
+    def unless_lines_were_lost(self, device: str, breach: Breach) -> Breach | Unchecked:
+        """For a breach that a hole in the device's history would explain.
+
+        A history is not synced, so a power cut can take lines of any night. Only the emulator knows that none did.
+        """
+        if self.emulation is None or device in self._cut_short:
+            return Unchecked("updates of which a device's history may have lost some lines")
         return breach
 
+    def may_be_merged_unseen(self, update: lines.Update | lines.ReplicaUpdate) -> bool:
+        """Whether its version may be in a gap of the ledger, or yet to come."""
+        merge, number = self._last_merge.get(update.cluster), int(update.update[1:])
+        is_overdue = merge is not None and merge.night > update.night + update.carried
+        return any(number <= after and not (is_overdue and last == math.inf) for after, last in self._gaps)
 
-def _server_legs(run: Path) -> Iterator[ServerLeg]:
+    def rests_on_a_gap(self, breach: Breach) -> bool:
+        """Whether its records name a leg or a version that was made in a part of the ledger which is not at hand."""
+        return any(self._lacks(number) for record in breach.records for number in _numbers_in(record))
+
+    def _lacks(self, number: int) -> bool:
+        return number in self._unknown or any(after < number <= last for after, last in self._gaps)
+
+
+def _numbers_in(record: msgspec.Struct) -> Iterator[int]:
+    """Legs, updates and versions are all numbered by the record that made them."""
+    match record:
+        case lines.Version():
+            yield from (int(name[1:]) for name in record.updates)
+            yield from record.origin[1:] if record.origin else ()
+        case Event(event="handed", version=int(version)):
+            yield version
+        case Event(update=str(name)):
+            yield int(name[1:])
+    yield from (each.leg for each in getattr(record, "legs", [record]) if getattr(each, "leg", None))
+
+
+def _server_legs(servers: Path) -> Iterator[ServerLeg]:
     decode = msgspec.json.Decoder(ServerLeg).decode
-    for path in run.glob("servers/*/*.log"):
+    for path in servers.glob("*/server.*"):
         with path.open("rb") as file:
             for line in file:
                 with suppress(msgspec.DecodeError):

@@ -1,4 +1,4 @@
-"""Runs every check over a run's folder, and says of each promise whether it held and on what evidence."""
+"""Runs every check over a run or a deployment, and says of each promise whether it held and on what evidence."""
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -8,6 +8,7 @@ import msgspec
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.lab.audit.promises import forward_only, late_updates, no_text, saved_once, stamps
+from fleettune.lab.audit.sources import Sources
 from fleettune.lab.runs.history import histories
 
 BREACHES_SHOWN = 10
@@ -32,9 +33,11 @@ class Verdict(msgspec.Struct):
             return "NOT CHECKED"
         return "held, as far as it could be checked" if self.unchecked else "held"
 
-    def add(self, findings: Findings, device: str | None = None) -> None:
+    def add(self, evidence: Evidence, findings: Findings, device: str | None = None) -> None:
         for finding in findings:
             match finding:
+                case Breach() if evidence.rests_on_a_gap(finding):
+                    self.unchecked["work that began in records of the ledger which are not at hand"] += 1
                 case Breach():
                     finding.device = finding.device or device
                     self.breaches.append(finding)
@@ -44,19 +47,23 @@ class Verdict(msgspec.Struct):
                     self.unchecked[what] += 1
 
 
-def audit_run(run: Path) -> list[Verdict]:
-    evidence = Evidence(run)
+def audit_run(folder: Path, servers: Path | None = None, devices: Path | None = None) -> list[Verdict]:
+    """The folder is an emulated run's, or a deployment's archive."""
+    evidence = Evidence(sources := Sources.of(folder, servers, devices))
     verdicts = {checks: Verdict(number, checks.PROMISE) for number, checks in enumerate(_PROMISES, 1)}
     for checks, verdict in verdicts.items():
-        verdict.add(checks.check_run(evidence))
-    witnesses = set()
-    for device, history in histories(run):
+        verdict.add(evidence, checks.check_run(evidence))
+    assigned, witnesses = {leg.device for leg in evidence.legs.values()}, set()
+    for device, history in histories(sources.devices) if sources.devices else ():
+        if not sources.emulation and device not in assigned:
+            verdicts[saved_once].unchecked["histories in folders not named as a device that was given a slot"] += 1
+            continue
         witnesses.add(device)
         for checks in _WITNESSED_BY_DEVICES:
-            verdicts[checks].add(checks.check_device(evidence, device, history), device)
-    for _ in {leg.device for leg in evidence.legs.values()} - witnesses:
+            verdicts[checks].add(evidence, checks.check_device(evidence, device, history), device)
+    for _ in assigned - witnesses:
         for checks in _WITNESSED_BY_DEVICES:
-            verdicts[checks].unchecked["devices that were given a slot, and whose history is not in the run"] += 1
+            verdicts[checks].unchecked["devices that were given a slot, and whose history is not at hand"] += 1
     return list(verdicts.values())
 
 

@@ -19,7 +19,7 @@ def report_run(folder: Path) -> Figures:
     emulation, ledger = RunInfo.read(folder), Transcript.read(folder / "ledger.jsonl")
     tasks = _true_tasks(Path(emulation.workload)) if emulation.workload else {}
     nights = Nights(ledger, emulation.devices)
-    testimonies = hear_devices(nights, emulation.nights, histories(folder))
+    testimonies = hear_devices(nights, emulation.nights, histories(folder / "devices"))
     report: Figures = {"name": emulation.name, "workload": emulation.workload, "cores": emulation.cores}
     report["nights"] = [
         emulated_night(nights, night, testimonies[night.night], emulation.cores, tasks.get(night.night))

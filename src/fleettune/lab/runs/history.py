@@ -50,10 +50,15 @@ class Event(msgspec.Struct, omit_defaults=True, gc=False):
 _decode = msgspec.json.Decoder(Event).decode
 
 
-def histories(run: Path) -> Iterator[tuple[str, list[Event]]]:
-    """One device at a time: a large fleet's do not fit in memory together."""
-    for path in sorted(run.glob("devices/*/history.jsonl")):
-        yield path.parent.name, list(_events(path))
+def histories(devices: Path) -> Iterator[tuple[str, list[Event]]]:
+    """From a folder for each device: its state, or its data with the state inside.
+
+    One device at a time: a large fleet's do not fit in memory together.
+    """
+    for folder in sorted(devices.glob("*/")):
+        state = folder / ".fleettune" if (folder / ".fleettune").is_dir() else folder
+        if paths := [path for name in ("history.old", "history.jsonl") if (path := state / name).is_file()]:
+            yield folder.name, [event for path in paths for event in _events(path)]
 
 
 def _events(path: Path) -> Iterator[Event]:

@@ -2,9 +2,11 @@
 
 import gzip
 import os
+import re
 from contextlib import aclosing
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -23,12 +25,26 @@ class Archived:
     """Some records since the folder's last had been trimmed already, or were written under other rules."""
 
 
+class ArchiveFile(NamedTuple):
+    """It holds the records whose numbers are above `after`, up to `last`."""
+
+    last: int
+    after: int
+    path: Path
+
+
+def archived_files(folder: Path) -> list[ArchiveFile]:
+    named = ((re.fullmatch(r"ledger\.(\d+)\.after-(\d+)\.jsonl\.gz", path.name), path) for path in folder.glob("*"))
+    return sorted(ArchiveFile(int(name[1]), int(name[2]), path) for name, path in named if name)
+
+
 async def archive(store: Store, folder: Path) -> Archived:
     """Adds one file of all that the folder lacks. In the order of their names, its files make one `ledger.jsonl`."""
     folder.mkdir(parents=True, exist_ok=True)
-    archived = max((int(file.name.split(".")[1]) for file in folder.glob("ledger.*.jsonl.gz")), default=0)
+    archived = max((file.last for file in archived_files(folder)), default=0)
     state, last = await _state_before(store, archived), await store.log.last_sequence()
-    gap, count, encoder, unfinished = state.number > archived, 0, msgspec.json.Encoder(), folder / "unfinished"
+    after, gap = max(archived, state.number), state.number > archived
+    count, encoder, unfinished = 0, msgspec.json.Encoder(), folder / "unfinished"
     with unfinished.open("wb") as raw:
         with gzip.GzipFile("", "wb", 3, raw) as file:
             async with aclosing(store.log.follow(state.sequence)) as entries:
@@ -43,7 +59,8 @@ async def archive(store: Store, folder: Path) -> Archived:
     if not count:
         unfinished.unlink()
         return Archived(None, 0, gap)
-    return Archived(str(unfinished.replace(folder / f"ledger.{state.number:018}.jsonl.gz")), count, gap)
+    finished = unfinished.replace(folder / f"ledger.{state.number:018}.after-{after}.jsonl.gz")
+    return Archived(str(finished), count, gap)
 
 
 async def _state_before(store: Store, number: int) -> State:

@@ -216,7 +216,9 @@ class Transcript:
             with path.open("rb") as file:
                 return cls(map(decode, file))
         except OSError as error:
-            raise UserError(f"cannot read {path} ({error.strerror}): name the folder of a finished run") from None
+            raise UserError(
+                f"cannot read {path} ({error.strerror}): name the folder of a finished run, or an archive"
+            ) from None
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged ({error}): export the ledger again") from None
 

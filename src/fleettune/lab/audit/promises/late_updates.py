@@ -19,7 +19,10 @@ def check_run(evidence: Evidence) -> Findings:
             late += 1
             if not update.carried:
                 yield Breach(f"{name} came after its round had closed, and was saved as if in time", [closing, update])
-            if not any(each.night > closing.night or each.why for each in evidence.merged_in.get(name, [])):
+            versions = evidence.merged_in.get(name, [])
+            if not versions and evidence.may_be_merged_unseen(update):
+                yield Unchecked("carried updates whose version is yet to come, or is in records that are not at hand")
+            elif not any(each.night > closing.night or each.why for each in versions):
                 yield Breach(f"{name} came after its round had closed, and no later round merged it", [closing, update])
         elif update.carried:
             yield Breach(f"{name} came in time, and was called carried", [update])
@@ -49,7 +52,7 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             yield Unchecked("answers that a device did not hear, having lost its disk or stopped once it was saved")
         else:
             unanswered = Breach(f"{name} was sent, and was neither saved nor refused to its device", [sending])
-            yield evidence.missing_line(device, sending.night, unanswered)
+            yield evidence.unless_lines_were_lost(device, unanswered)
     yield Checked("updates sent", len(sent))
 
 

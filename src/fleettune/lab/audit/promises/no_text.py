@@ -10,12 +10,14 @@ import msgspec
 from fleettune.lab.audit.canaries import Canaries
 from fleettune.lab.audit.capture import Capture, search_folder
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.lab.runs.run_info import RunInfo
 
 PROMISE = "Only activations, fingerprints and adapter factors leave a device. Raw examples never do."
 
 
 def check_run(evidence: Evidence) -> Findings:
+    if evidence.emulation is None:
+        yield Unchecked("what devices sent: only an emulation plants strings to search for")
+        return
     run = evidence.run
     captures = []
     for path in sorted(run.glob("capture/*.json")):
@@ -32,7 +34,7 @@ def check_run(evidence: Evidence) -> Findings:
     elif missed := evidence.updates_of.keys() - {device for capture in captures for device in capture.devices}:
         yield Unchecked(f"what {len(missed):,} of the devices that trained sent: the capture has nothing of theirs")
 
-    workload = Path(RunInfo.read(run).workload)
+    workload = Path(evidence.emulation.workload)
     if missing := [path for path in (workload / "canaries.txt", run / "base/tokenizer.json") if not path.is_file()]:
         yield Unchecked(f"servers' disks and logs, here: there is no {missing[0]}")
         return

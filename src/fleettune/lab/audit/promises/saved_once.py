@@ -21,7 +21,9 @@ def check_run(evidence: Evidence) -> Findings:
             yield Breach(f"{update.update} was saved more than once", [update, last])
     for name, update in evidence.all_updates.items():
         versions = evidence.merged_in.get(name, [])
-        if len(versions) != 1:
+        if not versions and evidence.may_be_merged_unseen(update):
+            yield Unchecked("saved updates whose version is yet to come, or is in records that are not at hand")
+        elif len(versions) != 1:
             yield Breach(f"{name} was saved, and is in {len(versions)} versions", [update, *versions])
         elif versions[0].cluster != update.cluster:
             yield Breach(f"{name} was trained in {update.cluster} and merged elsewhere", [update, *versions])
@@ -51,19 +53,21 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             queue = range(event.position or 0, (event.position or 0) + event.usable)
         elif event.event == "sent":
             queues.setdefault(event.update, queue)
-            # A night's file does not change, so a queue that grows has taken trained examples for new.
-            if queue and queue.stop > ends.setdefault(event.night, queue.stop):
-                yield Breach(f"{event.update} comes of examples that were queued a second time", [event])
+            # A workload's file does not change, so a queue that grows has taken trained examples for new.
+            if evidence.emulation and queue and queue.stop > ends.setdefault(event.night, queue.stop):
+                again = Breach(f"{event.update} comes of examples that were queued a second time", [event])
+                yield evidence.unless_lines_were_lost(device, again)
     for update in evidence.updates_of.get(device, []):
         if (sending := sent.get(update.update)) is None:
             unsent = Breach(f"{update.update} was saved, but its device never sent it", [update])
-            yield evidence.missing_line(device, update.trained_for, unsent)
+            yield evidence.unless_lines_were_lost(device, unsent)
         elif _examples(sending) != _examples(update):
             yield Breach(f"{update.update} was saved with other examples than were sent", [sending, update])
         elif (queue := queues[update.update]) is None:
             yield Unchecked("updates of examples that the device did not record reading")
         elif update.position < queue.start or update.position + update.examples > queue.stop:
-            yield Breach(f"{update.update} counts examples that its device does not have", [update])
+            unread = Breach(f"{update.update} counts examples that its device does not have", [update])
+            yield evidence.unless_lines_were_lost(device, unread)
     yield Checked("acknowledgements", len(acknowledged))
 
 

@@ -34,7 +34,7 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
     for update in evidence.updates_of.get(device, []):
         if (training := trained.get(update.leg)) is None:
             untrained = Breach(f"{update.update} was saved, but its device has no record of training it", [update])
-            yield evidence.missing_line(device, update.trained_for, untrained)
+            yield evidence.unless_lines_were_lost(device, untrained)
         elif training.steps != update.steps:
             yield Breach(f"the two halves of {update.update} took different steps", [training, update])
     for number, event in trained.items():
