@@ -1,1 +1,1 @@
-"""The split server: it runs the layers above each device's cut, on replicas that many devices share."""
+"""The split server: it runs the layers above the cut, as one worker of each cluster's replica."""

@@ -106,7 +106,7 @@ class Evaluator:
         if not session.examples_left:
             del self._sessions[device]
         half = (await self._loaded(version)).half
-        prediction, _ = await self._worker.compute(half.forward, hidden_TD, layout, 1, False)
+        prediction = await self._worker.compute(half.predict, hidden_TD, layout)
         return pb.PredictReply(version=version.number, **encode_prediction(prediction, Codec.EXACT)._asdict())
 
     def tidy(self, now: float) -> None:
@@ -141,5 +141,5 @@ class Evaluator:
 
     def _prepare(self, packed: bytes, rank: int) -> LoadedVersion:
         config = self._config
-        half = self._new_half(unpack(packed, config, range(config.layers), rank, VERSION_CODEC), False)
+        half = self._new_half(unpack(packed, config, range(config.layers), rank, VERSION_CODEC), 1, False)
         return LoadedVersion(packed[: packed_size(config, range(1), rank, VERSION_CODEC)], half)

@@ -14,8 +14,8 @@ from fleettune.store.context import Context
 
 log = logging.getLogger(__name__)
 
-NewHalf = Callable[[Adapter, bool], ServerHalf]
-"""Makes a server half from a version's adapter, and a flag for exact arithmetic."""
+NewHalf = Callable[[Adapter, int, bool], ServerHalf]
+"""Makes a server half from a version's adapter, a cut, and a flag for exact arithmetic."""
 
 
 class Hardware(NamedTuple):

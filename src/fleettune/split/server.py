@@ -1,48 +1,46 @@
-"""The split server: opens a slot for a ticket, answers its steps, and gives a receipt once they are all stored.
+"""The split server: opens a slot for a ticket, answers its passes, and gives receipts for those that are stored.
 
-It keeps nothing durable and never logs a tensor. If it dies, its legs are void and their examples are trained again.
+It keeps nothing durable and never logs a tensor. If it dies, its devices hand in what they have receipts for.
 """
 
 import asyncio
-import math
+import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Coroutine
+from contextlib import asynccontextmanager, suppress
 from typing import Any, NoReturn, TypeVar
 
 from fleettune.errors import UserError
+from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, packed_size
-from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode, encoded_size
-from fleettune.model.footprint import server_flops
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.server_half import is_possible_gradient
 from fleettune.split.compute_thread import ComputeThread
-from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
+from fleettune.split.demand import BusyShare, legs_wanted
 from fleettune.split.evaluation import Evaluator
-from fleettune.split.group import ReplicaGroup
 from fleettune.split.hardware import Hardware, prepare
-from fleettune.split.pool import GroupKey, SlotPool, group_of
-from fleettune.split.replica import Replica
+from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
-from fleettune.split.slot import Slot
-from fleettune.split.updates import UpdateWriter
+from fleettune.split.slot import Exchange, Slot
 from fleettune.split.versions import VersionCache
+from fleettune.split.worker import Worker
 from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.heads import Head, follow_heads
-from fleettune.store.presence import Member, Roster, announce, beat
+from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, announce, beat
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.serving import Handlers, Limits, serving
-from fleettune.wire.tensors import max_positions, refusing_bad_tensors
+from fleettune.wire.tensors import check_stamp, max_positions, refusing_bad_tensors
+from fleettune.wire.tree import serving_steps
 
 T = TypeVar("T")
 
 DRAIN_S = 300
-HAND_IN_S = 2.0
-"""How long a device is given to hand in. Then its leg counts as load again, so slow aggregators slow the fleet."""
+IDLE_S = 10
+SPARE_CONNECTIONS = 64
+"""Beyond one for each slot. Each costs over 100 KB, and a flood takes every one that is allowed."""
 
 
 async def run(context: Context, settings: Settings) -> None:
@@ -50,7 +48,6 @@ async def run(context: Context, settings: Settings) -> None:
     keep_freed_memory()
     hardware, settings = await asyncio.to_thread(prepare, context, settings)
     server = SplitServer(context, settings, coordinators, hardware)
-    await follow_heads(context.store, server.hear)
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
     while not (agreed := [member.terms for member in coordinators.alive() if member.terms]):
@@ -70,17 +67,17 @@ async def run(context: Context, settings: Settings) -> None:
         calls.PREDICT: server.evaluator.predict,
     }
     async with (
+        serving_steps(context.peer_listen, context.credentials, server.worker.step),
         serving(context.listen, context.credentials, handlers, limits, server.admit),
-        running(server.run_groups(), server.tidy(), announce(context.store, server.describe)),
-        running(coordinators.keep_checking_rules()),
+        running(server.tidy(), announce(context.store, server.describe), coordinators.keep_checking_rules()),
     ):
         await context.stopping.wait()
         await server.drain()
 
 
-def pool_for(context: Context, settings: Settings, on_release: Callable[[Slot], None] = lambda slot: None) -> SlotPool:
+def pool_for(context: Context, settings: Settings) -> SlotPool:
     positions = max_positions(context.recipe.batch, context.token_limit)
-    if (pool := SlotPool(context.base.config, context.recipe, settings, positions, on_release)).capacity < 1:
+    if (pool := SlotPool(context.base.config, context.recipe, settings, positions)).capacity < 1:
         raise UserError(f"A budget of {settings.budget_mb} MB holds no slot for this model: raise split.budget_mb.")
     return pool
 
@@ -92,18 +89,13 @@ class SplitServer:
         self._coordinators = coordinators
         self._hardware = hardware
         self.max_positions = max_positions(context.recipe.batch, context.token_limit)
-        self.pool = pool_for(context, settings, self._forget)
-        self._worker = ComputeThread(lambda: len(self.pool.slots))
+        self.pool = pool_for(context, settings)
+        self._thread = ComputeThread()
         self._versions = VersionCache(context)
-        self._writer = UpdateWriter(context, self._worker, coordinators)
-        self._groups: dict[GroupKey, ReplicaGroup] = {}
-        self._new_groups: asyncio.Queue[GroupKey] = asyncio.Queue()
-        self._replicas: dict[Slot, Replica] = {}
-        """Where each slot's latest batch went forward."""
-        self._stopped_at: dict[int, float] = {}
-        self._idle = IdleConnections()
-        self.evaluator = Evaluator(context, self._worker, self._versions, self.pool, coordinators, hardware.new_half)
-        self._flops = 0.0
+        self._busy = BusyShare(time.monotonic())
+        self._opened_at: dict[int, float] = {}
+        self.worker = Worker(context, self._thread, self.pool, hardware.new_half)
+        self.evaluator = Evaluator(context, self._thread, self._versions, self.pool, coordinators, hardware.new_half)
 
     @asynccontextmanager
     async def admit(self, device: str, call: calls.Call) -> AsyncIterator[None]:
@@ -123,7 +115,7 @@ class SplitServer:
         if now > ticket.expires_at:
             raise Refused(Reason.EXPIRED, "this ticket has expired")
         slot = self.pool.admit(ticket)
-        self._idle.resume(device)
+        self._opened_at[ticket.leg] = slot.opened_at
 
         def accept() -> Coroutine[Any, Any, pb.OpenReply]:
             if slot.begun:
@@ -136,8 +128,10 @@ class SplitServer:
         slot = self._begun_slot_of(device)
 
         def accept() -> Coroutine[Any, Any, pb.ForwardReply]:
-            layout = slot.check_forward(request, self._context.token_limit)
-            return self._ending_on_a_lie(slot, self._forward(slot, layout, request))
+            work = slot.check_forward(request, self._context.token_limit)
+            if slot.steps and self._context.stopping.is_set():
+                raise Refused(Reason.OVER_TICKET, "this server is stopping, so the leg may only close")
+            return self._ending_on_a_lie(slot, slot.predict(work))
 
         return await slot.once(request, accept)
 
@@ -145,137 +139,96 @@ class SplitServer:
         slot = self._begun_slot_of(device)
 
         def accept() -> Coroutine[Any, Any, pb.BackwardReply]:
-            layout = slot.check_backward(request)
-            return self._ending_on_a_lie(slot, self._backward(slot, layout, request))
+            return self._ending_on_a_lie(slot, self._backward(slot, slot.check_backward(request), request))
 
         return await slot.once(request, accept)
 
     async def close(self, device: str, request: pb.CloseRequest) -> pb.CloseReply:
         ended = self.pool.ended.get(device)
         if ended and ended.receipt and ended.leg == request.stamp.leg:
-            if pb.Receipt.FromString(ended.receipt.body).steps != request.stamp.step:
-                raise Refused(Reason.STALE_STAMP, "this leg closed at another step")
-            return pb.CloseReply(receipt=ended.receipt, hang_up=True)
+            return pb.CloseReply(receipt=ended.receipt)
         slot = self._begun_slot_of(device)
 
         def accept() -> Coroutine[Any, Any, pb.CloseReply]:
-            slot.check_close(request)
+            check_stamp(request.stamp, slot.stamp)
             return self._close(slot)
 
         return await slot.once(request, accept)
 
-    def hear(self, head: Head) -> None:
-        for group in self._groups.values():
-            group.hear(head)
-
     def describe(self) -> Member:
-        now, pool, busy_s = time.monotonic(), self.pool, self._worker.busy_s
+        now, pool, busy_s = time.monotonic(), self.pool, self._thread.busy_s
+        self._opened_at = {leg: at for leg, at in self._opened_at.items() if now < at + LOST_AFTER_S}
+        legs, is_behind = len(pool.slots), now < self.worker.behind_at + BEAT_S
         return self._context.member(
+            wants=legs_wanted(self._busy.update(now, busy_s), legs, pool.capacity - legs, is_behind),
+            opened=list(self._opened_at),
             slots=pool.capacity,
-            slots_taken=len(pool.slots),
-            overdue=sum(slot.is_overdue(now) for slot in pool.slots.values()),
-            stopped=list(self._stopped_at),
+            slots_taken=legs,
             budget_bytes=pool.budget_bytes,
             used_bytes=pool.used_bytes,
-            flops_per_s=self._flops / busy_s if self._flops else self._hardware.flops_per_s,
             busy_s=busy_s,
         )
-
-    async def run_groups(self) -> NoReturn:
-        async with asyncio.TaskGroup() as tasks:
-            while True:
-                tasks.create_task(self._run_group(await self._new_groups.get()))
 
     async def tidy(self) -> NoReturn:
         while True:
             await asyncio.sleep(0.5)
-            self.pool.tidy(now := time.monotonic(), self._writer.now())
-            self._stopped_at = {leg: at for leg, at in self._stopped_at.items() if now < at + HAND_IN_S}
+            self.pool.tidy(now := time.monotonic(), self._coordinators.ledger_time() or 0.0, self._context.stopping.is_set())
+            self.worker.tidy(now)
             self.evaluator.tidy(now)
 
     async def drain(self) -> None:
-        """Tells the coordinators to send nobody more, and serves those who were already on their way."""
+        """Tells the coordinators to send nobody more, and lets the legs that it has close."""
         await beat(self._context.store, self.describe())
         give_up_at = time.monotonic() + DRAIN_S
         await asyncio.sleep(1)
         while self.pool.slots and time.monotonic() < give_up_at:
             await asyncio.sleep(0.1)
 
-    async def _run_group(self, key: GroupKey) -> None:
-        def end() -> None:
-            del self._groups[key]
-            self.pool.replicas.pop(key, None)
-
-        await self._groups[key].run(end)
-
     async def _open(self, slot: Slot) -> pb.OpenReply:
-        ticket, key = slot.ticket, group_of(slot.ticket)
+        ticket = slot.ticket
         try:
             packed = await self._versions.get(ticket.weights)
         except StoreUnavailable as error:
             raise TryAgain(f"the version cannot be read: {error}") from None
-        if key not in self._groups:
-            parts = self._context, self._worker, self.pool, self._versions, self._writer, self._hardware.new_half
-            self._groups[key] = ReplicaGroup(*parts, ticket, packed)
-            self._new_groups.put_nowait(key)
-        self._groups[key].join(ticket)
-        slot.begin()
+        slot.begun = True
         below_cut = packed_size(self._config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
         return pb.OpenReply(stamp=slot.stamp, adapter=packed[:below_cut])
 
-    async def _forward(self, slot: Slot, layout: Layout, request: pb.ForwardRequest) -> pb.ForwardReply:
-        started = time.monotonic()
-        replica, patience_s = await self._groups[group_of(slot.ticket)].replica_for(slot)
-        self._replicas[slot] = replica
-        step, prediction = await replica.forward(slot, layout, request, patience_s)
-        if self.pool.slots.get(slot.ticket.device) is not slot:  # replaced meanwhile
-            self._replicas.pop(slot, None)
-            replica.stop_waiting_for(slot)
-        stamp = slot.await_gradient(layout, replica.id, step)
-        return pb.ForwardReply(stamp=stamp, **prediction._asdict(), server_s=time.monotonic() - started)
-
-    async def _backward(self, slot: Slot, layout: Layout, request: pb.BackwardRequest) -> pb.BackwardReply:
-        started, ticket, answers = time.monotonic(), slot.ticket, layout.answer_positions
-        gradient_AD = decode(request.gradient, (answers, self._config.width), Codec(ticket.codec))
+    async def _backward(self, slot: Slot, exchange: Exchange, request: pb.BackwardRequest) -> pb.BackwardReply:
+        work = exchange.work
+        gradient_AD = decode(request.gradient, (work.layout.answer_positions, self._config.width), work.codec)
         if not is_possible_gradient(gradient_AD, self._hardware.longest_head_row):
             raise Refused(Reason.IMPOSSIBLE_GRADIENT, "no label gives a gradient so large")
-        if (replica := self._replicas.get(slot)) is None:
-            raise Refused(Reason.NO_SLOT, "this leg has ended")
-        group = self._groups[group_of(ticket)]
-        gradient = await replica.backward(slot, request.stamp.replica_step, gradient_AD)
-        slot.count_step(layout)
-        group.count(len(layout.lengths))
-        rank = self._context.recipe.version_rank
-        self._flops += layout.positions * server_flops(self._config, ticket.cut, rank, answers / layout.positions)
-        return pb.BackwardReply(
-            stamp=request.stamp, gradient=gradient, server_s=time.monotonic() - started, rate=group.rate
-        )
+        if exchange.gradient.done():
+            raise Refused(Reason.LATE_GRADIENT, "the replica's step has closed: send the activations again")
+        exchange.gradient.set_result(gradient_AD)
+        if isinstance(result := await exchange.result, Refused):
+            raise Refused(result.reason, result.why)
+        receipt = self._context.seal.sign(slot.receipt) if slot.receipt.steps else None
+        return pb.BackwardReply(stamp=request.stamp, gradient=result, receipt=receipt)
 
     async def _close(self, slot: Slot) -> pb.CloseReply:
-        started = time.monotonic()
-        self._forget(slot)
-        self._stopped_at[slot.ticket.leg] = math.inf
-        await beat(self._context.store, self.describe())  # so that another leg can begin at once
-        await slot.all_stored()
-        self._stopped_at[slot.ticket.leg] = time.monotonic()
+        if not slot.steps or not (await slot.all_stored()).steps:
+            self.pool.release(slot, Reason.LEG_VOID)
+            raise Refused(Reason.LEG_VOID, "none of this leg's steps is in a version")
         receipt = self._context.seal.sign(slot.receipt)
         self.pool.release(slot, "closed", receipt)
-        hang_up = not self._idle.keep(slot.ticket.device, time.monotonic())
-        return pb.CloseReply(receipt=receipt, server_s=time.monotonic() - started, hang_up=hang_up)
+        return pb.CloseReply(receipt=receipt)
 
     async def _ending_on_a_lie(self, slot: Slot, work: Awaitable[T]) -> T:
+        """The ledger is told, so that a device which keeps sending bad tensors is excluded for the night."""
         try:
             with refusing_bad_tensors():
                 return await work
         except Refused as refusal:
             if refusal.reason in (Reason.NOT_FINITE, Reason.IMPOSSIBLE_GRADIENT):
                 self.pool.release(slot, refusal.reason)
-                await self._writer.report(slot.ticket.leg, refusal)
+                record = records.Refusal(slot.ticket.leg, refusal.reason, refusal.why)
+                with suppress(StoreUnavailable):  # A time of 0 leaves the ledger's clock to those who follow it.
+                    await self._context.store.log.append(
+                        records.encode(records.Envelope(record, secrets.randbits(63), 0.0))
+                    )
             raise
-
-    def _forget(self, slot: Slot) -> None:
-        if replica := self._replicas.pop(slot, None):
-            replica.stop_waiting_for(slot)
 
     def _slot_of(self, device: str) -> Slot:
         if (slot := self.pool.slots.get(device)) is None:

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Settings:
-    slots: int = 128
-    """The most legs at once. Coordinators fill only as many as keep the server busy."""
+    slots: int | None = None
+    """A limit on its legs at once. None is needed: a server asks for legs until it is busy, or out of memory."""
     budget_mb: int | None = None
-    """Memory for slots, replicas and graphs, beside the model's own weights. By default 1024, or more for a model
-    that needs it: enough for three graphs, four replicas and sixteen slots."""
+    """Memory for slots, weights and graphs, beside the model's own. By default 1024, or more for a model that needs
+    it."""
     gpu: bool = False
     """Whether to take a GPU that no other split server has. The default budget is then its free memory."""

@@ -3,58 +3,91 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, NamedTuple, TypeVar
+from statistics import median_low
+from typing import Any, TypeVar
 
 from google.protobuf.message import Message
 
+from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
+from fleettune.model.codec import Codec
+from fleettune.model.server_half import Pass
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.steps import LegProgress
 from fleettune.wire.tensors import check_stamp, trains_own_layers
 
 T = TypeVar("T")
 
+UNLISTED_S = 15.0
+"""A leg ends when no step has named it for so long: it is void, or its round is over, or its replica is gone."""
+SILENT_S = 30.0
 
-class BatchInFlight(NamedTuple):
-    """A batch that has gone forward and awaits its gradient."""
 
-    stamp: pb.Stamp
-    layout: Layout
-    sent_at: float
+@dataclass(eq=False)
+class Exchange:
+    """One batch on its two trips, between the device's calls and the step that takes it."""
+
+    work: Pass
+    prediction: asyncio.Future[pb.ForwardReply] = field(default_factory=asyncio.Future)
+    gradient: asyncio.Future[Floats | None] = field(default_factory=asyncio.Future)
+    """None once its step has stopped waiting."""
+    result: asyncio.Future[bytes | Refused] = field(default_factory=asyncio.Future)
+    """The gradient at the cut."""
+    predicted_at: float = 0.0
 
 
 class Slot:
-    def __init__(self, ticket: pb.Ticket, group: Hashable, held_bytes: int) -> None:
-        self.ticket, self.group = ticket, group
-        self.held_bytes, self.pass_bytes = held_bytes, 0
+    def __init__(self, ticket: pb.Ticket) -> None:
+        self.ticket = ticket
         self.begun = self.is_closing = False
-        self.receipt = pb.Receipt(leg=ticket.leg, device=ticket.device)
-        self.turnarounds_s: deque[float] = deque([ticket.turnaround_s] * 2 if ticket.turnaround_s else (), maxlen=8)
-        """From a prediction to its gradient, lately."""
-        self.opened_at = self._heard_at = self._stepping_since = time.monotonic()
-        self._in_flight: BatchInFlight | None = None
+        self.waiting: Exchange | None = None
+        """A batch that no step has taken yet."""
+        self.stirred = asyncio.Event()
+        """That of the latest step to name this leg. It is set when the step has something new to look at."""
+        self.opened_at = self.heard_at = time.monotonic()
+        self._listed_until = self.opened_at + UNLISTED_S
+        self._listed = asyncio.Event()
+        self._progress = LegProgress(ticket.leg, 0, 0)
+        self._receipts = [pb.Receipt(leg=ticket.leg, device=ticket.device)]
+        """For each number of steps so far."""
+        self._turnarounds_s: deque[float] = deque(maxlen=3)
+        self._in_flight: Exchange | None = None
         self._was_late = False
-        self._stored_steps, self._stored = 0, asyncio.Event()
         self._request: Message | None = None
         self._reply: asyncio.Task[Any] | None = None
 
     @property
-    def stamp(self) -> pb.Stamp:
-        return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=self.receipt.steps)
+    def steps(self) -> int:
+        return len(self._receipts) - 1
 
     @property
-    def trains_own_layers(self) -> bool:
-        """In the step that is due. If not, the device needs neither the loss nor the gradient at the cut."""
-        return trains_own_layers(self.ticket, self.receipt.steps)
+    def stamp(self) -> pb.Stamp:
+        return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=self.steps)
+
+    @property
+    def turnaround_s(self) -> float:
+        """From a prediction to its gradient, lately; 0 until that is known. One late gradient is forgiven."""
+        return median_low(self._turnarounds_s or [0.0])
+
+    @property
+    def receipt(self) -> pb.Receipt:
+        """For the steps that are stored."""
+        return self._receipts[min(self._progress.stored, self.steps)]
+
+    @property
+    def working(self) -> bool:
+        return self._reply is not None and not self._reply.done()
 
     async def once(self, request: Message, accept: Callable[[], Coroutine[Any, Any, T]]) -> T:
         """Answers a request, and a repeat of it with the same reply and no more work.
 
         `accept` checks the request and may refuse it; the work that it returns goes on even if the caller hangs up.
         """
-        self._heard_at = time.monotonic()
+        self.heard_at = time.monotonic()
         if self._reply is None or type(request) is not type(self._request) or request != self._request:
             if self.working:
                 raise TryAgain("the last request is still being worked on")
@@ -63,26 +96,12 @@ class Slot:
             self._reply.add_done_callback(answered)
         return await asyncio.shield(self._reply)
 
-    @property
-    def working(self) -> bool:
-        return self._reply is not None and not self._reply.done()
-
-    def is_overdue(self, now: float) -> bool:
-        return now > self.opened_at + self.ticket.seconds + 1 + self.ticket.cycle_s
-
-    def is_abandoned(self, now: float, is_wanted: bool) -> bool:
-        """A device that is far over its time but still calls may finish, unless its slot is wanted for another."""
-        silent = now > self._heard_at + self.ticket.patience_s
-        return not self.working and (silent or (is_wanted and self._is_out_of_time(now)))
-
-    def check_forward(self, request: pb.ForwardRequest, token_limit: int) -> Layout:
+    def check_forward(self, request: pb.ForwardRequest, token_limit: int) -> Pass:
         ticket = self.ticket
         check_stamp(request.stamp, self.stamp)
         if self._in_flight and not self._was_late:
-            raise Refused(Reason.STALE_STAMP, f"step {self.receipt.steps} has gone forward with other activations")
-        if (self.receipt.steps or self._was_late) and self._is_out_of_time(time.monotonic()):
-            raise Refused(Reason.OVER_TICKET, "this leg is far over its time, and may only close")
-        if len(request.lengths) > min(ticket.batch, ticket.max_examples - self.receipt.examples):
+            raise Refused(Reason.STALE_STAMP, f"step {self.steps} has gone forward with other activations")
+        if len(request.lengths) > min(ticket.batch, ticket.max_examples - self._receipts[-1].examples):
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
         if not request.lengths or len(request.lengths) != len(request.answers):
             raise Refused(Reason.MALFORMED, "a batch needs one length and one answer length for each example")
@@ -95,54 +114,83 @@ class Slot:
             raise Refused(Reason.MALFORMED, "an example shares more than its prompt, or than the one before it has")
         if sum(layout.lengths) > ticket.max_positions:
             raise Refused(Reason.OVER_TICKET, "more positions than the ticket allows")
-        return layout
+        return Pass(layout, request.hidden, request.columns, Codec(ticket.codec), trains_own_layers(ticket, self.steps))
 
-    def check_backward(self, request: pb.BackwardRequest) -> Layout:
-        if self._in_flight is None:
-            raise Refused(Reason.STALE_STAMP, f"step {self.receipt.steps} has not gone forward")
-        check_stamp(request.stamp, self._in_flight.stamp)
+    def check_backward(self, request: pb.BackwardRequest) -> Exchange:
+        if (exchange := self._in_flight) is None:
+            raise Refused(Reason.STALE_STAMP, f"step {self.steps} has not gone forward")
+        check_stamp(request.stamp, exchange.prediction.result().stamp)
         if not self._was_late:
-            self.turnarounds_s.append(time.monotonic() - self._in_flight.sent_at)
-        return self._in_flight.layout
+            self._turnarounds_s.append(time.monotonic() - exchange.predicted_at)
+        return exchange
 
-    def check_close(self, request: pb.CloseRequest) -> None:
-        check_stamp(request.stamp, self.stamp)
-        if not self.receipt.steps:
-            raise Refused(Reason.STEP_MISMATCH, "a leg with no step has no update")
+    async def predict(self, work: Pass) -> pb.ForwardReply:
+        self.waiting = exchange = Exchange(work)
+        self._in_flight, self._was_late = None, False
+        self.stirred.set()
+        return await exchange.prediction
 
-    def begin(self) -> None:
-        self.begun, self._stepping_since = True, time.monotonic()
+    async def all_stored(self) -> pb.Receipt:
+        """Waits until every step that the replica took in is stored, or until no more word of the leg will come."""
+        self.is_closing = True
+        self.stirred.set()
+        while not self.is_unlisted(time.monotonic()):
+            self._listed.clear()
+            await self._listed.wait()
+            if self._progress.stored >= self._progress.counted:
+                break
+        return self.receipt
 
-    def await_gradient(self, layout: Layout, replica: int, replica_step: int) -> pb.Stamp:
-        stamp = self.stamp
-        stamp.replica, stamp.replica_step = replica, replica_step
-        self._in_flight, self._was_late = BatchInFlight(stamp, layout, time.monotonic()), False
-        return stamp
+    def hear(self, progress: LegProgress, stirred: asyncio.Event, step_s: float) -> None:
+        """A step has named this leg, and may last so long."""
+        self._progress, self.stirred = progress, stirred
+        self._listed_until = time.monotonic() + step_s + UNLISTED_S
+        self._listed.set()
+
+    def take_waiting(self) -> Exchange | None:
+        """If the replica lacks some of the leg's steps, the device is sent back to the first of them instead."""
+        exchange, self.waiting = self.waiting, None
+        if exchange is None or self._progress.counted == self.steps:
+            return exchange
+        if self._progress.counted > self.steps:
+            exchange.prediction.set_exception(Refused(Reason.LEG_VOID, "the replica has steps that this leg gave up"))
+        else:
+            del self._receipts[self._progress.counted + 1 :]
+            exchange.prediction.set_result(pb.ForwardReply(stamp=self.stamp))
+        return None
+
+    def await_gradient(self, exchange: Exchange, reply: pb.ForwardReply) -> None:
+        self._in_flight, exchange.predicted_at = exchange, time.monotonic()
+        exchange.prediction.set_result(reply)
 
     def count_step(self, layout: Layout) -> None:
+        receipt = pb.Receipt()
+        receipt.CopyFrom(self._receipts[-1])
+        receipt.steps += 1
+        receipt.examples += len(layout.lengths)
+        receipt.tokens += layout.tokens
+        receipt.answer_tokens += layout.answer_positions
+        receipt.seconds = time.monotonic() - self.opened_at
+        self._receipts.append(receipt)
         self._in_flight = None
-        self.receipt.steps += 1
-        self.receipt.examples += len(layout.lengths)
-        self.receipt.tokens += layout.tokens
-        self.receipt.answer_tokens += layout.answer_positions
-        self.receipt.seconds = time.monotonic() - self._stepping_since
 
-    def count_stored(self, steps: int) -> None:
-        self._stored_steps += steps
-        self._stored.set()
+    def is_unlisted(self, now: float) -> bool:
+        return now > self._listed_until
 
-    async def all_stored(self) -> None:
-        self.is_closing = True
-        while self._stored_steps < self.receipt.steps:
-            self._stored.clear()
-            await self._stored.wait()
+    def is_abandoned(self, now: float, is_wanted: bool) -> bool:
+        """A silent device costs only memory, so it keeps its slot until that is wanted for another."""
+        return self.is_unlisted(now) or (is_wanted and not self.working and now > self.heard_at + SILENT_S)
 
-    def _is_out_of_time(self, now: float) -> bool:
-        return now > self.opened_at + self.ticket.seconds + 4 * self.ticket.patience_s
+    def end(self) -> None:
+        """Answers the calls that are waiting for a step."""
+        if exchange := self.waiting:
+            exchange.prediction.set_exception(Refused(Reason.NO_SLOT, "this leg has ended"))
+        self.waiting, self._listed_until = None, 0.0
+        self._listed.set()
 
     def _answered(self, asked: Message | None, before: asyncio.Task[Any] | None, reply: asyncio.Task[Any]) -> None:
         """A request that fails leaves the slot as it was. After a late gradient the same activations are new again."""
-        self._heard_at = time.monotonic()
+        self.heard_at = time.monotonic()
         if reply is self._reply and (reply.cancelled() or (error := reply.exception())):
             self._request, self._reply = asked, before
             if not reply.cancelled() and isinstance(error, Refused) and error.reason == Reason.LATE_GRADIENT:

@@ -19,7 +19,11 @@ def refusing_bad_tensors() -> Iterator[None]:
     try:
         yield
     except BadTensor as error:
-        raise Refused(Reason.NOT_FINITE if "finite" in str(error) else Reason.MALFORMED, str(error)) from error
+        raise refusal_of(error) from error
+
+
+def refusal_of(error: BadTensor) -> Refused:
+    return Refused(Reason.NOT_FINITE if "finite" in str(error) else Reason.MALFORMED, str(error))
 
 
 def max_positions(batch: int, token_limit: int) -> int:

@@ -1,0 +1,143 @@
+"""A worker's part in one step: forward passes while a window is open, and then their gradients, all at fixed weights.
+
+Promise 3 is kept here: a gradient that comes after its step has stopped waiting is refused, and is in no sum.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from fleettune.model import footprint
+from fleettune.model.arrays import Floats
+from fleettune.model.codec import BadTensor
+from fleettune.model.server_half import Activations, ServerHalf
+from fleettune.split.compute_thread import ComputeThread
+from fleettune.split.pool import SlotPool
+from fleettune.split.slot import Exchange, Slot
+from fleettune.store.context import Context
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused
+from fleettune.wire.steps import CountedPass, Step
+from fleettune.wire.tensors import refusal_of
+
+Group = dict[Slot, Exchange]
+"""Passes that go into one product."""
+
+
+class WorkerStep:
+    def __init__(self, context: Context, thread: ComputeThread, pool: SlotPool, step: Step) -> None:
+        self._context, self._thread, self._pool, self._step = context, thread, pool, step
+        self._stirred = asyncio.Event()
+        self._unserved: list[Slot] = []
+        self._taken: list[Exchange] = []
+        self._graph_bytes = 0
+        self.passes: list[CountedPass] = []
+        """Those that are in the half's sum."""
+
+    def has_left_behind(self, since: float) -> bool:
+        """Whether a pass that was waiting at that time found no room."""
+        return any(self._is_ready(slot) and slot.heard_at < since for slot in self._unserved)
+
+    async def run(self, half: ServerHalf, load: Callable[[], None]) -> Floats | None:
+        """Returns the sum. `load` gives the half this step's weights and an empty sum, and is spared if nobody comes."""
+        step, closes_at = self._step, time.monotonic() + self._step.window_s
+        try:
+            async with asyncio.TaskGroup() as backward:
+                self._unserved = self._name_legs()
+                while await self._wait_for_passes(closes_at):
+                    if not self._taken:
+                        await self._thread.compute(load)
+                    if not await self._forward(half, backward):
+                        break
+            return await self._thread.compute(half.take_sum) if self.passes else None
+        finally:
+            self._pool.working_bytes -= self._graph_bytes
+            late = Refused(Reason.LATE_GRADIENT, f"step {step.number} has closed: send the activations again")
+            for exchange in self._taken:
+                if not exchange.prediction.done():
+                    exchange.prediction.set_exception(late)
+                if not exchange.result.done():
+                    exchange.result.set_result(late)
+
+    def _name_legs(self) -> list[Slot]:
+        step, slots = self._step, []
+        for progress in step.workers[0].legs:
+            if slot := self._pool.by_leg.get(progress.leg):
+                slot.hear(progress, self._stirred, step.window_s + step.patience_s)
+                slots.append(slot)
+        return slots
+
+    def _is_ready(self, slot: Slot) -> bool:
+        """A leg that has proved too slow for this lane waits to be named by a slower one."""
+        return slot.waiting is not None and slot.turnaround_s <= self._step.patience_s
+
+    def _is_expected(self, slot: Slot, now: float) -> bool:
+        return not (slot.waiting or slot.is_closing) and now < slot.heard_at + self._step.patience_s
+
+    async def _wait_for_passes(self, closes_at: float) -> bool:
+        """False once the window has closed, which is early if nobody else is about to come."""
+        while (now := time.monotonic()) < closes_at:
+            if any(map(self._is_ready, self._unserved)):
+                return True
+            if not any(self._is_expected(slot, now) for slot in self._unserved):
+                break
+            self._stirred.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(closes_at - now):
+                    await self._stirred.wait()
+        return False
+
+    def _take_group(self, most_positions: int) -> Group:
+        """Those that have waited longest first."""
+        group, positions = {}, 0
+        for slot in sorted(filter(self._is_ready, self._unserved), key=lambda slot: slot.heard_at):
+            if positions < most_positions and (exchange := slot.take_waiting()):
+                group[slot], positions = exchange, positions + exchange.work.layout.positions
+                self._unserved.remove(slot)
+        self._taken += group.values()
+        return group
+
+    async def _forward(self, half: ServerHalf, backward: asyncio.TaskGroup) -> bool:
+        """Returns whether there is memory for more. Without it, this group's graph is worked out a second time."""
+        if not (group := self._take_group(half.group_positions)):
+            return True
+        passes, context, step = [exchange.work for exchange in group.values()], self._context, self._step
+        positions = sum(each.layout.positions for each in passes)
+        size = footprint.graph_bytes(context.base.config, context.recipe.cut, positions)
+        has_room = self._pool.has_room_for(size)
+        self._graph_bytes += size * has_room
+        self._pool.working_bytes += size * has_room
+        predictions, activations = await self._thread.compute(half.forward, passes, has_room)
+        for (slot, exchange), prediction in zip(group.items(), predictions, strict=True):
+            if isinstance(prediction, BadTensor):
+                exchange.prediction.set_exception(refusal_of(prediction))
+                exchange.gradient.set_result(None)
+            else:
+                stamp = slot.stamp
+                stamp.replica, stamp.replica_step = step.replica, step.number
+                slot.await_gradient(exchange, pb.ForwardReply(stamp=stamp, **prediction._asdict()))
+        backward.create_task(self._backward(half, group, activations))
+        return has_room
+
+    async def _backward(self, half: ServerHalf, group: Group, activations: Activations) -> None:
+        await asyncio.wait([exchange.gradient for exchange in group.values()], timeout=self._step.patience_s)
+        for exchange in group.values():
+            if not exchange.gradient.done():
+                exchange.gradient.set_result(None)
+        gradients = [exchange.gradient.result() for exchange in group.values()]
+        weights = [self._weight(slot, exchange) for slot, exchange in group.items()]
+        results = await self._thread.compute(half.backward, activations, gradients, weights)
+        for (slot, exchange), result in zip(group.items(), results, strict=True):
+            if isinstance(result, BadTensor):
+                exchange.result.set_result(refusal_of(result))
+            elif result is not None:
+                layout, ticket = exchange.work.layout, slot.ticket
+                slot.count_step(layout)
+                self.passes.append(CountedPass(ticket.leg, len(layout.lengths), ticket.weight * layout.answer_positions))
+                exchange.result.set_result(result)
+
+    def _weight(self, slot: Slot, exchange: Exchange) -> float:
+        """Up to a full batch, a pass pulls in proportion to its examples, so a device gains nothing by small ones."""
+        return slot.ticket.weight * math.sqrt(min(1.0, len(exchange.work.layout.lengths) / self._context.recipe.batch))

@@ -1,0 +1,83 @@
+"""The two messages of a replica's step: the weights going out to its workers, and their summed gradient coming back.
+
+They pass only between servers, as MessagePack.
+"""
+
+from msgspec import Struct
+
+from fleettune.model.arrays import Floats
+from fleettune.model.codec import decode_flat, encode_flat
+
+
+class LegProgress(Struct, array_like=True, gc=False):
+    leg: int
+    counted: int
+    """Its passes that the replica has taken in. A worker that has answered more must have them done again."""
+    stored: int
+    """Those of them that are in a published version."""
+
+
+class Worker(Struct, array_like=True):
+    """A split server, and the legs there that may take part in the step."""
+
+    name: str
+    address: str
+    legs: list[LegProgress]
+
+
+class Step(Struct):
+    cluster: str
+    replica: int
+    """Rises whenever a cluster's replica is begun again, so that workers can shun an earlier one."""
+    lane: int
+    number: int
+    weights: int
+    """Names the parameters, which are left out if every worker has them already."""
+    parameters: bytes
+    exact: bool
+    window_s: float
+    """How long a worker takes forward passes."""
+    patience_s: float
+    """How long it waits for each one's gradient."""
+    workers: list[Worker] = []
+    """The one that is called, and then those to which it passes the step on."""
+
+
+class CountedPass(Struct, array_like=True, gc=False):
+    leg: int
+    examples: int
+    tokens: float
+    """Scored ones, times the leg's weight."""
+
+
+class Sum(Struct):
+    """What some workers did in a step. The passes are exactly those in the gradient."""
+
+    gradient: bytes = b""
+    passes: list[CountedPass] = []
+    turnarounds_s: dict[int, float] = {}
+    """By leg: from a prediction to its gradient, lately."""
+    workers: int = 0
+    """How many took part."""
+    seconds: float = 0.0
+    """The longest that one of them took over its own part."""
+
+
+def add_up(sums: list[Sum], gradient: Floats | None, exact: bool) -> tuple[Sum, Floats | None]:
+    """All the sums as one, whose gradient is returned apart, added to the one that is given."""
+    total = Sum()
+    for each in sums:
+        total.passes += each.passes
+        total.turnarounds_s |= each.turnarounds_s
+        total.workers += each.workers
+        total.seconds = max(total.seconds, each.seconds)
+        if each.gradient and gradient is None:
+            gradient = decode_flat(each.gradient, exact).copy()
+        elif each.gradient:
+            gradient += decode_flat(each.gradient, exact)
+    return total, gradient
+
+
+def with_gradient(total: Sum, gradient: Floats | None, exact: bool) -> Sum:
+    total.gradient = b"" if gradient is None else encode_flat(gradient, exact)
+    return total

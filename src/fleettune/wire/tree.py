@@ -1,0 +1,118 @@
+"""Carries a step down a tree of split servers, and their sums back up, over gRPC with mutual TLS.
+
+The tree is drawn anew in each step from the list of workers, so there is no membership to agree on. A worker that does
+not answer is left out, and the next in its branch takes its place.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from typing import Any, TypeVar
+
+import grpc
+import msgspec
+from msgspec.structs import replace
+
+from fleettune.errors import UserError
+from fleettune.wire.identity import Credentials, dns_name, role_and_name
+from fleettune.wire.steps import Step, Sum, Worker
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+FAN_OUT = 8
+SILENCE_MS = 2000
+"""A worker is pinged after so long, and given up after as long again. However slowly it computes, it answers pings."""
+HUNG_S = 120.0
+IDLE_S = 30.0
+_SERVICE, _METHOD = "fleettune.Worker", "Step"
+_OPTIONS = [
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.keepalive_time_ms", SILENCE_MS),
+    ("grpc.keepalive_timeout_ms", SILENCE_MS),
+    ("grpc.http2.ping_timeout_ms", SILENCE_MS),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.http2.max_ping_strikes", 0),
+]
+_DIALLING = [
+    ("grpc.ssl_target_name_override", dns_name("split")),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.min_reconnect_backoff_ms", SILENCE_MS),  # gRPC's limit on a handshake
+    ("grpc.max_reconnect_backoff_ms", SILENCE_MS),
+]
+
+
+def branches(workers: list[T]) -> list[list[T]]:
+    """Runs of neighbours, so that a machine's workers mostly sum among themselves first."""
+    size = max(1, -(-len(workers) // FAN_OUT))
+    return [workers[first : first + size] for first in range(0, len(workers), size)]
+
+
+class Tree:
+    """One server's connections to the workers below it."""
+
+    def __init__(self, credentials: Credentials, route: Callable[[str], str] = str) -> None:
+        self._tls = grpc.ssl_channel_credentials(
+            credentials.servers_ca_pem, credentials.key_pem, credentials.certificate_pem
+        )
+        self._route = route
+        self._channels: dict[str, grpc.aio.Channel] = {}
+        self._used_until: dict[str, float] = {}
+
+    async def gather(self, step: Step, workers: list[Worker]) -> list[Sum]:
+        await self._close_idle()
+        return await asyncio.gather(*(self._branch(step, branch) for branch in branches(workers)))
+
+    async def _branch(self, step: Step, workers: list[Worker]) -> Sum:
+        timeout_s = HUNG_S + step.window_s + 2 * step.patience_s
+        for first, worker in enumerate(workers):
+            request = msgspec.msgpack.encode(replace(step, workers=workers[first:]))
+            call: Any = self._channel(worker.address, timeout_s).unary_unary(f"/{_SERVICE}/{_METHOD}")
+            try:
+                return msgspec.msgpack.decode(await call(request, timeout=timeout_s), type=Sum)
+            except grpc.aio.AioRpcError as error:
+                log.debug("step %d of %s goes on without %s: %s", step.number, step.cluster, worker.name, error.code())
+        return Sum()
+
+    def _channel(self, address: str, for_s: float) -> grpc.aio.Channel:
+        if address not in self._channels:
+            self._channels[address] = grpc.aio.secure_channel(self._route(address), self._tls, _OPTIONS + _DIALLING)
+        self._used_until[address] = time.monotonic() + for_s
+        return self._channels[address]
+
+    async def _close_idle(self) -> None:
+        now = time.monotonic()
+        idle = [address for address in self._channels if now > self._used_until[address] + IDLE_S]
+        for channel in [self._channels.pop(address) for address in idle]:
+            await channel.close()
+
+
+@asynccontextmanager
+async def serving_steps(
+    listen: str, credentials: Credentials, work: Callable[[Step], Awaitable[Sum]]
+) -> AsyncIterator[None]:
+    """Takes calls only from aggregators and split servers."""
+
+    async def answer(request: bytes, context: Any) -> bytes:
+        role, _ = role_and_name(context.auth_context()["x509_common_name"][0].decode())
+        if role not in ("aggregator", "split"):
+            await context.abort(grpc.StatusCode.PERMISSION_DENIED, f"a {role} may not call a step")
+        return msgspec.msgpack.encode(await work(msgspec.msgpack.decode(request, type=Step)))
+
+    server = grpc.aio.server(options=[*_OPTIONS, ("grpc.so_reuseport", 0)])
+    method: Any = grpc.unary_unary_rpc_method_handler(answer)
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(_SERVICE, {_METHOD: method})])
+    own = [(credentials.key_pem, credentials.certificate_pem)]
+    try:
+        server.add_secure_port(listen, grpc.ssl_server_credentials(own, credentials.servers_ca_pem, True))
+    except RuntimeError:
+        raise UserError(f"cannot listen on {listen}: stop what is using that port, or choose another") from None
+    await server.start()
+    try:
+        yield
+    finally:
+        await server.stop(grace=2)
