@@ -104,8 +104,6 @@ class Intake:
         return answer
 
     async def _store(self, leg: Leg, receipt: pb.Receipt, request: pb.HandInRequest) -> records.Update:
-        if request.steps != receipt.steps:
-            raise Refused(Reason.STEP_MISMATCH, f"the device took {request.steps} steps and the server {receipt.steps}")
         if len(request.bookmark) > MAX_BOOKMARK_BYTES:
             raise Refused(Reason.MALFORMED, f"a bookmark has at most {MAX_BOOKMARK_BYTES} bytes")
         change, checksum = await in_turn(self._check, leg, request.factors)

@@ -1,132 +1,153 @@
-"""A cluster's owner: sums updates as the ledger saves them, and publishes a version at the end of each cycle.
+"""A cluster's owner: runs its replica, stacks its devices' updates, and publishes both as version after version.
 
-Its sums are only a cache. Whenever the ledger disagrees with them, they are thrown away and rebuilt from the store.
+All that it holds is a cache. Whenever the ledger disagrees with it, it begins again from the cluster's head.
 """
 
 import asyncio
 import logging
-import math
-from dataclasses import asdict, dataclass, field
+import time
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import nullcontext
+from dataclasses import dataclass, field
 
 import numpy as np
 
-from fleettune.aggregator.clipping import clipping
-from fleettune.aggregator.cycle import end_of_cycle
 from fleettune.aggregator.intake import Intake
-from fleettune.aggregator.merge import Merge, Merged
+from fleettune.aggregator.merge import Merge
+from fleettune.aggregator.stepper import Snapshot, Stepper, Workers
 from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.ledger import records
-from fleettune.ledger.rules import Rejected
-from fleettune.ledger.state import Saved, SavedReplica, Version
-from fleettune.model.adapter import Adapter
-from fleettune.model.recipe import leg_weight, outer_momentum
-from fleettune.store.context import Context
+from fleettune.ledger.state import Saved, State
+from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
+from fleettune.model.probe import probe
+from fleettune.model.replica import Replica
+from fleettune.store.context import Context, running
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.follower import Ledger
-from fleettune.store.heads import Head, announce_head
 from fleettune.store.labels import VERSION, Label
 from fleettune.store.versions import read_version
 
 log = logging.getLogger(__name__)
 
 MISSING_RETRY_S = 10
-ANNOUNCE_EVERY_S = 1.0
+RETRY_S = 0.2
+SHORTEST_CYCLE_S, LONGEST_REST_S = 0.5, 5.0
+REST_TIMES = 8
+"""Between two versions an owner rests so many times as long as the last took, so a loaded store gets fewer."""
+
+
+def choose_owners(state: State, aggregators: Sequence[str]) -> dict[str, str]:
+    """Each cluster's owner: its present one while that is alive, otherwise the aggregator with the fewest clusters."""
+    clusters = {name: cluster for name, cluster in state.clusters.items() if cluster.pending or not cluster.ended}
+    owners = {
+        name: cluster.owner for name, cluster in clusters.items() if cluster.owner and cluster.owner in aggregators
+    }
+    for name in clusters:
+        if aggregators and name not in owners:
+            owned = Counter(owners.values())
+            owners[name] = min(aggregators, key=lambda aggregator: owned[aggregator])
+    return owners
 
 
 @dataclass
-class Cycle:
+class Draft:
+    """The next version, in the making."""
+
     parent: int
-    """The generation that it is merged into."""
-    summed: dict[int, Saved] = field(default_factory=dict)
+    """The generation that it follows."""
+    merge: Merge
+    stepper: Stepper
+    upper_probe: np.ndarray
+    """Of the parent's layers above the cut."""
     weights: dict[int, float] = field(default_factory=dict)
-    summed_until: float = 0.0
+    """Of the updates stacked so far."""
 
 
 class Owner:
     def __init__(
-        self, context: Context, ledger: Ledger, cache: UpdateCache, intake: Intake, name: str, term: int
+        self,
+        context: Context,
+        ledger: Ledger,
+        cache: UpdateCache,
+        intake: Intake,
+        workers: Workers,
+        name: str,
+        term: int,
     ) -> None:
-        self._context = context
-        self._ledger = ledger
-        self._cache = cache
-        self._intake = intake
-        self._name = name
-        self._cluster = ledger.state.clusters[name]
-        self._term = term
-        self._judge_again_at = self._announce_again_at = 0.0
+        self._context, self._ledger, self._cache, self._intake, self._workers = context, ledger, cache, intake, workers
+        self._name, self._cluster, self._term = name, ledger.state.clusters[name], term
+        self._upper = range(context.recipe.cut, context.base.config.layers)
         self._unreadable_until: dict[int, float] = {}
 
     async def run(self) -> None:
         """Ends with its term, whether or not it is cancelled."""
+        state = self._ledger.state
         while self._cluster.term == self._term:
             try:
-                await self._merge_from(self._cluster.head)
+                if state.is_unfinished(self._cluster) or (state.round.open and not self._cluster.ended):
+                    await self._publish_from_head()
             except StoreUnavailable as error:
-                log.warning("cluster %s: starting the merge again: %s", self._name, error)
-            await asyncio.sleep(0.1)
+                log.warning("cluster %s: beginning again: %s", self._name, error)
+            await asyncio.sleep(0.05)
 
-    async def _merge_from(self, head: Version) -> None:
-        """Publishes version after version, until the head is one that this owner did not make."""
-        ledger, merge = self._ledger, await self._load(head)
-        cycle, holds_until = Cycle(head.generation), ledger.now()
-        while self._cluster.head.generation == cycle.parent and self._cluster.term == self._term:
-            sequence = ledger.state.sequence
-            await self._announce(holds_until)
-            await self._sum_pending(merge, cycle)
-            if why := self._judge(cycle):
-                if not await self._publish(merge, cycle, why):
-                    return
-                holds_until, self._announce_again_at = cycle.summed_until, 0.0
-                cycle = Cycle(cycle.parent + 1)
-            else:
-                await asyncio.sleep(0.005)
-                await ledger.changed(sequence, 0.05 if cycle.summed else 1.0)
-
-    def _judge(self, cycle: Cycle) -> str | None:
-        """Decides whether the cycle is over. That reads every leg, so it gets a twentieth of the time at most."""
-        if (now := self._ledger.now()) < self._judge_again_at:
-            return None
-        why = end_of_cycle(self._ledger.state, self._name, cycle.summed.values(), now)
-        self._judge_again_at = now + 20 * (self._ledger.now() - now)
-        return why
-
-    async def _announce(self, holds_until: float) -> None:
+    async def _publish_from_head(self) -> None:
+        """Publishes version after version, until the head is one that it did not make, or the round opens or closes."""
+        await self._ledger.propose(records.Tick())  # so that this replica's number is above every earlier one's
         state, cluster = self._ledger.state, self._cluster
-        if (now := self._ledger.now()) >= self._announce_again_at and state.legs:
-            self._announce_again_at = now + ANNOUNCE_EVERY_S
-            width, replicas = self._context.base.config.width, cluster.concurrency.replicas
-            peak_rate = self._context.recipe.peak(cluster.earlier_nights + 1, width, cluster.examples, replicas)
-            schedule = peak_rate, state.progress(self._name, now), replicas / (cluster.examples or math.inf)
-            await announce_head(
-                self._context.store, Head(self._name, cluster.head, holds_until, cluster.cycle_ends, *schedule)
-            )
+        began_in, draft = (state.round.number, state.round.open, cluster.ended, self._term), await self._load()
 
-    async def _load(self, head: Version) -> Merge:
-        config = self._context.base.config
-        return Merge(config, await read_version(self._context.store, config, self._context.recipe, head))
+        def is_current() -> bool:
+            is_same_round = (state.round.number, state.round.open, cluster.ended, cluster.term) == began_in
+            return is_same_round and cluster.head.generation == draft.parent
 
-    async def _sum_pending(self, merge: Merge, cycle: Cycle) -> None:
-        """Two passes, so that what was saved during the first is summed before the cycle is judged."""
-        for _ in range(2):
-            cycle.summed_until = now = self._ledger.now()
-            waiting = [
-                saved
-                for saved in self._ledger.state.mergeable(self._cluster)
-                if saved.number not in cycle.summed and self._unreadable_until.get(saved.number, 0) < now
-            ]
-            waiting.sort(key=self._cache.has, reverse=True)
-            at_once = self._cache.capacity
-            with self._intake.giving_way(len(waiting)):
-                for first in range(0, len(waiting), at_once):
-                    await self._sum(merge, waiting[first : first + at_once], cycle)
+        is_training, publish_at = state.round.open and not cluster.ended, 0.0
+        async with running(draft.stepper.run()) if is_training else nullcontext():
+            while is_current() and (is_training or state.is_unfinished(cluster)):
+                await self._stack_pending(draft)
+                is_due = not is_training or time.monotonic() > publish_at
+                if is_due and (draft.weights or draft.stepper.has_unstored_steps) and is_current():
+                    snapshot, started = await draft.stepper.snapshot(), time.monotonic()
+                    if not await self._publish(draft, snapshot):
+                        break
+                    rest_s = min(REST_TIMES * (time.monotonic() - started), LONGEST_REST_S)
+                    publish_at = time.monotonic() + max(rest_s, SHORTEST_CYCLE_S)
+                await asyncio.sleep(0.05)
 
-    async def _sum(self, merge: Merge, updates: list[Saved], cycle: Cycle) -> None:
+    async def _load(self) -> Draft:
+        context, head, state = self._context, self._cluster.head, self._ledger.state
+        config, recipe, number = context.base.config, context.recipe, state.number
+        version = await read_version(context.store, config, recipe, head)
+
+        def prepare() -> Draft:
+            replica = Replica(config, version, recipe.cut, head.tokens, recipe.rate)
+            merge = Merge(config, of_layers(version, range(recipe.cut)), head.tokens)
+            stepper = Stepper(state, self._name, number, replica, self._workers)
+            return Draft(head.generation, merge, stepper, probe(of_layers(version, self._upper)))
+
+        return await asyncio.to_thread(prepare)
+
+    async def _stack_pending(self, draft: Draft) -> None:
+        now, at_once = self._ledger.now(), self._cache.capacity
+        waiting = [
+            saved
+            for saved in self._ledger.state.mergeable(self._cluster)
+            if saved.number not in draft.weights and self._unreadable_until.get(saved.number, 0) < now
+        ]
+        waiting.sort(key=self._cache.has, reverse=True)
+        with self._intake.giving_way(len(waiting)):
+            for first in range(0, len(waiting), at_once):
+                await self._stack(draft, waiting[first : first + at_once])
+
+    async def _stack(self, draft: Draft, updates: list[Saved]) -> None:
+        """An update that cannot be read now waits for a later version. Meanwhile the replica goes on."""
         fetched = await asyncio.gather(*map(self._cache.take, updates), return_exceptions=True)
         readable = []
         for saved, change in zip(updates, fetched, strict=True):
-            if isinstance(change, BlobMissing):
+            if isinstance(change, StoreUnavailable):
                 log.warning("update u%d cannot be read, and waits for a later version", saved.number)
-                self._unreadable_until[saved.number] = self._ledger.now() + MISSING_RETRY_S
+                wait_s = MISSING_RETRY_S if isinstance(change, BlobMissing) else RETRY_S
+                self._unreadable_until[saved.number] = self._ledger.now() + wait_s
             elif isinstance(change, BaseException):
                 raise change
             else:
@@ -134,38 +155,39 @@ class Owner:
 
         def add_all() -> None:
             for saved, change in readable:
-                merge.add(change, weight := _weight(saved, change, merge.version))
-                cycle.summed[saved.number], cycle.weights[saved.number] = saved, weight
+                weight = saved.leg.assignment.weight
+                draft.weights[saved.number] = draft.merge.add(change, saved.update.work.examples, weight)
 
         await in_turn(add_all)
 
-    async def _publish(self, merge: Merge, cycle: Cycle, why: str) -> bool:
-        replicas = max(saved.concurrency.replicas for saved in cycle.summed.values())
-        merged = await asyncio.to_thread(merge.finish, outer_momentum(replicas))
-        blobs, label = self._context.store.blobs, str(Label(VERSION + self._name, cycle.parent + 1))
-        weights, rank = await blobs.put(label, merged.version), self._context.recipe.version_rank
-        verdict = await self._ledger.propose(
-            records.Publish(
-                self._name, self._term, cycle.parent, weights, rank, cycle.weights, _arithmetic(merged), merged.dropped
-            )
-        )
-        if isinstance(verdict, Rejected):
-            log.warning("cluster %s: a version was rejected: %s", self._name, verdict.why)
+    async def _publish(self, draft: Draft, snapshot: Snapshot) -> bool:
+        """Insists until the ledger has judged this very version, so that no step is stored and then taken again."""
+        packed, arithmetic, replica = await asyncio.to_thread(self._assemble, draft, snapshot)
+        label, rank = str(Label(VERSION + self._name, draft.parent + 1)), self._context.recipe.version_rank
+        weights, verdict = "", None
+        while self._cluster.head.generation == draft.parent and verdict is None:
+            try:
+                weights = weights or await self._context.store.blobs.put(label, packed)
+                parts = self._name, self._term, draft.parent, weights, rank, draft.weights, arithmetic, replica
+                verdict = await self._ledger.propose(records.Publish(*parts))
+            except StoreUnavailable as error:
+                log.warning("cluster %s: a version is not stored yet: %s", self._name, error)
+                await asyncio.sleep(RETRY_S)
+        if (self._cluster.head.generation, self._cluster.head.weights) != (draft.parent + 1, weights):
+            log.info("cluster %s: a version was not published: %s", self._name, verdict or "the head has changed")
             return False
-        log.info("cluster %s: generation %d holds %d updates: %s", self._name, cycle.parent + 1, len(cycle.summed), why)
+        draft.parent, draft.weights = draft.parent + 1, {}
         return True
 
-
-def _weight(saved: Saved, change: Adapter, version: Adapter) -> float:
-    """Replicas are averaged, and so are the legs that run at once."""
-    if isinstance(saved, SavedReplica):
-        return 1 / saved.concurrency.replicas
-    assignment = saved.leg.assignment
-    own_steps = math.ceil(saved.update.work.steps / (1 + assignment.plan.skips))
-    clipped = clipping(change, version, assignment.rate, own_steps)
-    return leg_weight(saved.concurrency.legs, saved.concurrency.replicas) * clipped
-
-
-def _arithmetic(merged: Merged) -> records.Arithmetic:
-    plain = {name: np.asarray(value, float).tolist() for name, value in asdict(merged.arithmetic).items()}
-    return records.Arithmetic(**plain)
+    def _assemble(
+        self, draft: Draft, snapshot: Snapshot
+    ) -> tuple[bytes, records.Arithmetic, records.ReplicaUpdate | None]:
+        """The version's bytes, and probes of them as they are stored."""
+        config, rank = self._context.base.config, self._context.recipe.version_rank
+        merged, upper = draft.merge.finish(snapshot.rate, snapshot.tokens), pack(snapshot.upper_layers, VERSION_CODEC)
+        before, draft.upper_probe = draft.upper_probe, probe(unpack(upper, config, self._upper, rank, VERSION_CODEC))
+        change, sums = (draft.upper_probe - before).astype("<f4").tobytes(), merged.arithmetic
+        whole, tolerances = sums.version + draft.upper_probe, (float(sums.sum_tolerance), float(sums.state_tolerance))
+        arithmetic = records.Arithmetic(sums.sum.tolist(), sums.step.tolist(), whole.tolist(), *tolerances)
+        replica = records.ReplicaUpdate(draft.stepper.id, snapshot.legs, snapshot.tokens, change)
+        return merged.version + upper, arithmetic, replica if snapshot.legs else None

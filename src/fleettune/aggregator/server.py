@@ -1,21 +1,21 @@
-"""The aggregator: takes in any update, merges the clusters that it owns, and stands by for the others."""
+"""The aggregator: takes in any update, steps and merges the clusters that it owns, and stands by for the others."""
 
 import asyncio
 import logging
 from contextlib import suppress
 from typing import NoReturn
 
-from fleettune.aggregator.cycle import choose_owners
 from fleettune.aggregator.intake import Intake
-from fleettune.aggregator.owner import Owner
+from fleettune.aggregator.owner import Owner, choose_owners
 from fleettune.aggregator.settings import Settings
+from fleettune.aggregator.stepper import Workers
 from fleettune.aggregator.sweep import sweep
 from fleettune.aggregator.updates import UpdateCache
 from fleettune.ledger.records import Takeover
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.heap import keep_freed_memory
-from fleettune.model.recipe import MOST_DEVICE_RANK
+from fleettune.model.recipe import update_rank
 from fleettune.store.compaction import compact
 from fleettune.store.context import Context, running
 from fleettune.store.errors import StoreUnavailable
@@ -24,6 +24,7 @@ from fleettune.store.presence import BEAT_S, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire.serving import Limits, serving
+from fleettune.wire.tree import Tree
 
 log = logging.getLogger(__name__)
 
@@ -36,12 +37,12 @@ MAX_CONNECTIONS = 384
 
 async def run(context: Context, settings: Settings) -> None:
     keep_freed_memory()
-    config = context.base.config
-    update_bytes = packed_size(config, range(config.layers), 2 * MOST_DEVICE_RANK, Codec.EXACT)
-    # Updates for each slot: one as it travels, one as matrices, four in the cache or being summed, eight halves read.
+    recipe = context.recipe
+    update_bytes = packed_size(context.base.config, range(recipe.cut), update_rank(recipe.version_rank), Codec.EXACT)
+    # Updates for each slot: one as matrices, four in the cache or being summed, and nine as they travel.
     slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (10 * update_bytes)))
-    # A device's half is at most half of an update, and is a quarter of that size except under the exact codec.
-    limits = Limits(update_bytes // 2 + 1024, 5 + update_bytes / 8 / SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
+    # An update is a quarter of that size, except under the exact codec.
+    limits = Limits(update_bytes + 1024, 5 + update_bytes / 4 / SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
@@ -62,6 +63,7 @@ async def run(context: Context, settings: Settings) -> None:
 
 
 async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, cache: UpdateCache, intake: Intake) -> None:
+    workers = Workers(await Roster.of(context.store, "split"), Tree(context.credentials, context.route))
     await asyncio.sleep(1.2 * BEAT_S)  # to hear who else is alive before judging anyone dead
     owning: dict[tuple[str, int], asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
@@ -80,7 +82,8 @@ async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, cache: 
             for lost in owning.keys() - terms:
                 owning.pop(lost).cancel()
             for name, term in terms - owning.keys():
-                owning[name, term] = tasks.create_task(Owner(context, ledger, cache, intake, name, term).run())
+                owner = Owner(context, ledger, cache, intake, workers, name, term)
+                owning[name, term] = tasks.create_task(owner.run())
             await asyncio.sleep(0.1)
 
 

@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Iterable
 
-from fleettune.ledger.state import SavedReplica, State
+from fleettune.ledger.state import State
 from fleettune.store.client import Store
-from fleettune.store.labels import HALF, REPLICA, VERSION, Label
+from fleettune.store.labels import HALF, VERSION, Label
 
 AT_ONCE = 16
 
@@ -15,17 +15,12 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     live_legs = {*state.legs, *(leg for cluster in state.clusters.values() for leg in cluster.pending)}
     live_keys = {leg.version.weights for leg in state.legs.values()}
     for cluster in state.clusters.values():
-        live_keys |= {saved.update.factors for saved in cluster.pending.values() if isinstance(saved, SavedReplica)}
         live_keys |= {version.weights for version in cluster.versions}
     labels = {key: Label.of(key) for key in keys}
 
     def is_dead(key: str, label: Label) -> bool:
         if label.kind == HALF:
             return label.number <= state.number and label.number not in live_legs
-        if label.kind.startswith(REPLICA) and key not in live_keys:
-            night, boot = map(int, label.kind.removeprefix(REPLICA).split("-"))
-            # Its record has been judged, or would be rejected since all of that round's legs are void.
-            return label.number <= state.last_stored.get(boot, (0, 0))[1] or night < state.round.number - 1
         if label.kind.startswith(VERSION) and (cluster := state.clusters.get(label.kind.removeprefix(VERSION))):
             return label.number <= cluster.head.generation and key not in live_keys
         return False

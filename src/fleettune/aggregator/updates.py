@@ -8,10 +8,11 @@ from typing import Any, TypeVar
 import numpy as np
 
 from fleettune.ledger.records import Plan
-from fleettune.ledger.state import Saved, SavedLeg
+from fleettune.ledger.state import Saved
 from fleettune.model.adapter import Adapter, unpack
-from fleettune.model.codec import BadTensor, Codec
+from fleettune.model.codec import BadTensor
 from fleettune.model.config import ModelConfig
+from fleettune.model.recipe import update_rank
 from fleettune.store.context import Context
 from fleettune.wire.tensors import update_codec
 
@@ -30,7 +31,7 @@ async def in_turn(work: Callable[..., T], *arguments: Any) -> T:
 
 def unpack_device_update(config: ModelConfig, plan: Plan, packed: bytes) -> Adapter:
     """Raises `BadTensor` unless it has the plan's shape and is finite."""
-    change = unpack(packed, config, range(plan.cut), 2 * plan.rank, update_codec(plan.codec))
+    change = unpack(packed, config, range(plan.cut), update_rank(plan.rank), update_codec(plan.codec))
     if any(np.abs(factor).max() > LARGEST_FACTOR for factors in change.values() for factor in factors):
         raise BadTensor("a factor is too large for a sum to stay finite")
     return change
@@ -54,7 +55,4 @@ class UpdateCache:
         if change := self._fresh.pop(saved.update.factors, None):
             return change
         config, packed = self._context.base.config, await self._context.store.blobs.get(saved.update.factors)
-        if isinstance(saved, SavedLeg):
-            return await in_turn(unpack_device_update, config, saved.leg.assignment.plan, packed)
-        rank = 2 * self._context.recipe.version_rank
-        return await in_turn(unpack, packed, config, range(1, config.layers), rank, Codec(saved.update.codec))
+        return await in_turn(unpack_device_update, config, saved.leg.assignment.plan, packed)

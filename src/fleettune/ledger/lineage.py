@@ -35,17 +35,19 @@ def shut_out(state: State, device: str) -> None:
     """Mutes only what holds this device's work. The rest is as sound as the versions that it was trained on."""
 
     def is_its(saved: Saved) -> bool:
-        return device in saved.devices
+        return saved.device == device
 
-    leg = state.legs.get(state.devices[device].leg or 0)
+    own = state.devices[device]
+    leg, has_pulled = state.legs.get(own.leg or 0), state.round.open and own.pull
     for name, cluster in state.clusters.items():
-        if (leg and leg.assignment.cluster == name) or any(map(is_its, cluster.pending.values())):
+        is_in_optimizer = (leg and leg.assignment.cluster == name) or (has_pulled and own.cluster == name)
+        if is_in_optimizer or any(map(is_its, cluster.pending.values())):
             begin(state, name, cluster.head, f"{device} was revoked", is_its)
 
 
 def resume_from_backup(state: State) -> None:
     def is_revoked(saved: Saved) -> bool:
-        return any(state.devices[device].revoked for device in saved.devices)
+        return state.devices[saved.device].revoked
 
     for name, cluster in state.clusters.items():
         begin(state, name, cluster.head, "a backup was restored", is_revoked)
@@ -82,5 +84,5 @@ def begin(
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
     cluster.pending = {leg: saved for leg, saved in cluster.pending.items() if not is_muted(saved)}
     # A new generation, even with the same weights, makes the owner throw away the sums that it has begun.
-    cluster.head = Version(state.number, cluster.head.generation + 1, start.weights, start.rank, lineage=state.number)
-    cluster.lineage_why, cluster.cycle_ends = why, 0.0
+    cluster.head = replace(start, number=state.number, generation=cluster.head.generation + 1, lineage=state.number)
+    cluster.lineage_why = why

@@ -130,20 +130,6 @@ class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Steps in which the device's own layers are not trained, after each in which they are."""
 
 
-class Concurrency(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """How many replicas and legs work on a cluster at once. Their updates are averaged over these numbers."""
-
-    replicas: float = 1.0
-    """An effective count: a server that has only a few of the legs counts for less than one."""
-    legs: float = 1.0
-
-    def at_least(self, other: "Concurrency") -> "Concurrency":
-        return Concurrency(max(self.replicas, other.replicas), max(self.legs, other.legs))
-
-    def faded(self, kept: float) -> "Concurrency":
-        return Concurrency(max(1.0, kept * self.replicas), max(1.0, kept * self.legs))
-
-
 class Assignment(Record, frozen=True):
     """Starts a leg. The rules, not the proposer, say which version it gets."""
 
@@ -156,23 +142,10 @@ class Assignment(Record, frozen=True):
     plan: Plan
     server: str
     server_boot: int
-    duty: float
-    """The share of that server's time which the leg is expected to take."""
-    cycle_s: float
-    """How long the cluster's cycles should be from now on."""
-    leg_s: float
-    patience_s: float
-    coordinator: str
     seen: int
     """The last sequence that the coordinator had read when it chose the server."""
-    examples: float = 0.0
-    """The cluster's examples in this round, trained or not."""
-    rate: float = 0.0
-    concurrency: Concurrency = Concurrency()
-    gave_up: bool = False
-    """The device has left its last leg unfinished, although that leg's server is still running."""
-    is_slow: bool = False
-    """Compared with the fleet's usual device."""
+    weight: float = 1.0
+    """Of the leg's gradients. It is less than one only for a device with far more examples than is usual."""
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -201,22 +174,21 @@ class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     examples: int
     steps: tuple[int, ...]
     """The replica's steps that its gradients were added to."""
+    pull: float = 0.0
+    """Its examples times its weight."""
+    is_slow: bool = False
+    """It steps on a slower lane than the cluster's usual device."""
 
 
-class ReplicaUpdate(Record, frozen=True):
-    """The change that many legs have made to one replica of the server half is in the store."""
+class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
+    """The steps that a cluster's replica has taken since the last version."""
 
-    server: str
-    server_boot: int
-    index: int
-    """Rises with each update of that boot, so that one which is sent again counts once."""
     replica: int
-    cluster: str
-    lineage: int
-    factors: str
-    codec: int
     legs: list[LegSteps]
+    tokens: int
+    """The scored tokens behind its weights now, from all nights."""
     probe: bytes
+    """Of what they changed in the layers above the cut."""
 
 
 class Refusal(Record, frozen=True):
@@ -235,9 +207,7 @@ class Arithmetic(msgspec.Struct, frozen=True, array_like=True):
     """What an audit needs to check a merge's sums. The identities are in `aggregator/merge.py`."""
 
     sum: list[float]
-    momentum: float
-    velocity: list[float]
-    residual: list[float]
+    step: list[float]
     version: list[float]
     sum_tolerance: float
     state_tolerance: float
@@ -255,7 +225,7 @@ class Publish(Record, frozen=True):
     updates: dict[int, float]
     """Each one's number, with the weight that it had in the sum."""
     arithmetic: Arithmetic
-    dropped: float
+    replica: ReplicaUpdate | None = None
 
 
 class Republish(Record, frozen=True):
@@ -340,7 +310,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Retire | Assignment
-    | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
+    | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip
 

@@ -1,7 +1,9 @@
 """What the ledger needs of the blobs, and how it goes on when a restored backup lacks some of them."""
 
+from msgspec.structs import replace
+
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Cluster, Saved, SavedLeg, SavedReplica, State, Version
+from fleettune.ledger.state import Cluster, Saved, State, Version
 from fleettune.wire.refusals import Reason
 
 _LOST = "the update was saved, but is not in the backup that has been restored"
@@ -16,30 +18,23 @@ def needed_blobs(state: State) -> set[str]:
 
 
 def lost_updates(cluster: Cluster, missing: set[str]) -> list[Saved]:
-    """Those that lack their blob, and the legs that have steps in such an update."""
-    unreadable = [saved for saved in cluster.pending.values() if saved.update.factors in missing]
-    numbers = {saved.number for saved in unreadable}
-    numbers |= {each.leg for saved in unreadable if isinstance(saved, SavedReplica) for each in saved.update.legs}
-    return [saved for saved in cluster.pending.values() if saved.number in numbers]
+    return [saved for saved in cluster.pending.values() if saved.update.factors in missing]
 
 
 def do_without(state: State, missing: set[str]) -> None:
     for cluster in state.clusters.values():
         for saved in sorted(lost_updates(cluster, missing), key=lambda saved: saved.number, reverse=True):
             del cluster.pending[saved.number]
-            if isinstance(saved, SavedLeg):
-                _give_up(state, cluster, saved)
-            else:
-                state.answers[saved.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=_LOST)
+            _give_up(state, cluster, saved)
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
         if cluster.released.weights in missing:
             cluster.released, cluster.measuring = Version(0, 0), None
         if cluster.head.weights in missing:
             older = max(cluster.kept.values(), key=lambda kept: kept.number, default=Version(0, 0))
-            cluster.head = Version(state.number, cluster.head.generation + 1, older.weights, rank=older.rank)
+            cluster.head = replace(older, number=state.number, generation=cluster.head.generation + 1)
 
 
-def _give_up(state: State, cluster: Cluster, saved: SavedLeg) -> None:
+def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:
     """Its examples are trained again, unless later ones stand: none may be counted twice."""
     assignment, examples = saved.leg.assignment, saved.update.work.examples
     device = state.devices[assignment.device]

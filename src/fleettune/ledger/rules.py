@@ -12,15 +12,11 @@ from msgspec.structs import replace
 from fleettune.ledger import clusters, enrollment, lineage, recovery, releases
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Device, Leg, Round, SavedLeg, SavedReplica, State, Version
+from fleettune.ledger.state import Device, Leg, Round, Saved, State, Version
 from fleettune.wire.refusals import OWN_LIMITS, Reason
 
 KEPT_ROUNDS = 14
-FADES_IN = 0.2
-"""The share of a night's examples in which a cluster's past concurrency falls to about a third."""
 MAX_STRIKES = 3
-MAX_ABANDONED = 8
-"""An abandoned leg's examples are trained again, so the server half sees them twice. This bounds that."""
 
 
 class Rejected(Struct, frozen=True):
@@ -67,8 +63,6 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _assign(state, record)
         case r.Update() | r.Refusal():
             return _answer(state, record)
-        case r.ReplicaUpdate():
-            return _save_replica(state, record)
         case r.Takeover():
             return _take_over(state, record)
         case r.Publish():
@@ -118,12 +112,11 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
     if state.round.open or record.number != state.round.number + 1:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
     state.round = Round(record.number, True, state.time, record.window_s, record.at_least_s, heard_at=state.time)
+    state.round.opened_in = state.number
     for device in state.devices.values():
-        device.backlog_report, device.excuse, device.strikes, device.abandoned = None, None, 0, 0
+        device.backlog_report, device.excuse, device.strikes, device.pull = None, None, 0, 0.0
     for cluster in state.clusters.values():
-        cluster.earlier_nights += cluster.trained > 0
-        cluster.trained, cluster.examples, cluster.cycle_ends = 0, 0.0, 0.0
-        cluster.concurrency = r.Concurrency()
+        cluster.trained = 0
     releases.set_held_aside(state)
     return None
 
@@ -137,7 +130,6 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
         state.void_leg(state.devices[leg.assignment.device])
     enrollment.drop_expired(state)
     state.answers.close_round(now.number)
-    state.last_stored = {boot: last for boot, last in state.last_stored.items() if last[0] == now.number}
     for cluster in state.clusters.values():
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
         if not cluster.ended:
@@ -172,26 +164,14 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected("those examples are already acknowledged")
     if device.leg is not None and state.legs[device.leg].assignment.seen > record.seen:
         return Rejected("the device has been given another slot since")
-    assigned_at, by = state.last_assignment.get(record.server, (0, record.coordinator))
-    if assigned_at > record.seen and by != record.coordinator:
-        return Rejected("another coordinator has filled that server since")
     if cluster.head.number < max(device.highest_version, record.floor):
         return BEHIND
 
-    if record.gave_up and device.leg is not None and state.legs[device.leg].stored_steps:
-        device.abandoned += 1
-        device.excuse = Reason.LEG_VOID if device.abandoned >= MAX_ABANDONED else None
-    cluster.cycle_s, cluster.examples = record.cycle_s, record.examples
-    cluster.concurrency = cluster.concurrency.at_least(record.concurrency)
-    if not cluster.cycle_ends or state.time > cluster.cycle_ends + 2 * cluster.cycle_s:
-        cluster.cycle_ends = state.time + cluster.cycle_s
-    leg = Leg(state.number, record, cluster.head, state.time, min(state.time + record.leg_s, state.round.last_call))
+    leg = Leg(state.number, record, cluster.head, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     state.void_leg(device)
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
-    device.is_slow = record.is_slow
-    state.last_assignment[record.server] = state.sequence, record.coordinator
     state.round.hear(record.device, state.time)
     return leg
 
@@ -217,37 +197,15 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
         return Answer(now.number, reason=record.reason, why=record.why)
     if cluster.ended:
         return Answer(now.number, reason=Reason.CLUSTER_ENDED, why=f"cluster {leg.assignment.cluster} has ended")
-    if (leg.stored_steps, leg.stored_examples) != (record.work.steps, record.work.examples):
-        why = f"{leg.stored_steps} of its {record.work.steps} steps are in updates of the server half"
+    if leg.stored_steps < record.work.steps or leg.stored_examples < record.work.examples:
+        why = f"only {leg.stored_steps} of its {record.work.steps} steps are in a version"
         return Answer(now.number, reason=Reason.LEG_VOID, why=why)
 
-    concurrency = cluster.concurrency.at_least(leg.assignment.concurrency)
-    cluster.pending[leg.number] = SavedLeg(leg, record, now.merging_in, state.time, concurrency)
-    cluster.concurrency = cluster.concurrency.faded(1 - record.work.examples / (FADES_IN * cluster.examples + 1))
+    cluster.pending[leg.number] = Saved(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
-    device.strikes = device.abandoned = 0
+    device.strikes = 0
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)
-
-
-def _save_replica(state: State, record: r.ReplicaUpdate) -> Verdict:
-    """It is merged once, whichever of its legs hand in. A leg is acknowledged only when all its steps are in these."""
-    cluster = state.clusters.get(record.cluster)
-    if cluster is None or cluster.ended or cluster.head.lineage != record.lineage:
-        return Rejected("it was trained from weights that have been given up")
-    if record.index <= state.last_stored.get(record.server_boot, (0, 0))[1]:
-        return Rejected("it has been saved already")
-    if not (live := [(state.legs[each.leg], each) for each in record.legs if each.leg in state.legs]):
-        return Rejected("all its legs are void")
-    if any(each.device not in state.devices or state.devices[each.device].revoked for each in record.legs):
-        return Rejected("it holds the work of a revoked device")
-    for leg, each in live:
-        leg.stored_steps += len(each.steps)
-        leg.stored_examples += each.examples
-    concurrency = cluster.concurrency.at_least(live[0][0].assignment.concurrency)
-    cluster.pending[state.number] = SavedReplica(state.number, record, state.round.merging_in, state.time, concurrency)
-    state.last_stored[record.server_boot] = state.round.number, record.index
-    return None
 
 
 def _take_over(state: State, record: r.Takeover) -> Verdict:
@@ -264,14 +222,29 @@ def _publish(state: State, record: r.Publish) -> Verdict:
         return Rejected("the aggregator has been deposed")
     if record.parent != cluster.head.generation:
         return Rejected("the cluster has a newer version")
-    if not record.updates or not record.updates.keys() <= {saved.number for saved in state.mergeable(cluster)}:
+    if not record.updates.keys() <= {saved.number for saved in state.mergeable(cluster)}:
         return Rejected("an update is not waiting to be merged")
+    if not (record.updates or record.replica):
+        return Rejected("it holds nothing new")
+    if record.replica and (cluster.ended or not state.round.open or record.replica.replica < state.round.opened_in):
+        return Rejected("its replica's round, or its cluster, has ended")
     for number in record.updates:
         del cluster.pending[number]
-    cluster.cycle_ends = state.time + cluster.cycle_s
-    cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage)
+    for each in record.replica.legs if record.replica else ():
+        _count_stored(state, each)
+    tokens = record.replica.tokens if record.replica else cluster.head.tokens
+    cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens)
     cluster.kept[state.round.number] = cluster.head
     return None
+
+
+def _count_stored(state: State, steps: r.LegSteps) -> None:
+    """A device answers for its steps whether or not it hands them in."""
+    if device := state.devices.get(steps.device):
+        device.pull, device.is_slow = device.pull + steps.pull, steps.is_slow
+    if leg := state.legs.get(steps.leg):
+        leg.stored_steps += len(steps.steps)
+        leg.stored_examples += steps.examples
 
 
 def _republish(state: State, record: r.Republish) -> Verdict:

@@ -10,9 +10,7 @@ from fleettune.ledger.answers import Answers
 from fleettune.ledger.records import (
     Assignment,
     BacklogReport,
-    Concurrency,
     Measurement,
-    ReplicaUpdate,
     Review,
     Terms,
     Update,
@@ -34,6 +32,8 @@ class Round(Struct):
     """When a device last caused a record."""
     closed_at: float = 0.0
     why_closed: str = ""
+    opened_in: int = 0
+    """The number of the record that opened it."""
     last_heard: list[str] = []
     """The latest devices to have caused a record."""
 
@@ -65,6 +65,8 @@ class Version(Struct, frozen=True, gc=False):
     rank: int = 0
     lineage: int = 0
     """Inherited from version to version. It rises when work in flight can no longer be trusted: see `lineage.py`."""
+    tokens: int = 0
+    """The scored tokens behind these weights, from all nights. The learning rate falls with them."""
 
 
 class Leg(Struct, gc=False):
@@ -72,9 +74,8 @@ class Leg(Struct, gc=False):
     assignment: Assignment
     version: Version
     assigned_at: float
-    ends: float
     stored_steps: int = 0
-    """Its steps that are in saved replica updates."""
+    """Its steps that are in published versions."""
     stored_examples: int = 0
 
     @property
@@ -82,36 +83,21 @@ class Leg(Struct, gc=False):
         return f"u{self.number}"
 
 
-class SavedLeg(Struct, frozen=True, tag=True, gc=False):
+class Saved(Struct, frozen=True, gc=False):
+    """A device's update that is in no version yet."""
+
     leg: Leg
     update: Update
     round: int
     saved_at: float
-    concurrency: Concurrency = Concurrency()
 
     @property
     def number(self) -> int:
         return self.leg.number
 
     @property
-    def devices(self) -> list[str]:
-        return [self.leg.assignment.device]
-
-
-class SavedReplica(Struct, frozen=True, tag=True, gc=False):
-    number: int
-    update: ReplicaUpdate
-    round: int
-    saved_at: float
-    concurrency: Concurrency = Concurrency()
-
-    @property
-    def devices(self) -> list[str]:
-        return [each.device for each in self.update.legs]
-
-
-Saved = SavedLeg | SavedReplica
-"""An update that is in no version yet."""
+    def device(self) -> str:
+        return self.leg.assignment.device
 
 
 class Measuring(Struct):
@@ -129,18 +115,8 @@ class Cluster(Struct):
     owner: str | None = None
     term: int = 0
     pending: dict[int, Saved] = {}
-    cycle_ends: float = 0.0
-    """When its replicas should next store their updates."""
-    cycle_s: float = 0.0
-    examples: float = 0.0
-    """In this round, trained or not, by the latest estimate."""
-    concurrency: Concurrency = Concurrency()
-    """The recent peak. It decays with the examples trained, not with time. Otherwise the last few slow devices would
-    each count for hundreds of the earlier ones, and undo the night."""
     trained: int = 0
     """Examples acknowledged in this round."""
-    earlier_nights: int = 0
-    """Rounds before this one in which it trained."""
     kept: dict[int, Version] = {}
     """The last version of each recent round."""
     founded_from: Version = Version(0, 0)
@@ -183,8 +159,8 @@ class Device(Struct, gc=False):
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
-    abandoned: int = 0
-    """Legs in a row that moved the server half and were not handed in."""
+    pull: float = 0.0
+    """Its examples that have moved a replica in this round, handed in or not, each times its leg's weight."""
     excuse: Reason | None = None
     """Why it is excluded from the rest of this round."""
     is_slow: bool = False
@@ -243,10 +219,6 @@ class State(Struct):
     legs: dict[int, Leg] = {}
     """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)
-    last_assignment: dict[str, tuple[int, str]] = {}
-    """For each split server: the sequence of its latest assignment, and the coordinator that made it."""
-    last_stored: dict[int, tuple[int, int]] = {}
-    """For each boot of a split server: the round and the index of its latest update."""
 
     @property
     def number(self) -> int:
@@ -268,13 +240,6 @@ class State(Struct):
     def title(self, cluster: str) -> str:
         """The cluster's name as it is shown to a person."""
         return self.clusters[cluster].label or cluster
-
-    def progress(self, name: str, now: float) -> float:
-        """How far a cluster is through its examples, or through the window if that will run out first."""
-        cluster = self.clusters[name]
-        in_flight = sum(leg.stored_examples for leg in self.legs.values() if leg.assignment.cluster == name)
-        by_examples = (cluster.trained + in_flight) / cluster.examples if cluster.examples else 0.0
-        return min(1.0, max(by_examples, (now - self.round.opened_at) / max(self.round.window_s, 1e-9)))
 
     def void_leg(self, device: Device) -> None:
         if device.leg is not None:

@@ -4,8 +4,6 @@ from typing import NamedTuple
 
 HALF = "half"
 """Numbered by its leg."""
-REPLICA = "replica-"
-"""Followed by the round, a dash and the split server's boot, and numbered by its index: a replica's update."""
 SNAPSHOT = "state"
 """Numbered by the last record in it."""
 VERSION = "version-"

@@ -34,15 +34,17 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     expecting_until: float = 0.0
     """From a coordinator: the latest time at which a device that it sent away will call again."""
 
+    unreached: list[str] = []
+    """From a coordinator: the split servers at which the devices that were sent there have not arrived."""
+
+    wants: int = 0
+    """From a split server: how many more legs it could use."""
+    opened: list[int] = []
+    """The legs that have lately begun there."""
     slots: int = 0
     slots_taken: int = 0
-    overdue: int = 0
-    """Slots still held after their leg should have ended."""
-    stopped: list[int] = []
-    """Legs that have lately taken their last step, which the ledger does not know until they are handed in."""
     budget_bytes: int = 0
     used_bytes: int = 0
-    flops_per_s: float = 0.0
     busy_s: float = 0.0
 
 

@@ -19,7 +19,6 @@ class Reason(StrEnum):
     LATE_GRADIENT = "late_gradient"
     IMPOSSIBLE_GRADIENT = "impossible_gradient"
     OVER_TICKET = "over_ticket"
-    STEP_MISMATCH = "step_mismatch"
     LEG_VOID = "leg_void"
     CLUSTER_ENDED = "cluster_ended"
     OLDER_VERSION = "older_version"

@@ -1,8 +1,8 @@
-"""One leg as the device runs it: open a slot, step until the time or the examples run out, and get a receipt."""
+"""One leg as the device runs it: open a slot, step until the examples or the round run out, and get a receipt."""
 
 import math
 import time
-from collections.abc import Iterable
+from collections.abc import Iterator
 from statistics import fmean
 
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
@@ -10,7 +10,6 @@ from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode, encode_activations
-from fleettune.model.footprint import device_flops
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory, return_freed_memory
 from fleettune.model.prediction import EncodedPrediction, decode_mean_row, decode_prediction
@@ -21,68 +20,62 @@ from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, trains_own_layers, update_codec
 
-ATTEMPTS = 3
 MOST_LATE = 8
-"""In one step. The server moves a late device to a slower replica, so more would mean that something else is wrong."""
-STORE_PATIENCE_S = 36
-"""Opening and closing wait on the store, which may be electing a leader."""
+"""In one step. A late device is moved to a slower lane, so more would mean that something else is wrong."""
+TIMEOUT_S = 600.0
+"""For a server that shows signs of life. The link gives up on any other within seconds."""
+RETRY_S = 5.0
+"""A call that has failed is repeated until this long after it was first made."""
 
 
 class Leg:
-    """Raises `Refused` or `TryAgain` if it cannot go on. Nothing is then handed in, and no example is lost."""
-
     def __init__(self, link: Link, base: BaseModel, sealed_ticket: pb.Sealed) -> None:
         self._link = link
         self._base = base
         self._sealed_ticket = sealed_ticket
         self.ticket = pb.Ticket.FromString(sealed_ticket.body)
         self._codec = Codec(self.ticket.codec)
-        self.losses: list[float] = []
-        """Of the steps in which it trained its own layers."""
-        self.step_s: list[float] = []
+        self.steps = 0
+        """Those that the replica has taken in, as far as the device knows."""
         self.applied: list[pb.Stamp] = []
-        """The stamp on each gradient that was applied."""
+        """The stamp on each gradient that was applied. A step that the replica lost is there twice."""
+        self.step_s: list[float] = []
         self.late = 0
         """Gradients that came after their replica's step had closed."""
-        self._waiting_s: list[float] = []
-        self._computing_s = self._round_trip_s = 0.0
-        self._positions = self._bytes = 0
+        self.failure: Refused | TryAgain | None = None
+        """Why it ended early."""
+        self._losses: list[float] = []
+        self._receipt: pb.Sealed | None = None
 
-    def run(self, batches: Iterable[Batch], least_steps: int = 1) -> pb.HandInRequest:
-        ends_at = time.monotonic() + self.ticket.seconds
+    def run(self, batches: Iterator[Batch]) -> pb.HandInRequest | None:
+        """The update, if any step is stored. Examples that its receipt does not count are left for a later leg."""
+        half = None
         if self._base.config.is_small:
             keep_freed_memory()
         try:
-            return self._train(self.open(), batches, least_steps, ends_at)
-        finally:
-            return_freed_memory()
-
-    def _train(self, half: DeviceHalf, batches: Iterable[Batch], least_steps: int, ends_at: float) -> pb.HandInRequest:
-        for batch in batches:
-            try:
-                self.step(half, batch)
-            except Refused as refusal:
-                if refusal.reason != Reason.OVER_TICKET or not self.step_s:
-                    raise
-                break  # its steps were far slower than was guessed, and those that it has taken still count
-            if len(self.step_s) >= least_steps and time.monotonic() + fmean(self.step_s) / 2 > ends_at:
-                break
-        return self.close(half)
+            self._train(half := self.open(), batches)
+            self.close()
+        except (Refused, TryAgain) as failure:
+            self.failure = failure.with_traceback(None)
+        update = self.update(half) if half and self._receipt else None
+        del half
+        return_freed_memory()
+        return update
 
     def open(self) -> DeviceHalf:
-        ticket = self.ticket
-        reply = self._call(calls.OPEN, pb.OpenRequest(ticket=self._sealed_ticket), STORE_PATIENCE_S)
+        ticket, self._ends_at = self.ticket, time.monotonic() + self.ticket.seconds
+        reply = self._call(calls.OPEN, pb.OpenRequest(ticket=self._sealed_ticket))
         check_stamp(reply.stamp, self._stamp)
         with refusing_bad_tensors():
             version = unpack(reply.adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
-        return DeviceHalf(self._base, version, ticket.cut, ticket.rank, ticket.rate, self._codec == Codec.EXACT)
+        return DeviceHalf(self._base, version, ticket.cut, ticket.rank, self._codec == Codec.EXACT, seed=ticket.leg)
 
     def step(self, half: DeviceHalf, batch: Batch) -> None:
-        started, cpu_s, stamp, layout = time.monotonic(), time.thread_time(), self._stamp, batch.layout
-        trains = trains_own_layers(self.ticket, stamp.step)
+        """Adds one to `steps`, or sets it back to the first step that the replica lacks."""
+        started, layout, trains = time.monotonic(), batch.layout, trains_own_layers(self.ticket, self.steps)
         hidden, columns = encode_activations(half.forward(batch, keep_graph=trains), self._codec)
         request = pb.ForwardRequest(
-            stamp=stamp,
+            stamp=self._stamp,
             lengths=layout.lengths,
             answers=layout.answers,
             shared=layout.shared,
@@ -91,84 +84,76 @@ class Leg:
         )
         for attempts_left in reversed(range(MOST_LATE)):
             try:
-                loss, forward, backward, size = self._exchange(half, request, layout.answer_positions, trains)
+                self._exchange(half, request, batch, trains)
                 break
             except Refused as refusal:
                 if refusal.reason != Reason.LATE_GRADIENT or not attempts_left:
                     raise
                 self.late += 1
-                started = time.monotonic() - (time.thread_time() - cpu_s)  # its pace is that of the last attempt
-        if trains:
-            half.backward(self._decode(backward.gradient, layout.positions, self._base.config.width), backward.rate)
-            self.losses.append(loss)
-
-        self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))  # a copy frees the tensor
         self.step_s.append(time.monotonic() - started)
-        self._computing_s += (computing_s := time.thread_time() - cpu_s)
-        self._waiting_s.append(self.step_s[-1] - computing_s - forward.server_s - backward.server_s)
-        self._positions += layout.positions
-        self._bytes += size
 
-    def close(self, half: DeviceHalf) -> pb.HandInRequest:
-        """The server answers at the end of the cycle, once it has stored this leg's steps on the server half."""
-        started = time.monotonic()
-        reply = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp), STORE_PATIENCE_S + 3 * self.ticket.cycle_s)
-        self._round_trip_s = time.monotonic() - started - reply.server_s
-        if reply.hang_up:
-            self._link.hang_up(calls.CLOSE.role)
+    def close(self) -> None:
+        """The server answers once the leg's steps are in a published version."""
+        self._receipt = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp)).receipt
+
+    def update(self, half: DeviceHalf) -> pb.HandInRequest:
         factors = pack(half.change(), update_codec(self._codec))
-        return pb.HandInRequest(receipt=reply.receipt, steps=len(self.step_s), factors=factors, loss=fmean(self.losses))
+        return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses))
 
-    def pace(self) -> dict[str, float]:
-        """The fields of a `Pace`, as this leg measured them.
+    def _train(self, half: DeviceHalf, batches: Iterator[Batch]) -> None:
+        taken: list[Batch] = []
+        while not self.steps or time.monotonic() + fmean(self.step_s) < self._ends_at:
+            if self.steps == len(taken):
+                if (batch := next(batches, None)) is None:
+                    break
+                taken.append(batch)
+            try:
+                self.step(half, taken[self.steps])
+            except Refused as refusal:
+                if refusal.reason != Reason.OVER_TICKET or not self.steps:
+                    raise
+                break  # the server is stopping
 
-        The link's time is the lower quartile. A mean would count a crowded server's delays as a slow link, which would
-        make the coordinator start still more legs there.
-        """
-        link_s = max(sorted(self._waiting_s)[len(self._waiting_s) // 4], 1e-4)
-        round_trip_s = min(max(self._round_trip_s, 0.0), 0.49 * link_s)
-        skips = len(self.step_s) / len(self.losses) - 1
-        flops = self._positions * device_flops(self._base.config, self.ticket.cut, self.ticket.rank, skips)
-        return {
-            "flops_per_s": flops / max(self._computing_s, 1e-6),
-            "round_trip_s": round_trip_s,
-            "bytes_per_s": self._bytes / len(self.step_s) / (link_s - 2 * round_trip_s),
-        }
-
-    def _exchange(
-        self, half: DeviceHalf, request: pb.ForwardRequest, answers: int, with_loss: bool
-    ) -> tuple[float, pb.ForwardReply, pb.BackwardReply, int]:
-        """A step's two trips. Returns the loss, both replies, and the bytes of the tensors."""
-        forward = self._call(calls.FORWARD, request)
-        stamp = self._stamp
+    def _exchange(self, half: DeviceHalf, request: pb.ForwardRequest, batch: Batch, trains: bool) -> None:
+        """A step's two trips."""
+        forward, stamp, width = self._call(calls.FORWARD, request), self._stamp, self._base.config.width
+        if not forward.mean_row and forward.stamp.leg == stamp.leg and forward.stamp.step < stamp.step:
+            self.steps = forward.stamp.step
+            return
         stamp.replica, stamp.replica_step = forward.stamp.replica, forward.stamp.replica_step
         check_stamp(forward.stamp, stamp)
         prediction = EncodedPrediction(forward.mean_row, forward.hidden, forward.log_sum_exp)
         with refusing_bad_tensors():
-            shape = answers, self._base.config.width
-            if with_loss:
+            shape = batch.layout.answer_positions, width
+            if trains:
                 loss, gradient_AD = half.loss(decode_prediction(prediction, shape, self._codec))
             else:
                 loss, gradient_AD = math.nan, half.gradient(decode_mean_row(prediction.mean_row, shape, self._codec))
-        gradient = encode(gradient_AD, self._codec)
-        backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=gradient))
+        backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec)))
         check_stamp(backward.stamp, stamp)
-        return loss, forward, backward, sum(map(len, (request.hidden, *prediction, gradient, backward.gradient)))
+        if trains:
+            half.backward(self._decode(backward.gradient, batch.layout.positions, width))
+            self._losses.append(loss)
+        if backward.HasField("receipt"):
+            self._receipt = pb.Sealed.FromString(backward.receipt.SerializeToString())  # a copy frees the tensor
+        self.applied.append(stamp)
+        self.steps += 1
 
     @property
     def _stamp(self) -> pb.Stamp:
-        return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=len(self.step_s))
+        return pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=self.steps)
 
     def _decode(self, data: bytes, *shape: int) -> Floats:
         with refusing_bad_tensors():
             return decode(data, shape, self._codec)
 
-    def _call(self, call: Call[Request, Reply], request: Request, at_least_s: float = 0.0) -> Reply:
+    def _call(self, call: Call[Request, Reply], request: Request) -> Reply:
         """Repeating is safe: the server answers a repeat with the same reply."""
-        timeout_s = max(self.ticket.patience_s, at_least_s) / ATTEMPTS
-        for attempt in range(1, ATTEMPTS):
+        give_up_at, pause_s = time.monotonic() + RETRY_S, 0.05
+        while True:
             try:
-                return self._link.call(self.ticket.server_address, call, request, timeout_s)
+                return self._link.call(self.ticket.server_address, call, request, TIMEOUT_S)
             except TryAgain:
-                time.sleep(0.1 * attempt)
-        return self._link.call(self.ticket.server_address, call, request, timeout_s)
+                if time.monotonic() + (pause_s := 2 * pause_s) > give_up_at:
+                    raise
+                time.sleep(pause_s)

@@ -7,7 +7,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.answers import ANSWER_ROUNDS
-from fleettune.ledger.state import Leg, SavedLeg
+from fleettune.ledger.state import Leg, Saved
 from fleettune.ops.console.data_health import device_in_words, fleet_in_words
 from fleettune.ops.console.overview import STAGES, overview, stage_of
 from fleettune.ops.console.watch import Watch
@@ -57,7 +57,7 @@ def explain_device(watch: Watch, name: str) -> Explanation:
         each.leg
         for cluster in state.clusters.values()
         for each in cluster.pending.values()
-        if isinstance(each, SavedLeg)
+        if isinstance(each, Saved)
     )
     unmerged = [each.update_id for each in pending if each.assignment.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(

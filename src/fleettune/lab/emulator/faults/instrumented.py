@@ -21,7 +21,7 @@ from fleettune.ledger import records
 from fleettune.ops.launch.serve import Wiring, serve
 from fleettune.store.blobs import Blobs
 from fleettune.store.follower import Ledger
-from fleettune.store.labels import HALF, REPLICA
+from fleettune.store.labels import HALF
 
 _SWITCHES = np.dtype([("point", "S16"), ("skew_s", np.float64), ("sync_s", np.float64), ("slows_disk", np.bool_)])
 _AROUND_PROPOSAL: dict[type, tuple[str | None, str | None]] = {
@@ -64,7 +64,7 @@ def _rig(switch: np.void) -> None:
 
     add, true_time = Merge.add, time.time
     surround(Ledger, "propose", lambda record: _AROUND_PROPOSAL.get(type(record), (None, None)))
-    surround(Blobs, "put", lambda label: ("saving", "saved") if label.startswith((HALF, REPLICA)) else (None, None))
+    surround(Blobs, "put", lambda label: ("saving", "saved") if label.startswith(HALF) else (None, None))
     surround(Blobs, "delete", lambda key: (None, "deleting"))
     Merge.add = add_then_stop  # type: ignore[method-assign]
     time.time = lambda: true_time() + float(switch["skew_s"])

@@ -1,0 +1,39 @@
+"""The pace of a replica's steps: how long each waits, and which devices it waits for. Pure functions.
+
+A step waits for its slowest device. So a cluster's usual devices step together on lane 0, and slower ones on lanes of
+their own, each of which takes one step from a copy of lane 0's weights and has its change merged. This is the one
+place that decides who is slow.
+"""
+
+import math
+from collections.abc import Collection
+
+LEAST_TURNAROUND_S = 0.1
+"""Devices that are all quicker than this are not told apart."""
+SLOW_TIMES = 3
+LANE_TIMES = 8
+"""How much longer each lane waits than the one before."""
+LAST_LANE = 3
+SLACK = 1.5
+
+
+def usual_turnaround_s(turnarounds_s: Collection[float]) -> float:
+    """The lower third's, since slow devices stay longer in their legs and so are seen too often."""
+    return max(sorted(turnarounds_s)[len(turnarounds_s) // 3] if turnarounds_s else 0.0, LEAST_TURNAROUND_S)
+
+
+def lane_for(turnaround_s: float, usual_s: float) -> int:
+    return min(math.ceil(math.log(max(turnaround_s / (SLOW_TIMES * usual_s), 1.0), LANE_TIMES)), LAST_LANE)
+
+
+def patience_s(lane: int, usual_s: float) -> float:
+    """How long a step waits for a gradient. It ends sooner if all are in."""
+    return SLACK * SLOW_TIMES * usual_s * LANE_TIMES**lane
+
+
+def window_s(usual_s: float, overhead_s: float) -> float:
+    """How long a step takes forward passes: enough to keep its workers busy through the waits that follow.
+
+    Those are the devices' turnaround, and the overhead of summing, stepping and sending out the weights.
+    """
+    return max(SLACK * usual_s, 2 * overhead_s)

@@ -1,0 +1,207 @@
+"""Steps a cluster's one replica: sends its weights to the split servers, and applies the sum of their gradients.
+
+The ledger says which legs there are and where, so it also says who the workers are. A step counts for the workers whose
+sum arrived. The others learn that from the next step, and have their devices take those passes again.
+"""
+
+import asyncio
+import itertools
+import time
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+from statistics import median_low
+from typing import NamedTuple, NoReturn
+
+from fleettune.aggregator import lanes
+from fleettune.ledger.records import LegSteps
+from fleettune.ledger.state import Leg, State
+from fleettune.model.arrays import Adapter, Floats
+from fleettune.model.codec import Codec, encode_flat
+from fleettune.model.replica import Replica
+from fleettune.store.presence import Roster
+from fleettune.wire import steps
+from fleettune.wire.steps import CountedPass, LegProgress, Step
+from fleettune.wire.tree import Tree
+
+MIXED_PASSES = 16
+"""Lane 0 adds up passes at the same weights until it has this many, or one for each leg, so that a step is a mixture."""
+IDLE_S = 0.05
+
+
+class Workers(NamedTuple):
+    """The split servers that are alive, and the way to call them."""
+
+    roster: Roster
+    tree: Tree
+
+
+@dataclass(eq=False)
+class SteppingLeg:
+    leg: Leg
+    counted: int
+    """Its passes in this replica, and in the version that this began from."""
+    is_slow: bool = False
+
+
+@dataclass
+class Lane:
+    number: int
+    legs: dict[int, SteppingLeg] = field(default_factory=dict)
+    delivered: object = None
+    """The weights and the workers of its last step, if every one of those took part."""
+
+
+@dataclass
+class Gathered:
+    """Passes at the same weights, each with its step's number, and the sum of their gradients."""
+
+    gradient: Floats | None = None
+    passes: list[tuple[SteppingLeg, CountedPass, int]] = field(default_factory=list)
+
+
+class Snapshot(NamedTuple):
+    """What a version gets from the replica."""
+
+    upper_layers: Adapter
+    legs: list[LegSteps]
+    tokens: int
+    rate: float
+
+
+class Stepper:
+    def __init__(self, state: State, cluster: str, number: int, replica: Replica, workers: Workers) -> None:
+        self.id = number
+        self._state, self._cluster, self._replica, self._workers = state, cluster, replica, workers
+        self._lanes = [Lane(number) for number in range(lanes.LAST_LANE + 1)]
+        self._latest_leg = state.round.opened_in
+        self._numbers = itertools.count(1)
+        self._fixed = asyncio.Lock()
+        """Held while lane 0 has a step open, and by whoever moves or reads the weights."""
+        self._is_exact, self._weights, self._parameters = False, 0, b""
+        self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
+        self._turnarounds_s: dict[str, float] = {}
+        self._usual_s, self._overheads_s = lanes.LEAST_TURNAROUND_S, deque([0.0], maxlen=9)
+
+    @property
+    def has_unstored_steps(self) -> bool:
+        return bool(self._unstored)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for lane in self._lanes:
+                tasks.create_task(self._run_slow_lane(lane) if lane.number else self._run_usual_lane())
+
+    async def snapshot(self) -> Snapshot:
+        """The weights to publish, with exactly the passes that have moved them since the last snapshot."""
+        async with self._fixed:
+            unstored, self._unstored, replica = self._unstored, defaultdict(list), self._replica
+            return Snapshot(replica.published(), [*map(_leg_steps, unstored.items())], replica.tokens, replica.rate)
+
+    async def _run_usual_lane(self) -> NoReturn:
+        lane, judge_at = self._lanes[0], 0.0
+        while True:
+            self._admit_new_legs()
+            self._sort_again(lane)
+            async with self._fixed:
+                gathered, started = Gathered(), time.monotonic()
+                waited_s = await self._gather(lane, gathered)
+                give_up_at = started + 2 * lanes.patience_s(0, self._usual_s)
+                while 0 < len(gathered.passes) < min(MIXED_PASSES, len(lane.legs)) and time.monotonic() < give_up_at:
+                    waited_s += await self._gather(lane, gathered)
+                await self._apply(lane, gathered)
+            if gathered.passes:
+                self._overheads_s.append(time.monotonic() - started - waited_s)
+            if started > judge_at:  # this sorts the cluster's devices, so it gets a hundredth of the time
+                began, self._usual_s = time.monotonic(), lanes.usual_turnaround_s(self._turnarounds_s.values())
+                judge_at = began + 100 * (time.monotonic() - began)
+
+    async def _run_slow_lane(self, lane: Lane) -> NoReturn:
+        while True:
+            self._sort_again(lane)
+            await self._gather(lane, gathered := Gathered())
+            if gathered.passes:
+                async with self._fixed:
+                    await self._apply(lane, gathered)
+
+    def _admit_new_legs(self) -> None:
+        """The ledger keeps its legs in the order of their numbers."""
+        legs = self._state.legs
+        new = [*itertools.takewhile(lambda number: number > self._latest_leg, reversed(legs))]
+        self._latest_leg = max([self._latest_leg, *new])
+        for leg in (legs[number] for number in new if legs[number].assignment.cluster == self._cluster):
+            self._place(SteppingLeg(leg, leg.stored_steps))
+            if not self._parameters:
+                self._is_exact = leg.assignment.plan.codec == Codec.EXACT
+                self._parameters = encode_flat(self._replica.parameters, self._is_exact)
+
+    def _sort_again(self, lane: Lane) -> None:
+        """Only between the lane's steps, so that what is stored of a leg is always its first passes."""
+        legs, lane.legs = lane.legs, {}
+        for number, each in legs.items():
+            if number in self._state.legs:
+                self._place(each)
+
+    def _place(self, each: SteppingLeg) -> None:
+        lane = lanes.lane_for(self._turnarounds_s.get(each.leg.assignment.device, 0.0), self._usual_s)
+        self._lanes[lane].legs[each.leg.number], each.is_slow = each, lane > 0
+
+    async def _gather(self, lane: Lane, gathered: Gathered) -> float:
+        """One call of the lane's workers. Returns the time that was not overhead."""
+        workers, legs, started = self._workers_of(lane), dict(lane.legs), time.monotonic()
+        audience = self._weights, [worker.name for worker in workers]
+        step = Step(
+            self._cluster,
+            self.id,
+            lane.number,
+            next(self._numbers),
+            self._weights,
+            b"" if audience == lane.delivered else self._parameters,
+            self._is_exact,
+            lanes.window_s(self._usual_s, median_low(self._overheads_s)),
+            lanes.patience_s(lane.number, self._usual_s),
+        )
+        sums = await self._workers.tree.gather(step, workers)
+        total, gathered.gradient = steps.add_up(sums, gathered.gradient, step.exact)
+        lane.delivered = audience if total.workers == len(workers) else None
+        for counted in total.passes:
+            legs[counted.leg].counted += 1
+            gathered.passes.append((legs[counted.leg], counted, step.number))
+        self._turnarounds_s |= {legs[number].leg.assignment.device: s for number, s in total.turnarounds_s.items()}
+        if not total.passes:
+            await asyncio.sleep(IDLE_S)
+        return total.seconds if total.passes else time.monotonic() - started
+
+    def _workers_of(self, lane: Lane) -> list[steps.Worker]:
+        """Each cluster's list begins elsewhere, so that the same few servers do not pass on every step."""
+        by_server = defaultdict(list)
+        for number, each in lane.legs.items():
+            assignment = each.leg.assignment
+            by_server[assignment.server, assignment.server_boot].append(
+                LegProgress(number, each.counted, each.leg.stored_steps)
+            )
+        alive = self._workers.roster.alive() if by_server else []
+        workers = [
+            steps.Worker(server.name, server.peer_address, legs)
+            for server in alive
+            if (legs := by_server.get((server.name, server.boot)))
+        ]
+        first = (self.id + lane.number) % max(len(workers), 1)
+        return workers[first:] + workers[:first]
+
+    async def _apply(self, lane: Lane, gathered: Gathered) -> None:
+        def move(gradient: Floats) -> bytes:
+            tokens = max(1, round(sum(counted.tokens for _, counted, _ in gathered.passes)))
+            (self._replica.add_slow_step if lane.number else self._replica.step)(gradient, tokens, len(gathered.passes))
+            return encode_flat(self._replica.parameters, self._is_exact)
+
+        if gathered.gradient is not None:
+            self._parameters, self._weights = await asyncio.to_thread(move, gathered.gradient), self._weights + 1
+        for each, counted, number in gathered.passes:
+            self._unstored[each].append((counted, number))
+
+
+def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> LegSteps:
+    each, passes = unstored
+    assignment, examples = each.leg.assignment, sum(counted.examples for counted, _ in passes)
+    numbers = tuple(number for _, number in passes)
+    return LegSteps(each.leg.number, assignment.device, examples, numbers, assignment.weight * examples, each.is_slow)

@@ -1,0 +1,41 @@
+"""The terms of a device's next leg, and when a device that must wait should call again. Pure functions."""
+
+import math
+import random
+
+from fleettune.coordinator.admission.planning import SLOW_BATCHES
+
+SHORTEST_PASSES, LONGEST_PASSES = 16, 64
+ALLOWANCE_TIMES = 4
+"""However much it trains, a device pulls on a replica in one night as this many usual devices' examples at most."""
+LONGEST_AWAY_S = 240.0
+MAX_RETRY_SPEEDUP = 8
+
+
+def leg_examples(left: int, batch: int, is_first: bool) -> int:
+    """Half of what is left, within limits, so that a cluster's devices take turns and its last legs are short.
+
+    A device's very first leg is short too, since it may turn out to be slow.
+    """
+    passes = SHORTEST_PASSES if is_first else min(max(left / batch / 2, SHORTEST_PASSES), LONGEST_PASSES)
+    examples = batch * round(passes * random.uniform(0.8, 1.2))  # or legs that began together would end together
+    return left if left < 1.5 * examples else examples
+
+
+def leg_weight(left: int, pull: float, usual: float) -> float:
+    """Spreads what is left of the device's allowance over what it has left to train. `pull` is what it has used."""
+    return min(1.0, max(ALLOWANCE_TIMES * usual - pull, math.ulp(usual)) / (left + usual))
+
+
+def urgency(left: int, is_slow: bool) -> int:
+    """The device that needs longest goes first, so that all finish together."""
+    return left * (2 * SLOW_BATCHES if is_slow else 1)
+
+
+def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float) -> float:
+    """Devices that are sent away for a random part of this come back twice as fast as legs have been starting.
+
+    One that is `size` times as urgent as is usual returns that much sooner, or the night would end waiting for it.
+    """
+    spread_s = min(waiting / max(legs_per_s, 1e-9), 5 + elapsed_s, left_s / 4, LONGEST_AWAY_S)
+    return max(spread_s, 0.0) / min(max(size, 1.0), MAX_RETRY_SPEEDUP)

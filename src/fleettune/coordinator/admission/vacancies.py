@@ -1,0 +1,55 @@
+"""How many more legs each split server can be sent: what it says that it wants, less the devices on their way there."""
+
+from collections import Counter
+from collections.abc import Sequence
+from itertools import takewhile
+from typing import NamedTuple
+
+from fleettune.ledger.state import State
+from fleettune.store.presence import Member
+
+ARRIVAL_S = 10.0
+
+
+class OnTheWay(NamedTuple):
+    """A leg that has been assigned, by any coordinator, and that its server has not said that it has opened."""
+
+    leg: int
+    server: str
+    assigned_at: float
+
+
+class Vacancies:
+    def __init__(self) -> None:
+        self.unreached: set[str] = set()
+        """The servers at which a device has failed to arrive, and none has since. They are sent one at a time."""
+        self.legs_tonight = 0
+        self._on_the_way: dict[str, OnTheWay] = {}
+        """By device, so that one which takes ticket after ticket holds only one place."""
+        self._round = self._latest_leg = 0
+
+    def count(self, state: State, servers: Sequence[Member], now: float) -> Counter[str]:
+        self._follow(state)
+        opened = {leg for server in servers for leg in server.opened}
+        for device, each in list(self._on_the_way.items()):
+            if each.leg in opened:
+                del self._on_the_way[device]
+            elif now > each.assigned_at + ARRIVAL_S:
+                self._give_up(device)
+        self.unreached &= {server.name for server in servers if not server.opened}
+        wanted = Counter({each.name: min(each.wants, 1) if each.name in self.unreached else each.wants for each in servers})
+        return wanted - Counter(each.server for each in self._on_the_way.values())
+
+    def _follow(self, state: State) -> None:
+        """The ledger keeps its legs in the order of their numbers."""
+        if state.round.number != self._round:
+            self._round, self.legs_tonight = state.round.number, 0
+        for number in reversed([*takewhile(lambda number: number > self._latest_leg, reversed(state.legs))]):
+            leg, self._latest_leg = state.legs[number], number
+            self.legs_tonight += 1
+            if leg.assignment.device in self._on_the_way:
+                self._give_up(leg.assignment.device)
+            self._on_the_way[leg.assignment.device] = OnTheWay(number, leg.assignment.server, leg.assigned_at)
+
+    def _give_up(self, device: str) -> None:
+        self.unreached.add(self._on_the_way.pop(device).server)
