@@ -3,7 +3,6 @@
 from contextlib import nullcontext
 
 from fleettune.coordinator.admission.check_in import CheckInService
-from fleettune.coordinator.admission.forecaster import Forecaster
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.wait_queue import WaitQueue
@@ -42,15 +41,16 @@ async def run(context: Context, settings: Settings) -> None:
             Codec[settings.codec.upper()],
             settings.light_above_kb,
         )
-        forecaster, catch_up = Forecaster(view, planner), LedgerCatchUp(ledger)
-        check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up)
-        scheduler, leader = Scheduler(context, view, settings, queue, forecaster), Leader(context.name, view, settings)
+        scheduler, catch_up = Scheduler(context, view, queue), LedgerCatchUp(ledger)
+        check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up)
+        leader = Leader(context.name, view, settings)
 
         def describe() -> Member:
             return context.member(
                 ledger_time=ledger.now(),
                 terms=ledger.state.terms,
                 waiting=len(queue.devices),
+                unreached=sorted(scheduler.vacancies.unreached),
                 expecting_until=check_ins.expecting_until,
             )
 

@@ -12,11 +12,7 @@ class Settings:
     codec: Literal["exact", "half", "int8", "int4"] = "int8"
     """How a step's tensors travel."""
     light_above_kb: float = LIGHT_ABOVE_KB
-    """A device of one layer whose link would carry more for each example gets the light plan, as slow ones do."""
-    load: float = 1.0
-    """Start legs until together they would ask this share of a server's time. More only lengthens the queue."""
-    store_mb_s: float = 40.0
-    """What updates may write to the store. Cycles and legs lengthen with the fleet to stay under it."""
+    """A device whose link would carry more for each example gets the light plan, as slow ones do."""
     grace_s: float = 30.0
     """A round closes early once its unfinished devices have been unheard for this long, with all servers up."""
     opens_at: datetime.time | None = None

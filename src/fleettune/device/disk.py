@@ -23,7 +23,6 @@ HISTORY_BYTES = 4 << 20
 class Notes:
     highest_version: int = 0
     epoch: int = 0
-    pace: dict[str, float] = field(default_factory=dict)
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
 

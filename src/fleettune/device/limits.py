@@ -11,6 +11,7 @@ from fleettune.model.batch import Batch, Layout, Tokens
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.model.prediction import prediction_size
+from fleettune.model.recipe import update_rank
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 from fleettune.wire.tensors import update_codec
@@ -86,11 +87,11 @@ def opening_bytes(config: ModelConfig, ticket: pb.Ticket) -> int:
 
 
 def closing_bytes(config: ModelConfig, ticket: pb.Ticket) -> int:
-    return packed_size(config, range(ticket.cut), 2 * ticket.rank, update_codec(ticket.codec))
+    return packed_size(config, range(ticket.cut), update_rank(ticket.rank), update_codec(ticket.codec))
 
 
 def step_bytes(config: ModelConfig, ticket: pb.Ticket, layout: Layout) -> int:
-    """For two tries, since a late gradient means a second."""
+    """A step's worst-case traffic, with one retry."""
     codec, every, answers = (
         Codec(ticket.codec),
         (layout.positions, config.width),

@@ -30,7 +30,6 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
-STEPS_TO_KNOW_PACE = 4
 
 
 class Device:
@@ -212,7 +211,6 @@ class Device:
             round=self._night,
             kind=self._kind,
             memory_bytes=self._memory_bytes,
-            pace=pb.Pace(**self._notes.pace),
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
             layers=self._download.layers,
@@ -233,31 +231,28 @@ class Device:
     def _run_leg(self, reply: pb.CheckInReply, backlog: Backlog, waited_s: float) -> None:
         leg, position = Leg(self._link, self._base, reply.ticket), self._inventory.position
         ticket = leg.ticket
-        self._servers.leave_for(ticket.seconds)
+        self._link.hang_up()
         first = position - backlog.first
         batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(next(batches), batches, ticket)
-        try:
-            self._accept(ticket, reply.why, waited_s)
-            request = leg.run(batches, least_steps=1 if self._notes.pace else STEPS_TO_KNOW_PACE)
-        except (Refused, TryAgain) as failure:
-            if isinstance(failure, Refused):
-                self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
-            self._record_steps(leg)
-            self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
-            self._link.hang_up("split")
-            self._servers.back_off(self._failed_legs)
-            self._failed_legs, self._failed_server = self._failed_legs + 1, ticket.server
-            return
+        request = leg.run(batches) if self._accept(ticket, reply.why, waited_s) else None
+        self._link.hang_up()
         self._record_steps(leg)
-        self._failed_legs, self._failed_server, self._notes.pace = 0, "", leg.pace()
+        if isinstance(failure := leg.failure, Refused):
+            self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
+        self._failed_server = ticket.server if failure else ""
+        if request is None:
+            self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
+            self._servers.back_off(self._failed_legs)
+            self._failed_legs += 1
+            return
+        self._failed_legs = 0
         pending = PendingUpdate(self._night, ticket.cluster, position, list(reply.aggregators), request)
         request.bookmark = self._inventory.bookmark(position + pending.receipt.examples).encrypt(self._bookmark_key)
         self._disk.put_pending(pending)
         self._deliver()
         if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step
             self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
-        self._servers.leave_for(ticket.seconds)
 
     def _while_allowed(self, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket) -> Iterator[Batch]:
         """Refuses unless the cap has room for a leg of one step. A leg that runs out of batches is handed in."""
@@ -271,14 +266,17 @@ class Device:
 
         return chain([first], takewhile(is_allowed, rest))
 
-    def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> None:
+    def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> bool:
         plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}
         handed = {"cluster": ticket.cluster, "version": ticket.version, "leg": ticket.leg}
         self._disk.record(self._night, "handed", **handed, **plan, check_in_ms=round(1000 * waited_s, 1))
         if ticket.version < self._notes.highest_version:
-            raise Refused(Reason.OLDER_VERSION, f"this device has trained on version {self._notes.highest_version}")
+            why = f"this device has trained on version {self._notes.highest_version}"
+            self._disk.record(self._night, "refused", reason=Reason.OLDER_VERSION, why=why, leg=ticket.leg)
+            return False
         self._notes.highest_version = ticket.version
         self._save_notes()
+        return True
 
     def _record_steps(self, leg: Leg) -> None:
         runs = []
@@ -292,7 +290,7 @@ class Device:
             "trained",
             leg=leg.ticket.leg,
             version=leg.ticket.version,
-            steps=len(leg.step_s),
+            steps=len(leg.applied),
             seconds=round(sum(leg.step_s), 3),
             applied=runs,
             replica_steps=[[stamp.replica, stamp.replica_step] for stamp in leg.applied],
@@ -311,9 +309,8 @@ class Device:
         self._disk.record(
             pending.night, "sent", update=update, cluster=pending.cluster, position=pending.position, **work
         )
-        sending_s = len(request.factors) / self._notes.pace.get("bytes_per_s", 1e5)
         try:
-            reply = self._servers.hand_in(request, pending.aggregators, sending_s)
+            reply = self._servers.hand_in(request, pending.aggregators)
         except Refused as refusal:
             self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
             self._void_updates += refusal.reason == Reason.LEG_VOID

@@ -22,6 +22,7 @@ LONGEST_PAUSE_S = 10.0
 CROWD_HEAD_START = 4
 """A crowded coordinator counts as this many failures, since every device in the fleet may be calling it."""
 KEEP_LINE_S = 8.0
+SLOWEST_BYTES_PER_S = 20_000
 COMPLAIN_AFTER = 6
 
 
@@ -57,14 +58,15 @@ class Servers:
     def adapter(self, request: pb.AdapterRequest) -> pb.AdapterReply:
         return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)
 
-    def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str], sending_s: float) -> pb.HandInReply:
+    def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str]) -> pb.HandInReply:
+        sending_s = len(request.factors) / SLOWEST_BYTES_PER_S
         failures = crowds = 0
         while True:
             earlier_crowds = crowds
             # The owner first, which spares it reading the update back from the store.
             for address in [*aggregators[:1], *random.sample(aggregators[1:], len(aggregators[1:]))]:
                 try:
-                    return self._link.call(address, calls.HAND_IN, request, 2 * sending_s + _timeout_s(failures))
+                    return self._link.call(address, calls.HAND_IN, request, sending_s + _timeout_s(failures))
                 except TryAgain as error:
                     log.debug("no answer to the update: %s", error)
                     self._blame_clock_for(error)

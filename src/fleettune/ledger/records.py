@@ -25,6 +25,7 @@ class Terms(Record, frozen=True):
 
     model: str
     version_rank: int
+    cut: int = 1
 
 
 class Invite(Record, frozen=True):

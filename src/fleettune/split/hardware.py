@@ -19,11 +19,9 @@ NewHalf = Callable[[Adapter, int, bool], ServerHalf]
 
 
 class Hardware(NamedTuple):
-    """The core or GPU that this server computes on: how to make a server half there, and how fast it is."""
+    """The core or GPU that this server computes on: how to make a server half there."""
 
     new_half: NewHalf
-    flops_per_s: float
-    """A first measure, by which the first cycles are sized."""
     longest_head_row: float
 
 
@@ -38,5 +36,5 @@ def prepare(context: Context, settings: Settings) -> tuple[Hardware, Settings]:
         log.info("serving on a GPU", extra={"gpu": number, "budget_mb": settings.budget_mb})
     elif settings.gpu:
         log.info("serving on a core: PyTorch is not installed, or no GPU with bfloat16 is free")
-    flops_per_s = warm_up(context.base, context.recipe.version_rank, gpu)
-    return Hardware(partial(ServerHalf, context.base, gpu=gpu), flops_per_s, longest_row(context.base.head)), settings
+    warm_up(context.base, context.recipe.version_rank, gpu, context.recipe.cut)
+    return Hardware(partial(ServerHalf, context.base, gpu=gpu), longest_row(context.base.head)), settings

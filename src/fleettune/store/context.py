@@ -78,7 +78,7 @@ class Context:
 
     @property
     def terms(self) -> Terms:
-        return Terms(identity_of(self.base), self.recipe.version_rank)
+        return Terms(identity_of(self.base), self.recipe.version_rank, self.recipe.cut)
 
     @asynccontextmanager
     async def following_ledger(self) -> AsyncIterator[Ledger]:

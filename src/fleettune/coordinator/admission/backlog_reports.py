@@ -54,7 +54,7 @@ class BacklogReporter:
         await self.record(name, request, device.cluster, excuse)
 
 
-def is_news(device: Device, request: pb.CheckInRequest, cluster: str) -> bool:
+def is_news(device: Device, request: pb.CheckInRequest, cluster: str | None) -> bool:
     seen, backlog = device.backlog_report, request.backlog
     return (
         seen is None

@@ -5,8 +5,8 @@ import datetime
 import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
-from fleettune.coordinator.admission.forecaster import Forecaster
-from fleettune.coordinator.admission.pacing import LONGEST_AWAY_S
+from fleettune.coordinator.admission.legs import urgency
+from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.validation import validate_check_in
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
@@ -15,6 +15,7 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
+from fleettune.model.recipe import pass_examples
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
@@ -29,7 +30,7 @@ class CheckInService:
         planner: Planner,
         settings: Settings,
         queue: WaitQueue,
-        forecaster: Forecaster,
+        scheduler: Scheduler,
         catch_up: LedgerCatchUp,
     ) -> None:
         self._view = view
@@ -37,7 +38,7 @@ class CheckInService:
         self._planner = planner
         self._settings = settings
         self._queue = queue
-        self._forecaster = forecaster
+        self._scheduler = scheduler
         self._catch_up = catch_up
         self._reporter = BacklogReporter(view.ledger)
         self.expecting_until = 0.0
@@ -79,8 +80,9 @@ class CheckInService:
             self._view.fingerprints.note(name, request.fingerprint)
         if first := clustering.centres_for(request, state):
             return first
+        cluster = clustering.cluster_for(request, state.centres, self._view.census.examples, device.cluster)
         if backlog.total == backlog.position:
-            cluster = self._forecaster.cluster_of(name, request) or device.cluster
+            cluster = cluster or device.cluster
             has_changed = (
                 not device.done or device.excuse or cluster != device.cluster or has_new_counts(device, request)
             )
@@ -89,24 +91,29 @@ class CheckInService:
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
-        self._view.note_pace(name, request)
         try:
-            candidate = self._forecaster.candidate(name, request)
+            waiting = self._waiting(name, cluster, device.is_slow, request)
         except Refused as refusal:
             if device.excuse != refusal.reason:
                 await self._reporter.record(name, request, None, refusal.reason)
             raise
-        has_changed = is_news(device, request, candidate.cluster)
-        if has_changed and not await self._reporter.record(name, request, candidate.cluster or None):
+        has_changed = is_news(device, request, cluster)
+        if has_changed and not await self._reporter.record(name, request, cluster):
             return self._send_away(RATE_LIMITED_S)
-        if (cut := self._forecaster.cut_to_fetch_for(request)) > request.layers:
-            self._send_away(LONGEST_AWAY_S)  # the round waits for it as for any device that was asked to come back
-            return pb.CheckInReply(fetch_layers=cut)
+        if 0 < request.layers < waiting.plan.cut:
+            return pb.CheckInReply(fetch_layers=waiting.plan.cut)
         # Each of these costs the ledger a record, and no update comes of it.
         is_wasteful = device.leg is not None or request.highest_version > device.highest_version
         if is_wasteful and not self._reporter.may_cause_record(name):
             return self._send_away(RATE_LIMITED_S)
-        return await self._hold(WaitingDevice(candidate, request, asyncio.get_running_loop().create_future()))
+        return await self._hold(waiting)
+
+    def _waiting(self, name: str, cluster: str | None, is_slow: bool, request: pb.CheckInRequest) -> WaitingDevice:
+        census, backlog = self._view.census, request.backlog
+        left, cluster_left = backlog.total - backlog.position, census.examples.get(cluster or "", 0)
+        examples = pass_examples(left, max(round(cluster_left), left), census.sizes[cluster], self._planner.recipe)
+        plan = self._planner.plan(request.memory_bytes, backlog, examples, is_slow)
+        return WaitingDevice(name, cluster, plan, urgency(left, is_slow), request)
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
         self._queue.enter(waiting)
@@ -117,7 +124,7 @@ class CheckInService:
         if still_queued:
             return self._send_away(0.0)
         reply = await waiting.reply
-        return reply or self._send_away(self._forecaster.retry_after_s(waiting.request, self._queue.peak_legs))
+        return reply or self._send_away(self._scheduler.retry_after_s(waiting))
 
     def _send_away(self, seconds: float) -> pb.CheckInReply:
         self.expecting_until = max(self.expecting_until, self._ledger.now() + seconds)

@@ -25,12 +25,12 @@ TICKET_S = 120.0
 ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 
 
-def place(waiting: Sequence[WaitingDevice], room: Counter[str]) -> Iterator[tuple[WaitingDevice, str]]:
+def place(waiting: Sequence[WaitingDevice], room: Counter[str], servers: int) -> Iterator[tuple[WaitingDevice, str]]:
     """Each device, in order, goes to the server with the most room, unless its last leg failed there and there is
     another."""
-    is_only_one, names = len(room) == 1, random.sample(list(+room), len(+room))
+    names = random.sample(list(room), len(room))
     for device in waiting:
-        allowed = (name for name in names if room[name] > 0 and (is_only_one or name != device.request.avoid))
+        allowed = (name for name in names if room[name] > 0 and (servers == 1 or name != device.request.avoid))
         if device.cluster and (name := max(allowed, key=room.__getitem__, default=None)):
             room[name] -= 1
             yield device, name
@@ -57,7 +57,7 @@ class Scheduler:
                     waiting.answer(pb.CheckInReply(finished="the round has closed") if is_over else ASK_AGAIN)
             servers = {server.name: server for server in self._view.split_servers.serving()}
             room = self.vacancies.count(state, list(servers.values()), now)
-            placements = list(place(self._queue.in_order, room)) if room.total() else []
+            placements = list(place(self._queue.in_order, room, len(servers))) if room.total() else []
             for waiting, _ in placements:
                 self._queue.leave(waiting)
             resting = asyncio.sleep(max(EVERY_S, 30 * (time.perf_counter() - started)))

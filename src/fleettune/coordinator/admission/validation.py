@@ -1,7 +1,5 @@
 """Refuses a check-in that no honest device would send."""
 
-import math
-
 from fleettune.wire import fingerprint
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -10,7 +8,7 @@ MAX_EXAMPLES = 10**7
 
 
 def validate_check_in(request: pb.CheckInRequest, token_limit: int) -> None:
-    backlog, pace = request.backlog, request.pace
+    backlog = request.backlog
     if not request.round or not request.kind:
         raise Refused(Reason.MALFORMED, "a check-in names its round and the device's kind")
     if (
@@ -19,10 +17,6 @@ def validate_check_in(request: pb.CheckInRequest, token_limit: int) -> None:
         or not (request.kind + request.pause).isprintable()
     ):
         raise Refused(Reason.MALFORMED, "a label is too long, or cannot be printed")
-    if not all(
-        math.isfinite(value) and value >= 0 for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)
-    ):
-        raise Refused(Reason.MALFORMED, "a pace must be finite and not negative")
     if not 0 <= backlog.total - backlog.position <= MAX_EXAMPLES:
         raise Refused(Reason.MALFORMED, f"a device has from 0 to {MAX_EXAMPLES} examples left")
     has_examples = backlog.total > backlog.position

@@ -1,6 +1,6 @@
 """A count of what the fleet has left to do. It reads every device, so it is taken now and then and not at each call."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from statistics import median_low
 
@@ -26,6 +26,8 @@ class FleetCensus:
     """Set if silence from now on should be taken for an outage, not for the end of the night. It gives the reason."""
     sizes: Counter[str | None] = field(default_factory=Counter)
     """Each cluster's devices that have called in this round."""
+    usual: dict[str | None, float] = field(default_factory=dict)
+    """The examples in this round of each cluster's median device."""
 
     @classmethod
     def of(cls, state: State) -> "FleetCensus":
@@ -45,7 +47,14 @@ class FleetCensus:
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
         sizes = Counter(device.cluster for device in reported)
-        return cls(state.round.number, len(devices), len(reported), unfinished, examples, outage(state), sizes)
+        nights = defaultdict(list)
+        for device in reported:
+            nights[device.cluster].append(device.remaining + device.pull)
+        usual_by = {name: median_low(each) for name, each in nights.items()}
+        return cls(state.round.number, len(devices), len(reported), unfinished, examples, outage(state), sizes, usual_by)
+
+    def usual_examples(self, cluster: str) -> float:
+        return max(self.usual.get(cluster, 0.0), FEWEST_USUAL)
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)

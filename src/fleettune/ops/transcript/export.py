@@ -168,12 +168,9 @@ def _happenings(
             yield lines.Regrouped(founded, [], why, state.centres, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
-        case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
+        case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
             steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
-            carried = not state.round.open
-            yield lines.ReplicaUpdate(
-                f"u{state.number}", None, cluster, 0, server, replica, carried, steps, probe, **place
-            )
+            yield lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):
@@ -205,7 +202,8 @@ def _versions(
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
-            line.dropped = record.dropped
+            if record.replica:
+                line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]

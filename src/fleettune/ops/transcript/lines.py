@@ -91,15 +91,13 @@ class LegSteps(msgspec.Struct, gc=False):
 
 
 class ReplicaUpdate(Line, tag="update"):
-    """What many legs did to one replica of the server half. Their examples are counted in their own updates."""
+    """What many legs did to their cluster's replica. Their examples are counted in their own updates."""
 
     update: str
     device: None
     cluster: str
     examples: int
-    server: str
     replica: int
-    carried: bool
     legs: list[LegSteps]
     probe: bytes
 
@@ -120,9 +118,7 @@ class Arithmetic(msgspec.Struct):
     """A number that was not finite reads as None."""
 
     sum: list[float | None]
-    momentum: float | None
-    velocity: list[float | None]
-    residual: list[float | None]
+    step: list[float | None]
     version: list[float | None]
     sum_tolerance: float | None
     state_tolerance: float | None
@@ -143,7 +139,6 @@ class Version(Line):
     weights: list[float | None] = []
     """Of each update in the sum."""
     arithmetic: Arithmetic | None = None
-    dropped: float | None = None
     why: str = ""
     """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
 

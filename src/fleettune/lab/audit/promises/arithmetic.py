@@ -16,30 +16,25 @@ from fleettune.model.adapter import Factors
 from fleettune.model.probe import SIZE, probe
 from fleettune.ops.transcript import lines
 
-PROBE_SPREAD = 4.0
-"""How far the norm of a probe may stray from the norm of its matrices."""
-STORAGE_ERROR = 2e-3
-"""The share of a version's norm that rounding may change, beyond what recompression reports."""
-MOST_MOMENTUM = 0.99
+EMPTY = 1e-25
+"""An update whose probe is smaller than this changes nothing, whatever its weight."""
+ROUNDING = 1e-4
+"""The share of a version's probe by which float32 may miss it."""
 
 _NOTHING = np.zeros(SIZE)
 
 
 def check_run(evidence: Evidence) -> Findings:
     probes: dict[tuple[str, int] | None, np.ndarray] = {None: _NOTHING}
-    velocities: dict[str, np.ndarray] = {}
     for line in evidence.ledger.of(lines.Version):
         if (before := probes.get(line.origin)) is None:
             yield Breach(f"{_name(line)} starts from a version that does not exist", [line])
             before = _NOTHING
         if sums := line.arithmetic:
             after = np.array(sums.version, float)
-            yield from _check_merge(evidence, line, sums, before, after, velocities.get(line.cluster, _NOTHING))
-            velocities[line.cluster] = np.array(sums.velocity, float)
+            yield from _check_merge(evidence, line, sums, before, after)
         else:
             after = before
-            if line.why:
-                velocities.pop(line.cluster, None)
             if line.updates and not (line.why and line.weights == [0] * len(line.updates)):
                 yield Breach(f"{_name(line)} names updates that it neither merges nor mutes with a reason", [line])
             if line.blob != (origin.blob if line.origin and (origin := evidence.versions.get(line.origin)) else ""):
@@ -49,44 +44,31 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _check_merge(
-    evidence: Evidence,
-    line: lines.Version,
-    sums: lines.Arithmetic,
-    before: np.ndarray,
-    after: np.ndarray,
-    last_velocity: np.ndarray,
+    evidence: Evidence, line: lines.Version, sums: lines.Arithmetic, before: np.ndarray, after: np.ndarray
 ) -> Findings:
-    weights_U, total = np.array(line.weights, float), np.array(sums.sum, float)
+    """Devices' updates are summed, and that sum gives the step of the lower layers. The replica's moves the rest."""
     if any(name not in evidence.all_updates for name in line.updates):
         return  # already a breach by its ids
-    if not (weights_U > 0).all():
+    weights_U = np.array(line.weights, float)
+    probes_US = np.array([np.frombuffer(evidence.all_updates[name].probe, "<f4") for name in line.updates])
+    is_replicas_U = np.array([name in evidence.replica_updates for name in line.updates])
+    if not ((weights_U > 0) | (norm(probes_US, axis=1) < EMPTY)).all():
         yield Breach(f"{_name(line)} names an update but gives it no weight", [line])
         return
-    for name, weight in zip(line.updates, weights_U, strict=True):
-        if name in evidence.replica_updates and weight > 1:
-            yield Breach(f"{_name(line)} counts a replica's update more than once", [line])
-    probes_US = np.array([np.frombuffer(evidence.all_updates[name].probe, "<f4") for name in line.updates])
-    terms_US = weights_U[:, None] * probes_US
-    momentum, velocity, residual = sums.momentum or 0.0, np.array(sums.velocity, float), np.array(sums.residual, float)
-    step = total + momentum * velocity
-    # An aggregator that begins a merge afresh has no velocity.
-    unexplained = min(
-        velocity - total, velocity - total - momentum * last_velocity, key=lambda error: float(norm(error))
-    )
-    target = after + residual
-    cut_off = PROBE_SPREAD * ((line.dropped or 0.0) + STORAGE_ERROR) * norm(target)
-    sum_tolerance, tolerance = sums.sum_tolerance or 0.0, sums.state_tolerance or 0.0
+    if (weights_U[is_replicas_U] != 1).any():
+        yield Breach(f"{_name(line)} does not count its replica's update exactly once", [line])
+    terms_US = (weights_U[:, None] * probes_US)[~is_replicas_U]
+    total, step = np.array(sums.sum, float), np.array(sums.step, float)
+    sum_tolerance, tolerance = sums.sum_tolerance or 0.0, (sums.state_tolerance or 0.0) + ROUNDING * norm(after)
     identities = [
         ("its sum is not that of the updates that it names", total - terms_US.sum(axis=0), sum_tolerance),
-        ("its velocity is not that of the sums so far", unexplained, tolerance),
-        ("it is not its parent plus its step", target - before - step, tolerance),
-        ("recompression cut off more than it reports", residual, cut_off + tolerance),
+        ("it is not its parent plus its steps", after - before - step - probes_US[is_replicas_U].sum(axis=0), tolerance),
     ]
     for what, error, allowed in identities:
         if not norm(error) <= allowed:
             yield Breach(f"{_name(line)}: {what} (off by {norm(error):.3g}, where {allowed:.3g} is allowed)", [line])
-    if not 0 <= momentum <= MOST_MOMENTUM:
-        yield Breach(f"{_name(line)}: its momentum is {momentum}", [line])
+    if norm(total) > 2 * sum_tolerance and not step.any():
+        yield Unchecked("sums whose step was lost in a version's rounding")
     # The aggregator states its own tolerance, so say where that is too wide to prove anything.
     for _ in range(np.count_nonzero(norm(terms_US, axis=1) <= 2 * sum_tolerance)):
         yield Unchecked("updates too small, beside the rest of their version, for a probe to show their absence")

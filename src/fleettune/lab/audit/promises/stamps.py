@@ -19,8 +19,8 @@ def check_run(evidence: Evidence) -> Findings:
     for update in evidence.updates.values():
         if not (accounts := evidence.server_legs.get(update.leg, [])):
             yield Unchecked("saved updates whose split server's log is gone, so that only the device vouches for them")
-        elif all(account.steps != update.steps for account in accounts):
-            yield Breach(f"{update.update} was saved with other steps than its server took", [update, *accounts])
+        elif all(account.steps < update.steps for account in accounts):
+            yield Breach(f"{update.update} was saved with more steps than its server took", [update, *accounts])
     yield Checked("legs in servers' logs", len(evidence.server_legs))
 
 
@@ -29,19 +29,21 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
     for number, event in trained.items():
         if (leg := evidence.legs.get(number or 0)) is None or leg.device != device:
             yield Breach(f"it trained leg {number}, which the ledger did not give it", [event])
-        elif _stamps(event) != [(leg.leg, leg.version, step) for step in range(event.steps)]:
+        elif not _are_in_turn(event, leg.leg, leg.version):
             yield Breach(f"in leg {number} it applied a gradient of another leg, version or step", [leg, event])
     for update in evidence.updates_of.get(device, []):
         if (training := trained.get(update.leg)) is None:
             untrained = Breach(f"{update.update} was saved, but its device has no record of training it", [update])
             yield evidence.missing_line(device, update.trained_for, untrained)
-        elif training.steps != update.steps:
-            yield Breach(f"the two halves of {update.update} took different steps", [training, update])
+        elif max((first + count for _, _, first, count in training.applied), default=0) < update.steps:
+            yield Breach(f"{update.update} was saved with more steps than its device took", [training, update])
     for number, event in trained.items():
         stored = evidence.stored_steps.get(number or 0, [])
         added_to = [(update.replica, step) for update, each in stored for step in each.steps]
-        # A leg that was given up may have one more: the step whose reply it never got.
-        if len(set(added_to) - set(event.replica_steps)) > (f"u{number}" not in evidence.updates):
+        # Beyond what was handed in, a leg may have one more: the step whose reply it never got.
+        unknown = [index for index, step in enumerate(added_to) if step not in event.replica_steps]
+        handed_in = saved.steps if (saved := evidence.updates.get(f"u{number}")) else 0
+        if len(unknown) > 1 or (unknown and unknown[0] < handed_in):
             what = f"a gradient of leg {number} was added to other weights than had produced it"
             yield Breach(what, [event, *(update for update, _ in stored)])
     replays = [event for event in history if event.event == "injected" and event.what == "replay"]
@@ -52,7 +54,11 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
     yield Checked("stale activations sent on purpose", sum(event.answer != "unanswered" for event in replays))
 
 
-def _stamps(event: Event) -> list[tuple[int, int, int]]:
-    return [
-        (leg, version, step) for leg, version, first, count in event.applied for step in range(first, first + count)
-    ]
+def _are_in_turn(event: Event, leg: int, version: int) -> bool:
+    """Steps follow one another. A device may be sent back to an earlier one, but never skips any."""
+    due = 0
+    for its_leg, its_version, first, count in event.applied:
+        if (its_leg, its_version) != (leg, version) or first > due:
+            return False
+        due = first + count
+    return sum(count for *_, count in event.applied) == event.steps
