@@ -2,7 +2,8 @@
 
     python -m benchmarks.quality.simulation WORKLOAD TASK [KEY=VALUE ...]
 
-A key is a field of `Setup`, or a constant such as `replica.MOMENTUM`. It prints one line of JSON. Use OMP_NUM_THREADS=1.
+A key is a field of `Setup`, or a constant such as `replica.MOMENTUM`.
+It prints one line of JSON. Use OMP_NUM_THREADS=1.
 """
 
 import ast

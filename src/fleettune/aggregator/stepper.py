@@ -7,6 +7,7 @@ sum arrived. The others learn that from the next step, and have their devices ta
 import asyncio
 import itertools
 import time
+import zlib
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from statistics import median_low
@@ -24,7 +25,7 @@ from fleettune.wire.steps import CountedPass, LegProgress, Step
 from fleettune.wire.tree import Tree
 
 MIXED_PASSES = 16
-"""Lane 0 adds up passes at the same weights until it has this many, or one for each leg, so that a step is a mixture."""
+"""Lane 0 adds up passes at the same weights until it has this many, or one for each leg, to make a step a mixture."""
 IDLE_S = 0.05
 
 
@@ -185,7 +186,7 @@ class Stepper:
             for server in alive
             if (legs := by_server.get((server.name, server.boot)))
         ]
-        first = (self.id + lane.number) % max(len(workers), 1)
+        first = zlib.crc32(f"{self._cluster} {lane.number}".encode()) % max(len(workers), 1)
         return workers[first:] + workers[:first]
 
     async def _apply(self, lane: Lane, gathered: Gathered) -> None:

@@ -2,17 +2,13 @@
 
 import asyncio
 import time
-from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, field
-from statistics import median
 from typing import NoReturn
 
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member, Roster
-from fleettune.wire import fleet_pb2 as pb
 
 
 @dataclass

@@ -26,10 +26,9 @@ from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
-
 
 
 class Device:

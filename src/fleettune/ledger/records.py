@@ -143,6 +143,7 @@ class Assignment(Record, frozen=True):
     plan: Plan
     server: str
     server_boot: int
+    coordinator: str
     seen: int
     """The last sequence that the coordinator had read when it chose the server."""
     weight: float = 1.0

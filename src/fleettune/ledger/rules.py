@@ -167,7 +167,7 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     if cluster.head.number < max(device.highest_version, record.floor):
         return BEHIND
 
-    leg = Leg(state.number, record, cluster.head, state.time)
+    leg = Leg(state.number, record, cluster.head, state.time, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     state.void_leg(device)
     state.legs[leg.number] = leg
@@ -245,6 +245,7 @@ def _count_stored(state: State, steps: r.LegSteps) -> None:
     if leg := state.legs.get(steps.leg):
         leg.stored_steps += len(steps.steps)
         leg.stored_examples += steps.examples
+        leg.heard_at = state.time
 
 
 def _republish(state: State, record: r.Republish) -> Verdict:

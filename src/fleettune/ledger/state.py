@@ -74,6 +74,8 @@ class Leg(Struct, gc=False):
     assignment: Assignment
     version: Version
     assigned_at: float
+    heard_at: float
+    """When it was assigned, or a step of it was last stored."""
     stored_steps: int = 0
     """Its steps that are in published versions."""
     stored_examples: int = 0

@@ -19,7 +19,7 @@ class Inference:
 
     def __init__(self, base: BaseModel, adapter: Adapter) -> None:
         self._base = base
-        self._device = DeviceHalf(base, adapter, cut=1, rank=1, rate=0.0)
+        self._device = DeviceHalf(base, adapter, cut=1, rank=1)
         self._server = ServerHalf(base, adapter, cut=1)
 
     def loss(self, examples: Sequence[Tokens]) -> float:

@@ -59,7 +59,7 @@ class Replica:
             self._move(gradient, tokens, SLOW_WEIGHT)
 
     def published(self) -> Adapter:
-        """The running mean of the weights. It holds less noise than the latest, so the rate need never decay to zero."""
+        """The running mean of the weights. It holds less noise than the latest, so the rate need not fall to zero."""
         return unflatten(self._mean.copy(), self._shapes)
 
     def _move(self, gradient: Floats, tokens: int, weight: float) -> None:

@@ -1,4 +1,4 @@
-"""Which devices have a slot, and the memory that slots, replicas and passes take. It handles no tensor and no socket."""
+"""Which devices have a slot, and the memory that slots, replicas and passes take. It handles no tensors."""
 
 import logging
 from typing import NamedTuple

@@ -172,7 +172,9 @@ class SplitServer:
     async def tidy(self) -> NoReturn:
         while True:
             await asyncio.sleep(0.5)
-            self.pool.tidy(now := time.monotonic(), self._coordinators.ledger_time() or 0.0, self._context.stopping.is_set())
+            self.pool.tidy(
+                now := time.monotonic(), self._coordinators.ledger_time() or 0.0, self._context.stopping.is_set()
+            )
             self.worker.tidy(now)
             self.evaluator.tidy(now)
 

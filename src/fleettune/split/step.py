@@ -41,7 +41,7 @@ class WorkerStep:
         return any(self._is_ready(slot) and slot.heard_at < since for slot in self._unserved)
 
     async def run(self, half: ServerHalf, load: Callable[[], None]) -> Floats | None:
-        """Returns the sum. `load` gives the half this step's weights and an empty sum, and is spared if nobody comes."""
+        """Returns the sum. `load` gives the half this step's weights and an empty sum, if anybody comes."""
         step, closes_at = self._step, time.monotonic() + self._step.window_s
         try:
             async with asyncio.TaskGroup() as backward:
@@ -135,7 +135,9 @@ class WorkerStep:
             elif result is not None:
                 layout, ticket = exchange.work.layout, slot.ticket
                 slot.count_step(layout)
-                self.passes.append(CountedPass(ticket.leg, len(layout.lengths), ticket.weight * layout.answer_positions))
+                self.passes.append(
+                    CountedPass(ticket.leg, len(layout.lengths), ticket.weight * layout.answer_positions)
+                )
                 exchange.result.set_result(result)
 
     def _weight(self, slot: Slot, exchange: Exchange) -> float:

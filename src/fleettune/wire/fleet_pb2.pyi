@@ -624,7 +624,6 @@ class CheckInRequest(_message.Message):
     FINGERPRINT_FIELD_NUMBER: _builtins.int
     KIND_FIELD_NUMBER: _builtins.int
     MEMORY_BYTES_FIELD_NUMBER: _builtins.int
-    PACE_FIELD_NUMBER: _builtins.int
     HIGHEST_VERSION_FIELD_NUMBER: _builtins.int
     AVOID_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
@@ -663,8 +662,6 @@ class CheckInRequest(_message.Message):
     @_builtins.property
     def backlog(self) -> Global___Backlog: ...
     @_builtins.property
-    def pace(self) -> Global___Pace: ...
-    @_builtins.property
     def lines(self) -> Global___LineCounts: ...
     def __init__(
         self,
@@ -674,7 +671,6 @@ class CheckInRequest(_message.Message):
         fingerprint: _builtins.bytes = ...,
         kind: _builtins.str = ...,
         memory_bytes: _builtins.int = ...,
-        pace: Global___Pace | None = ...,
         highest_version: _builtins.int = ...,
         avoid: _builtins.str = ...,
         layers: _builtins.int = ...,
@@ -686,9 +682,9 @@ class CheckInRequest(_message.Message):
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "pace", b"pace"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015
@@ -783,33 +779,6 @@ class Backlog(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Backlog: _TypeAlias = Backlog  # noqa: Y015
-
-@_typing.final
-class Pace(_message.Message):
-    """Measured over the device's last leg. Zero is "not known yet"."""
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    FLOPS_PER_S_FIELD_NUMBER: _builtins.int
-    ROUND_TRIP_S_FIELD_NUMBER: _builtins.int
-    BYTES_PER_S_FIELD_NUMBER: _builtins.int
-    flops_per_s: _builtins.float
-    round_trip_s: _builtins.float
-    bytes_per_s: _builtins.float
-    def __init__(
-        self,
-        *,
-        flops_per_s: _builtins.float = ...,
-        round_trip_s: _builtins.float = ...,
-        bytes_per_s: _builtins.float = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bytes_per_s", b"bytes_per_s", "flops_per_s", b"flops_per_s", "round_trip_s", b"round_trip_s"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___Pace: _TypeAlias = Pace  # noqa: Y015
 
 @_typing.final
 class CheckInReply(_message.Message):
@@ -945,18 +914,11 @@ class Ticket(_message.Message):
     BATCH_FIELD_NUMBER: _builtins.int
     MAX_POSITIONS_FIELD_NUMBER: _builtins.int
     CODEC_FIELD_NUMBER: _builtins.int
-    RATE_FIELD_NUMBER: _builtins.int
     SKIPS_FIELD_NUMBER: _builtins.int
+    WEIGHT_FIELD_NUMBER: _builtins.int
     MAX_EXAMPLES_FIELD_NUMBER: _builtins.int
     SECONDS_FIELD_NUMBER: _builtins.int
-    PATIENCE_S_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
-    ROUND_FIELD_NUMBER: _builtins.int
-    LINEAGE_FIELD_NUMBER: _builtins.int
-    SCHEDULE_FIELD_NUMBER: _builtins.int
-    CYCLE_ENDS_FIELD_NUMBER: _builtins.int
-    CYCLE_S_FIELD_NUMBER: _builtins.int
-    TURNAROUND_S_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
     cluster: _builtins.str
@@ -974,26 +936,15 @@ class Ticket(_message.Message):
     max_positions: _builtins.int
     """in one step"""
     codec: _builtins.int
-    rate: _builtins.float
-    """the highest at which the device may step its own layers"""
     skips: _builtins.int
     """steps in which the device's own layers are not trained, after each in which they are"""
+    weight: _builtins.float
+    """of its gradients"""
     max_examples: _builtins.int
     seconds: _builtins.float
-    """until the leg should end"""
-    patience_s: _builtins.float
-    """how long either end waits for the other"""
+    """until the round takes no more steps"""
     expires_at: _builtins.float
-    """on the ledger's clock"""
-    round: _builtins.int
-    """For the replica of the server half that the leg joins."""
-    lineage: _builtins.int
-    cycle_ends: _builtins.float
-    cycle_s: _builtins.float
-    turnaround_s: _builtins.float
-    """expected between a step's two trips; 0 if not known yet"""
-    @_builtins.property
-    def schedule(self) -> Global___Schedule: ...
+    """on the ledger's clock: it must be opened by then"""
     def __init__(
         self,
         *,
@@ -1011,54 +962,19 @@ class Ticket(_message.Message):
         batch: _builtins.int = ...,
         max_positions: _builtins.int = ...,
         codec: _builtins.int = ...,
-        rate: _builtins.float = ...,
         skips: _builtins.int = ...,
+        weight: _builtins.float = ...,
         max_examples: _builtins.int = ...,
         seconds: _builtins.float = ...,
-        patience_s: _builtins.float = ...,
         expires_at: _builtins.float = ...,
-        round: _builtins.int = ...,
-        lineage: _builtins.int = ...,
-        schedule: Global___Schedule | None = ...,
-        cycle_ends: _builtins.float = ...,
-        cycle_s: _builtins.float = ...,
-        turnaround_s: _builtins.float = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["schedule", b"schedule"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "cycle_ends", b"cycle_ends", "cycle_s", b"cycle_s", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "lineage", b"lineage", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "round", b"round", "schedule", b"schedule", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "turnaround_s", b"turnaround_s", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Ticket: _TypeAlias = Ticket  # noqa: Y015
-
-@_typing.final
-class Schedule(_message.Message):
-    """Where a cluster is on tonight's curve of learning rates."""
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    PEAK_RATE_FIELD_NUMBER: _builtins.int
-    PROGRESS_FIELD_NUMBER: _builtins.int
-    PROGRESS_PER_EXAMPLE_FIELD_NUMBER: _builtins.int
-    peak_rate: _builtins.float
-    progress: _builtins.float
-    progress_per_example: _builtins.float
-    """that one split server trains"""
-    def __init__(
-        self,
-        *,
-        peak_rate: _builtins.float = ...,
-        progress: _builtins.float = ...,
-        progress_per_example: _builtins.float = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["peak_rate", b"peak_rate", "progress", b"progress", "progress_per_example", b"progress_per_example"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___Schedule: _TypeAlias = Schedule  # noqa: Y015
 
 @_typing.final
 class Stamp(_message.Message):
@@ -1184,19 +1100,18 @@ Global___ForwardRequest: _TypeAlias = ForwardRequest  # noqa: Y015
 
 @_typing.final
 class ForwardReply(_message.Message):
+    """With the stamp of an earlier step and no prediction, if the replica lacks the steps since: the device takes them again."""
+
     DESCRIPTOR: _descriptor.Descriptor
 
     STAMP_FIELD_NUMBER: _builtins.int
     MEAN_ROW_FIELD_NUMBER: _builtins.int
     HIDDEN_FIELD_NUMBER: _builtins.int
     LOG_SUM_EXP_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
     mean_row: _builtins.bytes
     hidden: _builtins.bytes
     """with the next, only for the loss: left out of a step that the device's own layers skip"""
     log_sum_exp: _builtins.bytes
-    server_s: _builtins.float
-    """so that the device can tell its link's time from the server's"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     def __init__(
@@ -1206,11 +1121,10 @@ class ForwardReply(_message.Message):
         mean_row: _builtins.bytes = ...,
         hidden: _builtins.bytes = ...,
         log_sum_exp: _builtins.bytes = ...,
-        server_s: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "mean_row", b"mean_row", "server_s", b"server_s", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "mean_row", b"mean_row", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1245,26 +1159,25 @@ class BackwardReply(_message.Message):
 
     STAMP_FIELD_NUMBER: _builtins.int
     GRADIENT_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
-    RATE_FIELD_NUMBER: _builtins.int
+    RECEIPT_FIELD_NUMBER: _builtins.int
     gradient: _builtins.bytes
     """left out of a step that the device's own layers skip"""
-    server_s: _builtins.float
-    rate: _builtins.float
-    """the replica's, which the device follows down"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
+    @_builtins.property
+    def receipt(self) -> Global___Sealed:
+        """for the steps that are stored so far, if any: to hand in if this server is lost"""
+
     def __init__(
         self,
         *,
         stamp: Global___Stamp | None = ...,
         gradient: _builtins.bytes = ...,
-        server_s: _builtins.float = ...,
-        rate: _builtins.float = ...,
+        receipt: Global___Sealed | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "rate", b"rate", "server_s", b"server_s", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1295,23 +1208,16 @@ class CloseReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RECEIPT_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
-    HANG_UP_FIELD_NUMBER: _builtins.int
-    server_s: _builtins.float
-    hang_up: _builtins.bool
-    """The server has no room for this device's idle connection."""
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
     def __init__(
         self,
         *,
         receipt: Global___Sealed | None = ...,
-        server_s: _builtins.float = ...,
-        hang_up: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hang_up", b"hang_up", "receipt", b"receipt", "server_s", b"server_s"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1319,7 +1225,7 @@ Global___CloseReply: _TypeAlias = CloseReply  # noqa: Y015
 
 @_typing.final
 class Receipt(_message.Message):
-    """A split server's word that it has stored every step of a leg, and the work that it counted."""
+    """A split server's word that a leg's first steps are in a published version, and the work in them."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1361,12 +1267,9 @@ class HandInRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RECEIPT_FIELD_NUMBER: _builtins.int
-    STEPS_FIELD_NUMBER: _builtins.int
     FACTORS_FIELD_NUMBER: _builtins.int
     LOSS_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
-    steps: _builtins.int
-    """the device's own count"""
     factors: _builtins.bytes
     loss: _builtins.float
     """the leg's mean, for reports"""
@@ -1378,14 +1281,13 @@ class HandInRequest(_message.Message):
         self,
         *,
         receipt: Global___Sealed | None = ...,
-        steps: _builtins.int = ...,
         factors: _builtins.bytes = ...,
         loss: _builtins.float = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark", b"bookmark", "factors", b"factors", "loss", b"loss", "receipt", b"receipt", "steps", b"steps"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark", b"bookmark", "factors", b"factors", "loss", b"loss", "receipt", b"receipt"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -3,6 +3,7 @@
 They pass only between servers, as MessagePack.
 """
 
+import numpy as np
 from msgspec import Struct
 
 from fleettune.model.arrays import Floats
@@ -71,10 +72,9 @@ def add_up(sums: list[Sum], gradient: Floats | None, exact: bool) -> tuple[Sum, 
         total.turnarounds_s |= each.turnarounds_s
         total.workers += each.workers
         total.seconds = max(total.seconds, each.seconds)
-        if each.gradient and gradient is None:
-            gradient = decode_flat(each.gradient, exact).copy()
-        elif each.gradient:
-            gradient += decode_flat(each.gradient, exact)
+        if each.gradient:
+            part = decode_flat(each.gradient, exact)
+            gradient = part.copy() if gradient is None else np.add(gradient, part, out=gradient)
     return total, gradient
 
 

@@ -86,6 +86,7 @@ class Scheduler:
             plan=waiting.plan,
             server=server.name,
             server_boot=server.boot,
+            coordinator=self._context.name,
             seen=state.sequence,
             weight=legs.leg_weight(left, device.pull, self._view.census.usual_examples(waiting.cluster)),
         )

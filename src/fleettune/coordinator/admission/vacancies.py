@@ -37,7 +37,9 @@ class Vacancies:
             elif now > each.assigned_at + ARRIVAL_S:
                 self._give_up(device)
         self.unreached &= {server.name for server in servers if not server.opened}
-        wanted = Counter({each.name: min(each.wants, 1) if each.name in self.unreached else each.wants for each in servers})
+        wanted = Counter(
+            {each.name: min(each.wants, 1) if each.name in self.unreached else each.wants for each in servers}
+        )
         return wanted - Counter(each.server for each in self._on_the_way.values())
 
     def _follow(self, state: State) -> None:

@@ -51,7 +51,9 @@ class FleetCensus:
         for device in reported:
             nights[device.cluster].append(device.remaining + device.pull)
         usual_by = {name: median_low(each) for name, each in nights.items()}
-        return cls(state.round.number, len(devices), len(reported), unfinished, examples, outage(state), sizes, usual_by)
+        return cls(
+            state.round.number, len(devices), len(reported), unfinished, examples, outage(state), sizes, usual_by
+        )
 
     def usual_examples(self, cluster: str) -> float:
         return max(self.usual.get(cluster, 0.0), FEWEST_USUAL)

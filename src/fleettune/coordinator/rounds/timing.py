@@ -27,7 +27,7 @@ def why_close(state: State, census: FleetCensus, now: float, busy_until: float, 
         return "every device is done"
     if census.outage:
         return None
-    legs_end = max((leg.assigned_at + 60 for leg in state.legs.values() if leg.assignment.round == this.number), default=0.0)
+    legs_end = max((leg.heard_at for leg in state.legs.values() if leg.assignment.round == this.number), default=0.0)
     if now >= max(this.heard_at, this.opened_at + this.at_least_s, legs_end, busy_until) + grace_s:
         return f"{census.unfinished} devices have been unheard for {grace_s:.0f} s"
     return None

@@ -33,7 +33,7 @@ def losses_under(
         opened = link.call(ticket.server_address, calls.EVALUATE, opening, TIMEOUT_S)
         with refusing_bad_tensors():
             layers = unpack(opened.adapter, base.config, range(1), version.rank, VERSION_CODEC)
-        half = DeviceHalf(base, layers, cut=1, rank=1, rate=0.0, exact=False)
+        half = DeviceHalf(base, layers, cut=1, rank=1, exact=False)
         return [loss for batch in _batches(examples, max_positions) for loss in losses_of(half, batch, version.number)]
 
     def losses_of(half: DeviceHalf, batch: Batch, version: int) -> list[float]:

@@ -129,7 +129,9 @@ class Leg:
                 loss, gradient_AD = half.loss(decode_prediction(prediction, shape, self._codec))
             else:
                 loss, gradient_AD = math.nan, half.gradient(decode_mean_row(prediction.mean_row, shape, self._codec))
-        backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec)))
+        backward = self._call(
+            calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec))
+        )
         check_stamp(backward.stamp, stamp)
         if trains:
             half.backward(self._decode(backward.gradient, batch.layout.positions, width))

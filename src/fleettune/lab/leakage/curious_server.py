@@ -64,23 +64,16 @@ def overhear_leg(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: 
 
     recipe = Recipe()
     version = initial_adapter(base.config, recipe.version_rank)
-    rate = recipe.rate(progress=0, night=1, width=base.config.width)
-    device = DeviceHalf(base, version, cut, DEVICE_RANK, rate)
+    device = DeviceHalf(base, version, cut, DEVICE_RANK)
     server = ServerHalf(base, version, cut)
-    eavesdropper = Eavesdropper(base, version, cut, DEVICE_RANK, rate)
+    eavesdropper = Eavesdropper(base, version, cut)
     rebuilt: list[Indices] = []
     for start in range(0, len(examples), BATCH):
         batch = Batch.of([(np.array(example.ids), example.answer) for example in examples[start : start + BATCH]])
         hidden, hidden_TD = encode_and_round(device.forward(batch), codec)
-        (reply,), activations = server.forward([Pass(batch.layout, hidden, b"", codec, True)], keep_graph=True)
+        (reply,), _ = server.forward([Pass(batch.layout, hidden, b"", codec, True)], keep_graph=False)
         assert isinstance(reply, EncodedPrediction)
         prediction = decode_prediction(reply, (batch.layout.answer_positions, server.width), codec)
         gradient_AD = sent(device.loss(prediction)[1])
-        guesses = eavesdropper.rebuild(batch.layout, hidden_TD, prediction.mean_row_AD, gradient_AD)
-        (gradient,) = server.backward(activations, [gradient_AD], [1.0])
-        assert isinstance(gradient, bytes)
-        gradient_TD = decode(gradient, hidden_TD.shape, codec)
-        eavesdropper.follow(batch.layout, guesses, gradient_TD.copy())
-        device.backward(gradient_TD)
-        rebuilt += guesses
+        rebuilt += eavesdropper.rebuild(batch.layout, hidden_TD, prediction.mean_row_AD, gradient_AD)
     return rebuilt

@@ -2,19 +2,18 @@
 
 Completions come from the loss's gradient, which is the server's own prediction less the label's row of the head.
 Prompts come left to right: the next token is the one whose activation at the cut matches the one received. The device's
-layers change with every step, so the eavesdropper trains a shadow of them on the text that it has rebuilt.
+layers stay those of the version that it was handed, which the server has.
 """
 
 import numpy as np
 import torch
 
 from fleettune.lab.scoring.heldout import load_model
-from fleettune.model.adapter import Adapter
+from fleettune.model.adapter import Adapter, of_layers
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Batch, Layout
+from fleettune.model.batch import Layout
 from fleettune.model.config import module_name
-from fleettune.model.halves import DeviceHalf
 
 PROBE_ROWS, PROBE_LENGTH = 512, 48
 CANDIDATES_UP_TO = (24, *range(256, 4097, 256))  # tried in these instalments, likeliest first
@@ -24,14 +23,13 @@ CLEAR_MATCH = 0.2  # of a typical candidate's distance
 class Eavesdropper:
     """Is given what the leg's ticket says, and the version that it starts from."""
 
-    def __init__(self, base: BaseModel, version: Adapter, cut: int, rank: int, rate: float) -> None:
-        self._base, self._version = base, version
-        self._shadow = DeviceHalf(base, version, cut, rank, rate)
+    def __init__(self, base: BaseModel, version: Adapter, cut: int) -> None:
         self._model = load_model(base.folder).requires_grad_(False)
         self._head_VD = self._model.get_output_embeddings().weight
         self._layers = self._model.get_decoder()
         self._layers.layers, self._layers.norm = self._layers.layers[:cut], torch.nn.Identity()
-        self._copy_shadow()
+        for key, (a_RI, b_RO) in of_layers(version, range(cut)).items():
+            self._model.get_submodule(module_name(*key)).weight.add_(torch.from_numpy(b_RO.T @ a_RI))
         self._probe_DV = self._fit_probe()
 
     def rebuild(self, layout: Layout, hidden_TD: Floats, mean_row_AD: Floats, gradient_AD: Floats) -> list[Indices]:
@@ -45,18 +43,6 @@ class Eavesdropper:
                 prompt.append(self._next_token(prompt, seen_D))
             examples.append(np.array(prompt + completion.tolist()))
         return examples
-
-    def follow(self, layout: Layout, examples: list[Indices], gradient_TD: Floats) -> None:
-        """Takes the step that the device takes with the gradient that it was sent."""
-        self._shadow.forward(Batch.of(list(zip(examples, layout.answers, strict=True))))
-        self._shadow.backward(gradient_TD)
-        self._copy_shadow()
-
-    def _copy_shadow(self) -> None:
-        for key, change in self._shadow.change().items():
-            start, frozen = self._version[key], self._base.matrix(*key)
-            matrix_OI = frozen.read(0, frozen.shape[0]) + start.b_RO.T @ start.a_RI + change.b_RO.T @ change.a_RI
-            self._model.get_submodule(module_name(*key)).weight.copy_(torch.from_numpy(matrix_OI))
 
     def _fit_probe(self) -> torch.Tensor:
         """A linear guess at the token behind an activation, fitted on random tokens. It only orders the search."""

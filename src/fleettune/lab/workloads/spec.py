@@ -26,7 +26,7 @@ Role = Literal["split", "aggregator", "coordinator", "store"]
 Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew", "slow_disk"]
 
 POINTS: dict[str, tuple[str, ...]] = {
-    "split": ("saving", "saved"),
+    "split": ("stepping", "summed"),
     "aggregator": ("saving", "saved", "acknowledging", "merging", "publishing", "published", "deleting"),
     "coordinator": ("assigning", "assigned", "regrouped", "closing", "closed"),
     "store": (),

@@ -68,11 +68,9 @@ def night_plots(
     progress = {"": trend.merged} | ({FORECAST: [trend.merged[-1], forecast]} if forecast else {})
     merges = dict(sorted(trend.merges.items(), key=lambda item: (len(item[0]), item[0])))
     losses = {name: [(merge.at_s, merge.loss) for merge in each] for name, each in merges.items()}
-    dropped = {name: [(merge.at_s, merge.dropped) for merge in each] for name, each in merges.items()}
     return {
         "progress": plot(progress, now_s, words.brief, marks, reach=examples),
         "loss": plot(losses, now_s, words.brief, marks),
-        "dropped": plot(dropped, now_s, words.percent, marks, reach=0.004),
     }
 
 

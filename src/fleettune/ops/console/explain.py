@@ -54,10 +54,7 @@ def explain_device(watch: Watch, name: str) -> Explanation:
     stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
     saved, kind = device.position, watch.kinds.get(name)
     pending = (
-        each.leg
-        for cluster in state.clusters.values()
-        for each in cluster.pending.values()
-        if isinstance(each, Saved)
+        each.leg for cluster in state.clusters.values() for each in cluster.pending.values() if isinstance(each, Saved)
     )
     unmerged = [each.update_id for each in pending if each.assignment.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
@@ -129,9 +126,8 @@ def explain_update(watch: Watch, name: str) -> Explanation:
 
 
 def _leg_in_words(leg: Leg, now: float) -> list[str]:
-    plan = leg.assignment.plan
-    ends = f"ends in {duration(leg.ends - now)}" if leg.ends > now else f"was to end {duration(now - leg.ends)} ago"
+    plan, ago = leg.assignment.plan, duration(now - leg.heard_at)
     return [
-        f"Leg {leg.number}, from version {leg.version.number} on {leg.assignment.server}, {ends}.",
+        f"Leg {leg.number}, from version {leg.version.number} on {leg.assignment.server}, last heard {ago} ago.",
         f"Its plan is cut {plan.cut}, rank {plan.rank} and batch {plan.batch}: {plan.why}.",
     ]

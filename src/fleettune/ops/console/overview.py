@@ -97,7 +97,7 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
     if device.done:
         return "unusable" if device.is_blocked_by_data else "done"
     if (leg := state.legs.get(device.leg or 0)) and leg.assignment.round == state.round.number:
-        return "training" if now < leg.ends + leg.assignment.patience_s else "silent"
+        return "training" if now < leg.heard_at + 60 else "silent"
     return "waiting"
 
 
@@ -151,7 +151,7 @@ def _forecast(watch: Watch, now: float, stages: dict[Stage, int], pace: float) -
     window_s = max(this.ends_at - now, 0)
     coordinators = watch.rosters["coordinator"].alive()
     if coordinators and not stages["training"] and not any(member.waiting for member in coordinators):
-        legs_end = (leg.ends for leg in state.legs.values() if leg.assignment.round == this.number)
+        legs_end = (leg.heard_at for leg in state.legs.values() if leg.assignment.round == this.number)
         expected = (member.expecting_until for member in coordinators)
         quiet_since = max(this.heard_at, this.opened_at + this.at_least_s, *legs_end, *expected)
         ends_s = quiet_since + watch.deployment.coordinator.grace_s - now

@@ -14,7 +14,6 @@ class Merge(NamedTuple):
     version: int
     loss: float
     """The median over its updates, since a device may report any loss."""
-    dropped: float
     examples: int
 
 
@@ -90,7 +89,7 @@ class Trends:
     def _merge(self, trend: Trend, at_s: float, line: lines.Version) -> None:
         if updates := [self._unmerged.pop(name) for name in line.updates if name in self._unmerged]:
             loss, examples = median(u.loss or 0.0 for u in updates), sum(u.examples for u in updates)
-            trend.merges[line.cluster].append(Merge(at_s, line.version, loss, line.dropped or 0.0, examples))
+            trend.merges[line.cluster].append(Merge(at_s, line.version, loss, examples))
             trend.merged.append((at_s, trend.merged[-1][1] + examples))
 
 

@@ -103,8 +103,6 @@ def _contents(state: State, taken: backup.Backup) -> Contents:
         round=state.round.number,
         devices=len(state.devices),
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
-        lost_updates={
-            saved.leg.update_id: saved.leg.assignment.device for saved in lost if isinstance(saved, Saved)
-        },
+        lost_updates={saved.leg.update_id: saved.leg.assignment.device for saved in lost if isinstance(saved, Saved)},
         lost_versions=sorted({version.number for version in versions if version.weights in missing}),
     )

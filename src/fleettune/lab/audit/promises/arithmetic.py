@@ -62,7 +62,11 @@ def _check_merge(
     sum_tolerance, tolerance = sums.sum_tolerance or 0.0, (sums.state_tolerance or 0.0) + ROUNDING * norm(after)
     identities = [
         ("its sum is not that of the updates that it names", total - terms_US.sum(axis=0), sum_tolerance),
-        ("it is not its parent plus its steps", after - before - step - probes_US[is_replicas_U].sum(axis=0), tolerance),
+        (
+            "it is not its parent plus its steps",
+            after - before - step - probes_US[is_replicas_U].sum(axis=0),
+            tolerance,
+        ),
     ]
     for what, error, allowed in identities:
         if not norm(error) <= allowed:

@@ -9,6 +9,7 @@ from fleettune.lab.workloads.poisons import POISONS, spoilt
 from fleettune.model.adapter import Factors, pack, unpack
 from fleettune.model.codec import Codec, decode, encode, encoded_size
 from fleettune.model.config import ModelConfig
+from fleettune.model.recipe import update_rank
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import BACKWARD, FORWARD, HAND_IN, OPEN, Call
 from fleettune.wire.link import Link
@@ -102,5 +103,5 @@ class Poisonous(Wrapper):
 
     def _spoil_factors(self, data: bytes, ticket: pb.Ticket) -> bytes:
         codec = update_codec(ticket.codec)
-        change = unpack(data, self._config, range(ticket.cut), 2 * ticket.rank, codec)
+        change = unpack(data, self._config, range(ticket.cut), update_rank(ticket.rank), codec)
         return pack({key: Factors(*(spoilt(x, self._how) for x in pair)) for key, pair in change.items()}, codec)

@@ -96,7 +96,7 @@ def _warm(base: BaseModel, token_limit: int) -> None:
     inventory.bookmark(len(examples)).encrypt(bytes(32))
     fingerprint(Sketcher(base), [examples[0]])
     identity_of(base)
-    half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, rate=0.0, exact=False)
+    half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, exact=False)
     half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))
 
 
