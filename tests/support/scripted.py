@@ -17,7 +17,6 @@ from fleettune.wire import fingerprint
 
 PLAN = r.Plan(cut=1, rank=4, batch=8, max_positions=512, codec=2, why="it fits")
 TOKENS_EACH = 50
-MOMENTUM = 0.5
 START = 1_800_000_000.0
 
 
@@ -33,7 +32,6 @@ class Script:
         self.faults: dict[int, list[dict]] = defaultdict(list)
         self.rng = np.random.default_rng(0)
         self._merged: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(64))  # each blob's probe
-        self._velocity: dict[tuple[str, int], np.ndarray] = defaultdict(lambda: np.zeros(64))
         self.propose(r.Enroll(list(devices)))
 
     def propose(self, record: r.AnyRecord) -> list:
@@ -66,7 +64,7 @@ class Script:
     def assign(self, device: str, cluster: str, server: str = "split0") -> Leg:
         state, night = self.state, self.state.round.number
         position = state.devices[device].position
-        assignment = r.Assignment(device, night, cluster, position, 0, PLAN, server, 1, 0.1, 5, 5, 9, "k", 1 << 60)
+        assignment = r.Assignment(device, night, cluster, position, 0, PLAN, server, 1, "k", 1 << 60)
         if getattr(self.propose(assignment)[0], "why", None) == BEHIND.why:
             self.propose(r.Republish(cluster, state.clusters[cluster].head.number))
             self.propose(assignment)
@@ -77,7 +75,7 @@ class Script:
     def train(self, leg: Leg, examples: int, loss: float = 1.0, step_ms: float = 20.0) -> r.Update:
         assignment, steps, seconds = leg.assignment, -(-examples // PLAN.batch), self.now - leg.assigned_at
         ended = {"leg": leg.number, "version": leg.version.number, "steps": steps}
-        stamps = [[leg.number, step] for step in range(steps)]
+        stamps = [[self.state.number, step] for step in range(steps)]
         applied = [[leg.number, leg.version.number, 0, steps]]
         self.note(
             assignment.device,
@@ -91,9 +89,8 @@ class Script:
         self.server_log.append({**ended, "device": assignment.device, "outcome": "closed"})
         work = r.Work(steps, examples, examples * TOKENS_EACH, examples * 5, seconds)
         shared, own = (self.rng.standard_normal(64, np.float32).tobytes() for _ in range(2))
-        stored = [r.LegSteps(leg.number, assignment.device, examples, list(range(steps)))]
-        where = assignment.server, 1, self.state.sequence, leg.number, assignment.cluster, leg.version.lineage
-        self.propose(r.ReplicaUpdate(*where, "server-half", 2, stored, shared))
+        stored = [r.LegSteps(leg.number, assignment.device, examples, tuple(range(steps)))]
+        self._publish(assignment.cluster, [], r.ReplicaUpdate(self.state.number, stored, 0, shared))
         return r.Update(leg.number, "device-half", work, loss, own)
 
     def hand_in(self, leg: Leg, record: r.Update, refusal: r.Refusal | None = None, ms: float = 12.0) -> Answer:
@@ -115,22 +112,18 @@ class Script:
         self.hand_in(leg, self.train(leg, examples))
         return leg
 
-    def publish(self, name: str, dropped: float = 0.02) -> None:
-        cluster = self.state.clusters[name]
-        if not (waiting := self.state.mergeable(cluster)):
-            return
+    def publish(self, name: str) -> None:
+        if waiting := self.state.mergeable(self.state.clusters[name]):
+            self._publish(name, waiting, None)
+
+    def _publish(self, name: str, waiting: list, replica: r.ReplicaUpdate | None) -> None:
+        cluster, blob = self.state.clusters[name], f"version.{self.state.number}"
         weights = {saved.number: 1 / len(waiting) for saved in waiting}
-        total = np.mean([np.frombuffer(saved.update.probe, "<f4") for saved in waiting], axis=0, dtype=np.float64)
-        velocity = self._velocity[name, cluster.head.lineage]
-        velocity[:] = MOMENTUM * velocity + total
-        target = self._merged[cluster.head.weights] + total + MOMENTUM * velocity
-        version, residual = (1 - dropped) * target, dropped * target
-        blob = f"version.{self.state.number}"
-        self._merged[blob] = version
-        probes = (probe.tolist() for probe in (velocity, residual, version))
-        sums = r.Arithmetic(total.tolist(), MOMENTUM, *probes, 1e-5, 1e-5)
-        parent = cluster.head.generation
-        self.propose(r.Publish(name, cluster.term, parent, blob, 32, weights, sums, dropped))
+        total = sum((np.frombuffer(saved.update.probe, "<f4") / len(waiting) for saved in waiting), np.zeros(64))
+        upper = np.frombuffer(replica.probe, "<f4") if replica else 0
+        version = self._merged[blob] = self._merged[cluster.head.weights] + total / 2 + upper
+        sums = r.Arithmetic(total.tolist(), (total / 2).tolist(), version.tolist(), 1e-4, 1e-5)
+        self.propose(r.Publish(name, cluster.term, cluster.head.generation, blob, 32, weights, sums, replica))
 
     def fault(self, role: str, action: str, node: str, for_s: float | None = 5) -> None:
         fault = {"t": self.now, "role": role, "action": action, "nodes": [node], "for_s": for_s}
@@ -183,7 +176,7 @@ def busy_night(devices: int, cycles: int, close: bool = True) -> Script:
             loss = int(leg.assignment.cluster[1:]) * 0.3 + 4 / (1 + cycle) + rng.random() / 5
             script.hand_in(leg, script.train(leg, 64, loss, rng.lognormvariate(3, 0.5)))
         for name in clusters:
-            script.publish(name, dropped=0.01 + rng.random() / 30)
+            script.publish(name)
     if close:
         script.close()
     return script

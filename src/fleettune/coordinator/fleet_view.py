@@ -23,14 +23,18 @@ class FleetView:
     """The split servers that take new legs."""
 
     async def refresh(self) -> NoReturn:
-        """Spends a twentieth of the time at most, whatever the fleet's size."""
+        while True:
+            self.servers = self.split_servers.serving()
+            await asyncio.sleep(0.1)
+
+    async def keep_census(self) -> NoReturn:
+        """Spends a fiftieth of the time at most, whatever the fleet's size."""
         sequence = 0
         while True:
-            started, state = time.perf_counter(), self.ledger.state
+            started, state = time.thread_time(), self.ledger.state
             if state.sequence != sequence:
-                self.census, sequence = FleetCensus.of(state), state.sequence
-            self.servers = self.split_servers.serving()
-            await asyncio.sleep(max(0.1, 20 * (time.perf_counter() - started)))
+                self.census, sequence = FleetCensus.of(state, self.census), state.sequence
+            await asyncio.sleep(max(0.1, 50 * (time.thread_time() - started)))
 
     def aggregator_addresses(self, owner: str | None = None) -> list[str]:
         return [

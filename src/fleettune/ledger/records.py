@@ -28,6 +28,12 @@ class Terms(Record, frozen=True):
     cut: int = 1
 
 
+class Rebase(Record, frozen=True):
+    """The operator's change of the base model."""
+
+    terms: Terms
+
+
 class Invite(Record, frozen=True):
     """A token, named by the hash of its secret."""
 
@@ -59,8 +65,6 @@ class Revoke(Record, frozen=True):
 class OpenRound(Record, frozen=True):
     number: int
     window_s: float
-    at_least_s: float = 0.0
-    """Before this, a device that has not called yet is not counted as unheard."""
 
 
 class CloseRound(Record, frozen=True):
@@ -312,7 +316,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Retire | Assignment
-    | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored
+    | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored | Rebase
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip
 

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fleettune.ledger import clusters, enrollment, lineage, recovery, releases
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
+from fleettune.ledger.rebasing import rebase
 from fleettune.ledger.state import Device, Leg, Round, Saved, State, Version
 from fleettune.wire.refusals import OWN_LIMITS, Reason
 
@@ -41,6 +42,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.Terms():
             state.terms = state.terms or record
             return _rejected_if(None if state.terms == record else "the cluster has other terms")
+        case r.Rebase():
+            return _rejected_if(rebase(state, record))
         case r.Invite():
             return _rejected_if(enrollment.invite(state, record))
         case r.Withdraw():
@@ -111,8 +114,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
 def _open_round(state: State, record: r.OpenRound) -> Verdict:
     if state.round.open or record.number != state.round.number + 1:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
-    state.round = Round(record.number, True, state.time, record.window_s, record.at_least_s, heard_at=state.time)
-    state.round.opened_in = state.number
+    state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number)
     for device in state.devices.values():
         device.backlog_report, device.excuse, device.strikes, device.pull = None, None, 0, 0.0
     for cluster in state.clusters.values():
@@ -148,7 +150,6 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         device.excuse = record.excuse
     if record.cluster in state.clusters:
         device.cluster = record.cluster
-    state.round.hear(record.device, state.time)
     return None
 
 
@@ -172,7 +173,6 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     state.void_leg(device)
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
-    state.round.hear(record.device, state.time)
     return leg
 
 
@@ -189,7 +189,6 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
         return Answer(now.number, reason=Reason.LEG_VOID, why="the leg has expired, or a later one has replaced it")
     device, cluster = state.devices[leg.assignment.device], state.clusters[leg.assignment.cluster]
     state.void_leg(device)
-    now.hear(leg.assignment.device, state.time)
     if isinstance(record, r.Refusal):
         device.strikes += 1
         if device.strikes >= MAX_STRIKES:

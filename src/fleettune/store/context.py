@@ -54,6 +54,8 @@ class Context:
     stopping: asyncio.Event
     """Once it is set, the server finishes the work in hand and returns."""
     joining: Joining | None = None
+    replace: tuple[str, ...] = ()
+    """The secrets that devices are told to replace."""
     peer_address: str = ""
     """Where other servers reach a split server: directly, never through a proxy."""
     peer_listen: str = ""
@@ -99,7 +101,7 @@ def check_terms(own: Terms, cluster: Terms) -> None:
         if mine != (theirs := getattr(cluster, name)):
             raise UserError(
                 f"This machine's {name} is {mine} and the deployment's is {theirs}: give it the same "
-                f"{'model folder' if name == 'model' else 'setting'}, or begin a new deployment with `fleettune init`."
+                f"{'model folder' if name == 'model' else 'setting'}, or see `fleettune rebase --help`."
             )
 
 

@@ -24,6 +24,7 @@ class Eavesdropper:
     """Is given what the leg's ticket says, and the version that it starts from."""
 
     def __init__(self, base: BaseModel, version: Adapter, cut: int) -> None:
+        self._base = base
         self._model = load_model(base.folder).requires_grad_(False)
         self._head_VD = self._model.get_output_embeddings().weight
         self._layers = self._model.get_decoder()
