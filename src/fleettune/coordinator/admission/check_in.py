@@ -5,8 +5,9 @@ import datetime
 import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
-from fleettune.coordinator.admission.forecaster import Forecaster
+from fleettune.coordinator.admission.legs import urgency
 from fleettune.coordinator.admission.planning import Planner
+from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
@@ -14,6 +15,7 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
+from fleettune.model.recipe import pass_examples
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
@@ -28,7 +30,7 @@ class CheckInService:
         planner: Planner,
         settings: Settings,
         queue: WaitQueue,
-        forecaster: Forecaster,
+        scheduler: Scheduler,
         catch_up: LedgerCatchUp,
         replace: tuple[str, ...],
     ) -> None:
@@ -37,7 +39,7 @@ class CheckInService:
         self._planner = planner
         self._settings = settings
         self._queue = queue
-        self._forecaster = forecaster
+        self._scheduler = scheduler
         self._catch_up = catch_up
         self._replace = replace
         self._reporter = BacklogReporter(view.ledger)
@@ -79,8 +81,9 @@ class CheckInService:
             self._view.fingerprints.note(name, request.fingerprint)
         if first := clustering.centres_for(request, state):
             return first
+        cluster = clustering.cluster_for(request, state.centres, self._view.census.examples, device.cluster)
         if backlog.total == backlog.position:
-            cluster = self._forecaster.cluster_of(name, request) or device.cluster
+            cluster = cluster or device.cluster
             has_changed = (
                 not device.done or device.excuse or cluster != device.cluster or has_new_counts(device, request)
             )
@@ -89,23 +92,29 @@ class CheckInService:
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
-        self._view.note_pace(name, request)
         try:
-            candidate = self._forecaster.candidate(name, request)
+            waiting = self._waiting(name, cluster, device.is_slow, request)
         except Refused as refusal:
             if device.excuse != refusal.reason:
                 await self._reporter.record(name, request, None, refusal.reason)
             raise
-        has_changed = is_news(device, request, candidate.cluster)
-        if has_changed and not await self._reporter.record(name, request, candidate.cluster or None):
+        has_changed = is_news(device, request, cluster)
+        if has_changed and not await self._reporter.record(name, request, cluster):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        if (cut := self._forecaster.cut_to_fetch_for(request)) > request.layers:
-            return pb.CheckInReply(fetch_layers=cut)
+        if 0 < request.layers < waiting.plan.cut:
+            return pb.CheckInReply(fetch_layers=waiting.plan.cut)
         # Each of these costs the ledger a record, and no update comes of it.
         is_wasteful = device.leg is not None or request.highest_version > device.highest_version
         if is_wasteful and not self._reporter.may_cause_record(name):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        return await self._hold(WaitingDevice(candidate, request, asyncio.get_running_loop().create_future()))
+        return await self._hold(waiting)
+
+    def _waiting(self, name: str, cluster: str | None, is_slow: bool, request: pb.CheckInRequest) -> WaitingDevice:
+        census, backlog = self._view.census, request.backlog
+        left, cluster_left = backlog.total - backlog.position, census.examples.get(cluster or "", 0)
+        examples = pass_examples(left, max(round(cluster_left), left), census.sizes[cluster], self._planner.recipe)
+        plan = self._planner.plan(request.memory_bytes, backlog, examples, is_slow)
+        return WaitingDevice(name, cluster, plan, urgency(left, is_slow), request)
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
         self._queue.enter(waiting)
@@ -116,6 +125,4 @@ class CheckInService:
         if still_queued:
             return pb.CheckInReply(call_again_s=0.0)
         reply = await waiting.reply
-        return reply or pb.CheckInReply(
-            call_again_s=self._forecaster.retry_after_s(waiting.request, self._queue.peak_legs)
-        )
+        return reply or pb.CheckInReply(call_again_s=self._scheduler.retry_after_s(waiting))
