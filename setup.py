@@ -41,4 +41,5 @@ setup(
         )
         for name, flags in INSTRUCTION_SETS.items()
     ],
+    options={"bdist_wheel": {"py_limited_api": "cp311"}},
 )

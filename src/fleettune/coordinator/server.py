@@ -3,7 +3,6 @@
 from contextlib import nullcontext
 
 from fleettune.coordinator.admission.check_in import CheckInService
-from fleettune.coordinator.admission.forecaster import Forecaster
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.wait_queue import WaitQueue
@@ -42,16 +41,16 @@ async def run(context: Context, settings: Settings) -> None:
             Codec[settings.codec.upper()],
             settings.light_above_kb,
         )
-        forecaster, catch_up = Forecaster(view, planner), LedgerCatchUp(ledger)
-        check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up)
-        scheduler, leader = Scheduler(context, view, settings, queue, forecaster), Leader(context.name, view, settings)
+        scheduler, catch_up = Scheduler(context, view, queue), LedgerCatchUp(ledger)
+        check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, context.replace)
+        leader = Leader(context.name, view, settings)
 
         def describe() -> Member:
             return context.member(
                 ledger_time=ledger.now(),
                 terms=ledger.state.terms,
                 waiting=len(queue.devices),
-                expecting_until=check_ins.expecting_until,
+                unreached=sorted(scheduler.vacancies.unreached),
             )
 
         downloads, joining = ModelDownloads(context.base, catch_up.enrolled), context.joining
@@ -68,7 +67,7 @@ async def run(context: Context, settings: Settings) -> None:
         async with (
             serving_strangers(joining.listen, context.credentials, enrollment) if joining else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS, reach.admit),
-            running(reach.watch()),
+            running(reach.watch(), view.keep_census()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads)),
             running(review_nights(ledger, settings, leader.leads)),

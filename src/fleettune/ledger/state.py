@@ -10,9 +10,7 @@ from fleettune.ledger.answers import Answers
 from fleettune.ledger.records import (
     Assignment,
     BacklogReport,
-    Concurrency,
     Measurement,
-    ReplicaUpdate,
     Review,
     Terms,
     Update,
@@ -21,7 +19,6 @@ from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
 """Version and leg numbers are `epoch * EPOCH + sequence`."""
-LAST_HEARD = 8
 
 
 class Round(Struct):
@@ -29,21 +26,20 @@ class Round(Struct):
     open: bool = False
     opened_at: float = 0.0
     window_s: float = 0.0
-    at_least_s: float = 0.0
-    heard_at: float = 0.0
-    """When a device last caused a record."""
     closed_at: float = 0.0
     why_closed: str = ""
-    last_heard: list[str] = []
-    """The latest devices to have caused a record."""
-
-    def hear(self, device: str, time: float) -> None:
-        self.heard_at = time
-        self.last_heard = [*(name for name in self.last_heard if name != device), device][-LAST_HEARD:]
+    opened_in: int = 0
+    """The number of the record that opened it."""
 
     @property
     def ends_at(self) -> float:
+        """The window's end, when rented servers go."""
         return self.opened_at + self.window_s
+
+    @property
+    def closes_at(self) -> float:
+        """The latest close. The rest of the window is for merging, measuring and releasing."""
+        return self.ends_at - min(self.window_s / 10, 300)
 
     @property
     def merging_in(self) -> int:
@@ -53,7 +49,7 @@ class Round(Struct):
     @property
     def last_call(self) -> float:
         """The time by which every leg must end, so that its update arrives before the round closes."""
-        return self.ends_at - min(self.window_s / 20, 60)
+        return self.closes_at - min(self.window_s / 20, 60)
 
 
 class Version(Struct, frozen=True, gc=False):
@@ -65,6 +61,8 @@ class Version(Struct, frozen=True, gc=False):
     rank: int = 0
     lineage: int = 0
     """Inherited from version to version. It rises when work in flight can no longer be trusted: see `lineage.py`."""
+    tokens: int = 0
+    """The scored tokens behind these weights, from all nights. The learning rate falls with them."""
 
 
 class Leg(Struct, gc=False):
@@ -72,9 +70,10 @@ class Leg(Struct, gc=False):
     assignment: Assignment
     version: Version
     assigned_at: float
-    ends: float
+    heard_at: float
+    """When it was assigned, or a step of it was last stored."""
     stored_steps: int = 0
-    """Its steps that are in saved replica updates."""
+    """Its steps that are in published versions."""
     stored_examples: int = 0
 
     @property
@@ -82,36 +81,21 @@ class Leg(Struct, gc=False):
         return f"u{self.number}"
 
 
-class SavedLeg(Struct, frozen=True, tag=True, gc=False):
+class Saved(Struct, frozen=True, gc=False):
+    """A device's update that is in no version yet."""
+
     leg: Leg
     update: Update
     round: int
     saved_at: float
-    concurrency: Concurrency = Concurrency()
 
     @property
     def number(self) -> int:
         return self.leg.number
 
     @property
-    def devices(self) -> list[str]:
-        return [self.leg.assignment.device]
-
-
-class SavedReplica(Struct, frozen=True, tag=True, gc=False):
-    number: int
-    update: ReplicaUpdate
-    round: int
-    saved_at: float
-    concurrency: Concurrency = Concurrency()
-
-    @property
-    def devices(self) -> list[str]:
-        return [each.device for each in self.update.legs]
-
-
-Saved = SavedLeg | SavedReplica
-"""An update that is in no version yet."""
+    def device(self) -> str:
+        return self.leg.assignment.device
 
 
 class Measuring(Struct):
@@ -129,18 +113,8 @@ class Cluster(Struct):
     owner: str | None = None
     term: int = 0
     pending: dict[int, Saved] = {}
-    cycle_ends: float = 0.0
-    """When its replicas should next store their updates."""
-    cycle_s: float = 0.0
-    examples: float = 0.0
-    """In this round, trained or not, by the latest estimate."""
-    concurrency: Concurrency = Concurrency()
-    """The recent peak. It decays with the examples trained, not with time. Otherwise the last few slow devices would
-    each count for hundreds of the earlier ones, and undo the night."""
     trained: int = 0
     """Examples acknowledged in this round."""
-    earlier_nights: int = 0
-    """Rounds before this one in which it trained."""
     kept: dict[int, Version] = {}
     """The last version of each recent round."""
     founded_from: Version = Version(0, 0)
@@ -183,8 +157,8 @@ class Device(Struct, gc=False):
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
-    abandoned: int = 0
-    """Legs in a row that moved the server half and were not handed in."""
+    pull: float = 0.0
+    """Its examples that have moved a replica in this round, handed in or not, each times its leg's weight."""
     excuse: Reason | None = None
     """Why it is excluded from the rest of this round."""
     is_slow: bool = False
@@ -243,10 +217,6 @@ class State(Struct):
     legs: dict[int, Leg] = {}
     """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)
-    last_assignment: dict[str, tuple[int, str]] = {}
-    """For each split server: the sequence of its latest assignment, and the coordinator that made it."""
-    last_stored: dict[int, tuple[int, int]] = {}
-    """For each boot of a split server: the round and the index of its latest update."""
 
     @property
     def number(self) -> int:
@@ -268,13 +238,6 @@ class State(Struct):
     def title(self, cluster: str) -> str:
         """The cluster's name as it is shown to a person."""
         return self.clusters[cluster].label or cluster
-
-    def progress(self, name: str, now: float) -> float:
-        """How far a cluster is through its examples, or through the window if that will run out first."""
-        cluster = self.clusters[name]
-        in_flight = sum(leg.stored_examples for leg in self.legs.values() if leg.assignment.cluster == name)
-        by_examples = (cluster.trained + in_flight) / cluster.examples if cluster.examples else 0.0
-        return min(1.0, max(by_examples, (now - self.round.opened_at) / max(self.round.window_s, 1e-9)))
 
     def void_leg(self, device: Device) -> None:
         if device.leg is not None:

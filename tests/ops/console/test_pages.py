@@ -3,7 +3,7 @@ import json
 import aiohttp
 import pytest
 
-from fleettune.lab.emulator.report import report_run
+from fleettune.lab.report.writing import report_run
 from fleettune.ledger import records as r
 from fleettune.ops.console import charts
 from fleettune.ops.console.dashboard import Dashboard
@@ -21,16 +21,16 @@ async def test_the_report_draws_a_night_from_one_file(page, tmp_path):
     for title in ("Loss by version", "Dropped by recompression"):
         assert await card(page, title).locator("circle").count() == 3 * 6
         assert (await card(page, title).locator("polyline").first.bounding_box())["width"] > 100
-    assert await card(page, "Fingerprints").locator("circle").count() == 60
-    assert await card(page, "Fingerprints").locator(".moved").count() > 0
+    assert await card(page, "Devices by cluster").locator(".bar").count() == 3
+    assert "moved in" in await card(page, "Devices by cluster").inner_text()
     assert "kill split1" in await card(page, "Faults").inner_text()
     assert "scanner" in await card(page, "Coverage by kind").inner_text()
 
 
-async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, watch_of):
+async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, console_of):
     script = busy_night(devices=30, cycles=4, close=False)
-    watch = watch_of(script, down={"split-2"})
-    async with Dashboard(watch, "secret").serving("127.0.0.1", 0) as port:
+    console = console_of(script, down={"split-2"})
+    async with Dashboard(*console, "secret").serving("127.0.0.1", 0) as port:
         await page.goto(f"http://127.0.0.1:{port}/?token=secret")
         assert "secret" not in page.url
         assert "Down: split-2." in await page.inner_text("main")
@@ -42,7 +42,7 @@ async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, wa
         leg = script.assign("k00001", "c1")
         script.hand_in(leg, script.train(leg, 8), r.Refusal(leg.number, Reason.NOT_FINITE, "a NaN"))
         for line in script.lines[heard:]:
-            watch.hear(line)
+            console.digest.hear(line)
         await card(page, "Refusals").get_by_text("not_finite").wait_for()
         assert script.kinds["k00001"] in await card(page, "Devices").inner_text()
 
@@ -52,21 +52,23 @@ async def test_the_dashboard_follows_the_ledger_and_says_when_it_cannot(page, wa
     await page.get_by_text("This page is out of date").wait_for()
 
 
-async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, watch_of, tmp_path):
+async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, console_of, tmp_path):
     script = busy_night(devices=30, cycles=4)
     script.propose(r.NameCluster("c1", "damage"))
-    assert await Dashboard(watch_of(script), None).write_report(tmp_path) is None  # not reviewed yet
+    assert await Dashboard(*console_of(script), None).write_report(tmp_path) is None  # not reviewed yet
     for name, cluster in script.state.clusters.items():
         outcome, losses = "held" if name == "c1" else "released", {"all": r.Loss(8, 3, 1), "slow": r.Loss(2, 4, 1)}
         script.propose(r.Reviewed(r.Review(name, 1, cluster.head.number, cluster.head.weights, outcome, "", 1, losses)))
-    dashboard = Dashboard(watch_of(script), None)
+    dashboard = Dashboard(*console_of(script), None)
     folder = await dashboard.write_report(tmp_path)
     assert await dashboard.write_report(tmp_path) is None
 
     (real,) = json.loads((folder / "report.json").read_text())["nights"]
     (emulated,) = report_run(script.write(tmp_path / "run", nights=1))["nights"]
-    assert real.keys() == emulated.keys()
-    for figure in ("seconds", "examples_merged", "tokens_merged", "versions", "reviews", "devices"):
+    assert real.keys() < emulated.keys() and "latency_ms" not in real
+    for device in emulated["devices"].values():
+        del device["bytes_up"], device["bytes_down"]
+    for figure in ("seconds", "examples_merged", "tokens_merged", "versions", "reviews", "devices", "coverage"):
         assert real[figure] == emulated[figure]
     async with dashboard.serving("127.0.0.1", 0) as port:
         await page.goto(f"http://127.0.0.1:{port}/")
@@ -88,18 +90,18 @@ async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, watc
         ("secret", "GET", "/panels", {"Cookie": "fleettune=secret"}, 200),
     ],
 )
-async def test_who_may_look(watch_of, token, method, path, headers, status):
+async def test_who_may_look(console_of, token, method, path, headers, status):
     async with (
-        Dashboard(watch_of(Script({})), token).serving("127.0.0.1", 0) as port,
+        Dashboard(*console_of(Script({})), token).serving("127.0.0.1", 0) as port,
         aiohttp.request(method, f"http://127.0.0.1:{port}{path}", headers=headers) as response,
     ):
         assert response.status == status
 
 
-async def test_the_page_stays_small_with_40_000_devices(watch_of):
-    watch = watch_of(busy_night(devices=40_000, cycles=1, close=False))
+async def test_the_page_stays_small_with_40_000_devices(console_of):
+    console = console_of(busy_night(devices=40_000, cycles=1, close=False))
     async with (
-        Dashboard(watch, None).serving("127.0.0.1", 0) as port,
+        Dashboard(*console, None).serving("127.0.0.1", 0) as port,
         aiohttp.request("GET", f"http://127.0.0.1:{port}/") as response,
     ):
         html = await response.text()

@@ -20,7 +20,7 @@ from fleettune.model.recipe import Recipe
 from fleettune.model.server_half import Pass, ServerHalf
 from fleettune.model.tokens import Encoded, Encoder
 
-BATCH = 8
+DEVICE_RANK, BATCH = 8, 8
 
 
 class Leakage(NamedTuple):
@@ -64,7 +64,7 @@ def overhear_leg(cut: int, base: BaseModel, examples: Sequence[Encoded], codec: 
 
     recipe = Recipe()
     version = initial_adapter(base.config, recipe.version_rank)
-    device = DeviceHalf(base, version, cut, 1)
+    device = DeviceHalf(base, version, cut, DEVICE_RANK)
     server = ServerHalf(base, version, cut)
     eavesdropper = Eavesdropper(base, version, cut)
     rebuilt: list[Indices] = []

@@ -1,14 +1,15 @@
 """A split server that rebuilds a leg's text from nothing but what the protocol gives it.
 
 Completions come from the loss's gradient, which is the server's own prediction less the label's row of the head.
-Prompts come left to right: the next token is the one whose activation at the cut matches the one received.
+Prompts come left to right: the next token is the one whose activation at the cut matches the one received. The device's
+layers stay those of the version that it was handed, which the server has.
 """
 
 import numpy as np
 import torch
 
 from fleettune.lab.scoring.heldout import load_model
-from fleettune.model.adapter import Adapter
+from fleettune.model.adapter import Adapter, of_layers
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
@@ -20,7 +21,7 @@ CLEAR_MATCH = 0.2  # of a typical candidate's distance
 
 
 class Eavesdropper:
-    """Is given the cut and the version, at whose weights a device stays throughout its leg."""
+    """Is given what the leg's ticket says, and the version that it starts from."""
 
     def __init__(self, base: BaseModel, version: Adapter, cut: int) -> None:
         self._base = base
@@ -28,9 +29,8 @@ class Eavesdropper:
         self._head_VD = self._model.get_output_embeddings().weight
         self._layers = self._model.get_decoder()
         self._layers.layers, self._layers.norm = self._layers.layers[:cut], torch.nn.Identity()
-        for key, (a_RI, b_RO) in version.items():
-            if key[0] < cut:
-                self._model.get_submodule(module_name(*key)).weight += torch.from_numpy(b_RO.T @ a_RI)
+        for key, (a_RI, b_RO) in of_layers(version, range(cut)).items():
+            self._model.get_submodule(module_name(*key)).weight.add_(torch.from_numpy(b_RO.T @ a_RI))
         self._probe_DV = self._fit_probe()
 
     def rebuild(self, layout: Layout, hidden_TD: Floats, mean_row_AD: Floats, gradient_AD: Floats) -> list[Indices]:

@@ -26,7 +26,7 @@ Role = Literal["split", "aggregator", "coordinator", "store"]
 Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew", "slow_disk"]
 
 POINTS: dict[str, tuple[str, ...]] = {
-    "split": ("saving", "saved"),
+    "split": ("stepping", "summed"),
     "aggregator": ("saving", "saved", "acknowledging", "merging", "publishing", "published", "deleting"),
     "coordinator": ("assigning", "assigned", "regrouped", "closing", "closed"),
     "store": (),
@@ -122,10 +122,6 @@ class Workload:
     def read(cls, folder: Path) -> Self:
         header, devices = _read_header(folder), _read_devices(folder)
         return cls(folder.resolve(), header.name, header.nights, header.window_s, header.faults, devices)
-
-    @property
-    def last_join_s(self) -> float:
-        return max((device.join_s for device in self.devices if device.join_s < self.window_s), default=0.0)
 
     def data_folder(self, device: DeviceSpec) -> Path:
         return self.folder / "data" / device.id

@@ -10,7 +10,7 @@ from pathlib import Path
 from fleettune.errors import UserError
 from fleettune.ledger import records, rules
 from fleettune.ledger.recovery import lost_updates, needed_blobs
-from fleettune.ledger.state import SavedLeg, State
+from fleettune.ledger.state import Saved, State
 from fleettune.ledger.versioning import RULES, version_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.fleet import ever_revoked
@@ -45,9 +45,7 @@ async def back_up(store: Store, folder: Path) -> Contents:
 
 async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
     """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
-    rosters = [await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")]
-    await asyncio.sleep(LOST_AFTER_S)
-    if running := [member.name for roster in rosters for member in roster.alive()]:
+    if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
     state = _replay(folder, backup.verified(folder))
     taken = await backup.restore(store, folder)
@@ -58,6 +56,12 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
     restored = records.Restored(epoch, missing, ever_revoked(deployment))
     await store.log.append(records.encode(records.Envelope(restored, secrets.randbits(63), None)))
     return _contents(state, taken), epoch
+
+
+async def running_servers(store: Store) -> list[str]:
+    rosters = [await Roster.of(store, role) for role in ("coordinator", "aggregator", "split")]
+    await asyncio.sleep(LOST_AFTER_S)
+    return [member.name for roster in rosters for member in roster.alive()]
 
 
 def _next_epoch(deployment: Deployment, state: State) -> int:
@@ -103,8 +107,6 @@ def _contents(state: State, taken: backup.Backup) -> Contents:
         round=state.round.number,
         devices=len(state.devices),
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
-        lost_updates={
-            saved.leg.update_id: saved.leg.assignment.device for saved in lost if isinstance(saved, SavedLeg)
-        },
+        lost_updates={saved.leg.update_id: saved.leg.assignment.device for saved in lost if isinstance(saved, Saved)},
         lost_versions=sorted({version.number for version in versions if version.weights in missing}),
     )

@@ -11,7 +11,7 @@ import msgspec
 
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Leg, SavedLeg, State, Version
+from fleettune.ledger.state import Leg, Saved, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
 from fleettune.store.snapshots import oldest_first, starting_state
@@ -61,6 +61,13 @@ async def export_ledger(store: Store, path: Path) -> None:
 
 def transcribe(state: State, sequence: int, store_time: float, envelope: records.Envelope) -> list[lines.AnyLine]:
     """Applies one record to `state`. Updates and versions are read off the state, not taken on the record's word."""
+    return judge(state, sequence, store_time, envelope)[1]
+
+
+def judge(
+    state: State, sequence: int, store_time: float, envelope: records.Envelope
+) -> tuple[rules.Verdict, list[lines.AnyLine]]:
+    """The same, with the rules' verdict."""
     record = envelope.record
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
     pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
@@ -70,17 +77,19 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
     if isinstance(verdict, rules.Rejected):
-        return [lines.Rejected(type(record).__name__, verdict.why, **place)]
+        return verdict, [lines.Rejected(type(record).__name__, verdict.why, **place)]
     if isinstance(verdict, Leg):
-        return [_leg(verdict, place)]
+        return verdict, [_leg(verdict, place)]
     if isinstance(verdict, Answer):
         assert isinstance(record, records.Update | records.Refusal)
         if verdict.reason is None:
-            return list(_saved(state, record, verdict, place))
-        return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
+            return verdict, list(_saved(state, record, verdict, place))
+        return verdict, (
+            [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
+        )
     versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
     releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
-    return [*_happenings(state, heads, record, place), *versions, *releases]
+    return verdict, [*_happenings(state, heads, record, place), *versions, *releases]
 
 
 def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Released]:
@@ -129,7 +138,7 @@ def _saved(
     state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
 ) -> Iterator[lines.Update]:
     for name, cluster in state.clusters.items():
-        if isinstance(saved := cluster.pending.get(record.leg), SavedLeg) and saved.update is record:
+        if isinstance(saved := cluster.pending.get(record.leg), Saved) and saved.update is record:
             assignment, work = saved.leg.assignment, saved.update.work
             yield lines.Update(
                 update=saved.leg.update_id,
@@ -161,18 +170,16 @@ def _happenings(
         case records.CloseRound(why=why):
             yield lines.Closed(why, **place)
         case records.BacklogReport(device, _, kind, total, cluster, excuse):
-            yield lines.BacklogReport(device, kind, total, cluster, excuse, **place)
+            position, counts = state.devices[device].position, msgspec.structs.asdict(record.lines)
+            yield lines.BacklogReport(device, kind, total, cluster, excuse, position, counts, **place)
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
-        case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
+        case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
             steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
-            carried = not state.round.open
-            yield lines.ReplicaUpdate(
-                f"u{state.number}", None, cluster, 0, server, replica, carried, steps, probe, **place
-            )
+            yield lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):
@@ -204,7 +211,8 @@ def _versions(
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
-            line.dropped = record.dropped
+            if record.replica:
+                line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]

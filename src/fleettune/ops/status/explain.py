@@ -1,0 +1,101 @@
+"""What `fleettune status` says: of one device, or of one update."""
+
+from typing import Any, NamedTuple
+
+import msgspec
+
+from fleettune.errors import UserError
+from fleettune.ledger.answers import ANSWER_ROUNDS
+from fleettune.ledger.state import Leg
+from fleettune.ops.status.data_health import device_in_words
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.stages import STAGES, stage_of
+from fleettune.ops.status.words import duration, plural
+
+
+class Explanation(NamedTuple):
+    sentences: list[str]
+    facts: dict[str, Any]
+
+
+def explain_device(digest: Digest, now: float, name: str) -> Explanation:
+    state = digest.state
+    if (device := state.devices.get(name)) is None:
+        raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
+    stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
+    saved, kind = device.position, digest.kinds.get(name)
+    pending = (each.leg for cluster in state.clusters.values() for each in cluster.pending.values())
+    unmerged = [each.update_id for each in pending if each.assignment.device == name]
+    standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
+        stage, STAGES[stage]
+    )
+    if stage == "refused":
+        standing = "revoked" if device.revoked else f"{standing} ({device.excuse})"
+    elif device.backlog_report and device.backlog_report.pause:
+        standing += f" ({device.backlog_report.pause})"
+    sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
+    if home := device.cluster and state.title(device.cluster):
+        sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")
+    sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {device.unsaved:,} are left.")
+    if device.backlog_report:
+        sentences += device_in_words(device.backlog_report.lines)
+    if leg:
+        sentences += _leg_in_words(leg, now)
+    if unmerged:
+        sentences.append(f"Saved and not yet merged: {', '.join(unmerged)}.")
+    if device.strikes:
+        sentences.append(f"Refused in a row: {plural(device.strikes, 'update')}.")
+    facts = {
+        "device": name,
+        "kind": kind,
+        "stage": stage,
+        "reason": "revoked" if device.revoked else device.excuse,
+        "cluster": device.cluster,
+        "highest_version": device.highest_version,
+        "examples_saved": saved,
+        "examples_left": device.unsaved,
+        "lines": device.backlog_report and msgspec.structs.asdict(device.backlog_report.lines),
+        "leg": leg
+        and {"leg": leg.number, "server": leg.assignment.server, **msgspec.structs.asdict(leg.assignment.plan)},
+        "unmerged": unmerged,
+    }
+    return Explanation(sentences, facts)
+
+
+def explain_update(digest: Digest, now: float, name: str) -> Explanation:
+    state, digits = digest.state, name.removeprefix("u")
+    if not (digits.isascii() and digits.isdecimal()):
+        raise UserError(f"{name!r} is not an update's id: write it as a device's history does, like u1234.")
+    number = int(digits)
+    name, answer = f"u{number}", state.answers.get(number)
+
+    def fate(outcome: str, *sentences: str, **facts: Any) -> Explanation:
+        return Explanation(list(sentences), {"update": name, "outcome": outcome, **facts})
+
+    if leg := state.legs.get(number):
+        sentence = f"{name} has not been handed in yet by {leg.assignment.device}."
+        return fate("not handed in", sentence, *_leg_in_words(leg, now), device=leg.assignment.device)
+    if answer is None:
+        why = f"its leg was lost or never existed, or it is over {ANSWER_ROUNDS} rounds old"
+        return fate("unknown", f"The ledger has no answer for {name}: {why}.")
+    if answer.reason:
+        return fate("refused", f"{name} was refused ({answer.reason}): {answer.why}.", reason=answer.reason)
+    how = "after its round had closed, and carried" if answer.carried else f"in round {answer.round}"
+    for home, cluster in state.clusters.items():
+        if saved := cluster.pending.get(number):
+            waits = f"round {saved.round}" if saved.round > state.round.number else "that cluster's next version"
+            sentence = f"{name} was saved {how}, for cluster {state.title(home)}. It waits for {waits}."
+            return fate("saved", sentence, cluster=home, carried=answer.carried)
+    if merged := digest.version_with(number):
+        home, version = merged
+        sentence = f"{name} was saved {how}. It is in version {version} of cluster {state.title(home)}."
+        return fate("merged", sentence, cluster=home, version=version, carried=answer.carried)
+    return fate("merged", f"{name} was saved {how}, and has been merged.", carried=answer.carried)
+
+
+def _leg_in_words(leg: Leg, now: float) -> list[str]:
+    plan, ago = leg.assignment.plan, duration(now - leg.heard_at)
+    return [
+        f"Leg {leg.number}, from version {leg.version.number} on {leg.assignment.server}, last heard {ago} ago.",
+        f"Its plan is cut {plan.cut}, rank {plan.rank} and batch {plan.batch}: {plan.why}.",
+    ]
