@@ -22,7 +22,7 @@ from fleettune.model.halves import DeviceHalf
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.muon import flatten, unflatten
 from fleettune.model.projection import Start
-from fleettune.model.recipe import Recipe, device_rank, pass_length, update_rank
+from fleettune.model.recipe import Recipe, pass_length, update_rank
 from fleettune.model.stack import Stack
 from fleettune.model.tokens import Encoder
 
@@ -39,6 +39,8 @@ class Setup:
     """The task's first so many; 0 for all."""
     examples: int = 0
     """The most of each device's; 0 for all."""
+    even: bool = False
+    """Deals all examples anew, so that devices do not differ."""
     nights: int = 0
     """Deals the devices over this many nights."""
     joined: int = 0
@@ -46,16 +48,15 @@ class Setup:
     aged_at: int = 0
     """This night is taken for the hundred and first."""
     legs: int = 300
-    leg_passes: int = 32
     step: int = 1000
     """The examples that the servers compute in a step, if the legs offer that many."""
     pass_examples: int = 0
     steps_a_version: int = 2
     slow: float = 0.15
     slow_steps: int = 10
-    skips: int = 7
-    """The passes in which a scanner does not train its own layers, for each in which it does."""
-    scanner_mb: int = 1024
+    skips: int = 0
+    """The passes in which a quick scanner does not train its own layers, for each in which it does."""
+    scanner_rank: int = 32
     restarts: int = 0
     attack: str = ""
     """Of one device in a hundred. `tail`: wrong labels after all others have finished. `lower`: harmful updates."""
@@ -63,7 +64,6 @@ class Setup:
     """Of a pass's gradient: by its `error` as the product does, always to its `full` length, or `none`."""
     size_power: float = 0.5
     """A pass's weight is its share of a full batch, to this power."""
-    looks: tuple[float, ...] = (0.5,)
     pooled: str = ""
     """Trains with this pooled optimizer instead, on a `share` of the examples."""
     share: float = 1.0
@@ -91,6 +91,8 @@ class Fleet:
         days = np.split(np.arange(len(self.corpus)), np.cumsum(self.counts)[:-1])
         nights = [[days[i] for i in np.flatnonzero(self.nights == night)] for night in np.unique(self.nights)]
         nights = [[own[: setup.examples or None] for own in rows[: setup.devices or None]] for rows in nights]
+        if setup.even:
+            nights = [np.array_split(np.random.default_rng(0).permutation(np.concatenate(x)), len(x)) for x in nights]
         if setup.nights:
             return [nights[0][night :: setup.nights] for night in range(setup.nights)]
         if setup.joined:
@@ -162,15 +164,14 @@ class Worker:
             pipe.send((sum(tokens), len(tokens), updates))
 
     def _rank(self, device: int) -> int:
-        memory_mb = self._setup.scanner_mb if self._setup.is_scanner(device) else 8192
-        return device_rank(memory_mb << 20, Recipe(self._setup.rank))
+        return min(self._setup.scanner_rank, self._setup.rank) if self._setup.is_scanner(device) else self._setup.rank
 
     def _pass(self, device: int, rows: np.ndarray, earlier: int) -> int:
         base, run, setup, own = self._base, self._run, self._setup, self._legs[device]
         batch = Batch.of([self._fleet.corpus._example(row) for row in rows])
         if setup.attack == "tail" and setup.is_hostile(device):
             batch.labels_A[:] = 100
-        trains = not setup.is_scanner(device) or earlier % (setup.skips + 1) == 0
+        trains = earlier % (1 + (7 if setup.is_slow(device) else setup.skips * setup.is_scanner(device))) == 0
         hidden_TD, norm = own.forward(batch, trains), Norm(base.final_norm, base.config.norm_epsilon)
         hidden_TD = decode_activations(*encode_activations(hidden_TD, Codec.INT4), hidden_TD.shape, Codec.INT4)
         output_AD, graphs = self._stack.forward(hidden_TD, batch.layout)

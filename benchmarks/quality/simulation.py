@@ -10,6 +10,7 @@ import ast
 import json
 import math
 import multiprocessing
+import random
 import sys
 import time
 from collections import deque
@@ -20,6 +21,8 @@ import numpy as np
 
 from benchmarks.quality.simulated_fleet import Fleet, Setup, Worker, read_fleet
 from fleettune.aggregator import merge
+from fleettune.coordinator.admission import legs as admission
+from fleettune.coordinator.admission.planning import SLOW_BATCHES
 from fleettune.lab.scoring import pooled
 from fleettune.model import adapter, muon, recipe, replica
 from fleettune.model.arrays import Adapter
@@ -33,6 +36,8 @@ FORK = multiprocessing.get_context("fork")
 class Leg:
     device: int
     worker: int
+    batch: int
+    most_examples: int
     passes: int = 0
     examples: int = 0
 
@@ -51,7 +56,7 @@ class Night:
     def run(self) -> None:
         cluster, setup, total = self.cluster, self.setup, self.left.sum()
         cluster.restart()
-        marks = [share * total for share in (0.5, 0.25) if share in setup.looks]
+        marks = [share * total for share in (0.5, 0.2) if not cluster.losses]
         restarts = [total * (index + 1) / (setup.restarts + 1) for index in range(setup.restarts)]
         while self.left.any():
             self.admit()
@@ -68,8 +73,13 @@ class Night:
     def admit(self) -> None:
         room = self.setup.legs - int(self.is_busy.sum())
         waiting = np.flatnonzero(~self.is_busy & (self.left > 0))
-        for device in waiting[np.argsort(-self.left[waiting], kind="stable")[:room]]:
-            leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])))
+        urgency = self.left[waiting] * [admission.urgency(1, self.setup.is_slow(device)) for device in waiting]
+        for device in waiting[np.argsort(-urgency, kind="stable")[:room]]:
+            left, setup = int(self.left[device]), self.setup
+            batch = recipe.pass_examples(left, int(self.left.sum()), np.count_nonzero(self.left), self.cluster.recipe)
+            batch = setup.pass_examples or batch * (SLOW_BATCHES if setup.is_slow(device) else 1)
+            examples = admission.leg_examples(left, batch, is_first=left == len(self.rows[device]))
+            leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])), batch, examples)
             self.is_busy[device] = True
             (self.slow if self.setup.is_slow(device) else self.quick[leg.worker]).append(leg)
             self.orders[leg.worker].append(("open", leg.device, int(self.cluster.random.integers(1, 1 << 30))))
@@ -95,15 +105,12 @@ class Night:
             cluster.train(self.orders, slow=True)
 
     def order_pass(self, leg: Leg) -> int:
-        left, setup = int(self.left[leg.device]), self.setup
-        count = recipe.pass_examples(left, int(self.left.sum()), np.count_nonzero(self.left), self.cluster.recipe)
-        count = min(setup.pass_examples or count, left)
+        left = int(self.left[leg.device])
+        count = min(leg.batch, leg.most_examples - leg.examples)
         self.orders[leg.worker].append(("pass", leg.device, self.rows[leg.device][left - count : left], leg.passes))
         self.left[leg.device] -= count
         leg.passes, leg.examples = leg.passes + 1, leg.examples + count
-        if left == count or (
-            leg.passes >= setup.leg_passes * 0.75 and self.cluster.random.random() < 4 / setup.leg_passes
-        ):
+        if leg.examples == leg.most_examples:
             self.orders[leg.worker].append(("close", leg.device, leg.examples))
             self.is_busy[leg.device] = False
         return count
@@ -185,7 +192,7 @@ def reference(base: BaseModel, fleet: Fleet, setup: Setup) -> dict:
 
 def main(workload: str, task: str, *settings: str) -> None:
     keep_freed_memory()
-    modules = {module.__name__.rpartition(".")[2]: module for module in (adapter, merge, muon, recipe, replica)}
+    modules = {module.__name__.rpartition(".")[2]: module for module in (adapter, admission, merge, muon, recipe, replica)}
     setup, started = Setup(), time.monotonic()
     for key, value in (setting.split("=") for setting in settings):
         module, _, name = key.rpartition(".")
@@ -195,6 +202,7 @@ def main(workload: str, task: str, *settings: str) -> None:
             setattr(modules[module], name, value)
         else:
             setup = replace(setup, **{name: value})
+    random.seed(setup.seed)
     base = BaseModel(Path(setup.model) if setup.model else SMALL_MODEL)
     result = (reference if setup.pooled else simulate)(base, read_fleet(Path(workload), task, base), setup)
     seconds = math.ceil(time.monotonic() - started)

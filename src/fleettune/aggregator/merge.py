@@ -13,10 +13,10 @@ from fleettune.model.probe import SIZE, probe
 
 MOST_EXAMPLES = 1024
 """An update's size is the root of its examples, up to this many, whatever its device sent."""
-SPEED = 0.15
+SPEED = 0.03
 """How far these layers move for each token, against the replica's. Their gradients are a leg old."""
 LONGEST_STEP = 0.01
-MEMORY = 0.01
+MEMORY = 0.002
 """The share of all tokens since the merge began over which its momentum fades."""
 STACKED_RANK = 256
 ROUNDING = 1e-5

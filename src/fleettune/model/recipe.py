@@ -9,8 +9,6 @@ from fleettune.model.arrays import Floats
 
 PASSES_A_STEP = 64
 """About how many devices' passes meet in one step, in a cluster that has that many."""
-MEMORY_A_DIRECTION = 128 << 20
-"""A device trains one of the version's directions for this many bytes of its memory."""
 
 
 @dataclass(frozen=True)
@@ -42,11 +40,6 @@ def pass_length(gradient_AD: Floats, examples: int, longest_head_row: float) -> 
     certain of its likeliest answer.
     """
     return min(math.sqrt(examples), len(gradient_AD) * float(np.linalg.norm(gradient_AD)) / longest_head_row)
-
-
-def device_rank(memory_bytes: int, recipe: Recipe) -> int:
-    """The directions that a device with this much memory in all trains."""
-    return max(1, min(memory_bytes // MEMORY_A_DIRECTION, recipe.version_rank))
 
 
 def update_rank(rank: int) -> int:
