@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install demo test lint bench gpu image arm proto rules-lock
+.PHONY: install demo quick test lint bench gpu image arm proto rules-lock
 
 install: .venv/installed
 
@@ -28,8 +28,14 @@ lint: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-cache --no-logo
 
+# Most tests wait more than they compute, so two cores take two at a time. A large machine is left room for their servers.
+PYTEST := $(BIN)/pytest --numprocesses $$(( 2 + $$(nproc) / 5 )) --dist loadfile
+
+quick: .venv/installed-dev
+	$(PYTEST) --quick --quiet
+
 test: lint
-	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --dist loadfile
+	$(PYTEST)
 
 bench: .venv/installed-dev .venv-flower/installed
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/python -m benchmarks.speed.table $(BENCH)

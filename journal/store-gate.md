@@ -16,8 +16,9 @@ while the third is away. Then one of the two stays down and the other returns wi
 The middle row was my first attempt at the empty disk, and I expected a loss. NATS discounts an empty node's vote, and
 that held. It fails when the laggard still leads the servers' own Raft group: it teaches the empty node about the
 streams, which then votes as if they were new. With that order the loss came in two of the first three runs. In the
-third the blobs elected a leader and the log did not, a race inside NATS, so that test makes up to six trials to show
-that the loss can happen. `tests/store/test_gate.py` keeps both losses, and all three orders with the gate.
+third the blobs elected a leader and the log did not, a race inside NATS, and on two cores six trials in a row
+once went that way. So that test now shows what always holds: the majority that runs lacks the writes, and loses them if it
+elects a leader. `tests/store/test_gate.py` keeps both controls, and all three orders with the gate.
 
 ## The design
 

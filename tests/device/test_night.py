@@ -5,6 +5,8 @@ import json
 import shutil
 from dataclasses import replace
 
+import pytest
+
 from fleettune.device.program import Device
 from fleettune.ledger.records import CloseRound
 from fleettune.wire import calls
@@ -31,6 +33,7 @@ class Meddler:
         return self.after(call, self.link.call(address, call, request, timeout_s))
 
 
+@pytest.mark.quick
 async def test_every_example_is_merged_once_and_the_round_closes(tmp_path):
     async with running_servers(tmp_path) as servers:
         await servers.start_all()

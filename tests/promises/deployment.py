@@ -21,6 +21,7 @@ import psutil
 from fleettune.lab.emulator.faults.store_health import StoreHealth
 from fleettune.lab.emulator.sizing import free_ports
 from tests.support.site import FLEETTUNE, Site, until
+from tests.support.tiers import skip_if_quick
 
 HOSTS = ("127.0.0.2", "127.0.0.3", "127.0.0.4")
 _GO_EPOCH = b"\xbe" + (2_682_288_000).to_bytes(4, "little")
@@ -142,6 +143,7 @@ def _is_running(process: psutil.Process) -> bool:
 @contextmanager
 def deployed(folder: Path, memory_mb: dict[str, int], *settings: str) -> Iterator[RunningDeployment]:
     """One server of each role on each machine, and a device for each name in `memory_mb`."""
+    skip_if_quick()
     folder.mkdir(parents=True)
     deployment = RunningDeployment(site := Site(folder), memory_mb)
     with free_ports() as port:

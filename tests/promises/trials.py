@@ -11,6 +11,7 @@ from itertools import product
 from pathlib import Path
 
 from tests.support.emulation import add_faults
+from tests.support.tiers import skip_if_quick
 
 BEHAVIOURS = "duplicate=0.05,late=0.04,replay=0.05,nan=0.03,huge=0.03"
 SPOILT_STEPS = "nan_activations", "nan_gradients", "huge_activations", "huge_gradients", "made_up_gradients"
@@ -79,6 +80,7 @@ def emulate(folder: Path, *options: object) -> None:
 
 
 def fleettune(*arguments: object, log: Path = Path("/dev/null")) -> None:
+    skip_if_quick()
     with log.open("w") as output:
         subprocess.run([sys.executable, "-m", "fleettune", *map(str, arguments)], stdout=output, check=True)
 

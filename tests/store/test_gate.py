@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -66,17 +67,22 @@ async def test_without_the_gate_an_old_disk_loses_acknowledged_writes(tmp_path):
         await assert_that_it_goes_on_without_the_writes(await asyncio.wait_for(trio.connect(), 60))
 
 
-async def test_without_the_gate_an_empty_disk_can_lose_acknowledged_writes(tmp_path):
-    """A race inside NATS decides whether the empty node's vote counts. If it does not, there is no leader at all."""
-    for trial in range(6):
-        async with running_trio(tmp_path / str(trial), gated=False, relayed=True) as trio:
-            await forget_beside_a_running_peer(trio, gated=False)
-            try:
-                store = await asyncio.wait_for(trio.connect(), 60)
-            except TimeoutError:
-                continue
+async def test_without_the_gate_an_empty_disk_leaves_a_majority_that_lacks_acknowledged_writes(tmp_path):
+    """Only a race inside NATS then decides whether that majority elects a leader, so no test may depend on it."""
+    async with running_trio(tmp_path, gated=False, relayed=True) as trio:
+        keeper = await forget_beside_a_running_peer(trio, gated=False)
+        store = None
+        with suppress(TimeoutError):
+            store = await asyncio.wait_for(trio.connect(), 15)
+        if store:
             return await assert_that_it_goes_on_without_the_writes(store)
-    pytest.fail("NATS never went on without the writes")
+        holders = [
+            node.index
+            for node in trio.nodes
+            if any(each.stream == "LOG" and each.last > 1 for each in read_holdings(node.data_folder).values())
+        ]
+        assert holders == [keeper]
+        assert all(trio.processes[node.index].poll() is None for node in trio.nodes if node.index != keeper)
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])

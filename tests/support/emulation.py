@@ -10,6 +10,7 @@ from pathlib import Path
 from fleettune.lab.workloads import kestrel
 from fleettune.lab.workloads.fleet import Scenario
 from fleettune.lab.workloads.writer import write_workload
+from tests.support.tiers import skip_if_quick
 
 
 def calm_workload(folder: Path, shard: tuple[int, int] = (0, 1), **settings) -> Path:
@@ -39,6 +40,7 @@ def add_faults(workload: Path, *faults: dict) -> None:
 
 
 def start(*arguments: object) -> subprocess.Popen[str]:
+    skip_if_quick()
     command = [sys.executable, "-m", "fleettune", *map(str, arguments)]
     return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 

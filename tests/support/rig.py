@@ -28,6 +28,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority
 from fleettune.wire.seal import Seal
 from tests.support.light import CONFIG, Light, fingerprint_of, made_up_half
+from tests.support.tiers import skip_if_quick
 
 
 @dataclass
@@ -127,6 +128,7 @@ def _is_routine(line: str) -> bool:
 @asynccontextmanager
 async def running_rig(folder: Path, counts: dict[str, int] | None = None, **settings: dict) -> AsyncIterator[Rig]:
     """One server of each role, unless `counts` says otherwise. A round stays open until it is done or is closed."""
+    skip_if_quick()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     counts = {"store": 3, "coordinator": 1, "aggregator": 1, "split": 1} | (counts or {})
     settings["coordinator"] = {"held_back": 0} | settings.get("coordinator", {})

@@ -17,6 +17,7 @@ from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import read_toml
 from fleettune.orphans import die_with
 from tests.support.servers import sums
+from tests.support.tiers import skip_if_quick
 
 FLEETTUNE = [sys.executable, "-m", "fleettune"]
 
@@ -111,6 +112,7 @@ class Site:
 @contextmanager
 def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE) -> Iterator[Site]:
     """With one split server, whatever the machine. Devices train every example, unless the settings say otherwise."""
+    skip_if_quick()
     site = Site(folder, command)
     with free_ports() as port:
         usual = ["coordinator.idle_call_s=0.3", *(["coordinator.held_back=0"] if command is FLEETTUNE else [])]

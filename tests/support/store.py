@@ -34,6 +34,7 @@ from fleettune.store.stream import Stream
 from fleettune.store.tls import tls_context
 from fleettune.wire.identity import Authority
 from tests.support.relay import Relay
+from tests.support.tiers import skip_if_quick
 
 NODES = (0, 1, 2)
 CLIENTS = 3  # stands for all clients, where a node's index would go
@@ -198,6 +199,7 @@ async def running_trio(
     slowable: bool = False,
     authority: Authority | None = None,
 ) -> AsyncIterator[Trio]:
+    skip_if_quick()
     trio = Trio(folder, max_bytes, group, relayed, authority)
     trio.slowable = slowable
     relays = list(itertools.chain(*trio.relays.values()))
