@@ -71,7 +71,7 @@ async def run(context: Context, settings: Settings) -> None:
             running(reach.watch()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads)),
-            running(review_nights(ledger, settings, leader.leads)),
+            running(review_nights(context, ledger, settings, leader.leads)),
         ):
             await context.stopping.wait()
             await beat(store, describe())

@@ -27,11 +27,9 @@ class Settings:
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
     held_back: int = 8
     """The most of a night's examples that a device keeps back to measure with. With 0, every version is released."""
-    changed_after_nights: int = 4
-    """A task counts as changed, and is released, when this many nights in a row have contradicted earlier ones."""
     measure_s: float = 900.0
     """The longest wait for devices to measure a night's last version."""
 
     def __post_init__(self) -> None:
-        if not (0 <= self.held_back <= 32 and 2 <= self.changed_after_nights <= 30):
-            raise ValueError("held_back may be from 0 to 32, and changed_after_nights from 2 to 30")
+        if not 0 <= self.held_back <= 32:
+            raise ValueError("held_back may be from 0 to 32")

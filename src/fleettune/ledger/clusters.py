@@ -16,8 +16,7 @@ def regroup(state: State, record: Regroup) -> str | None:
     for new in record.founded:
         start = state.clusters[new.parent].head if new.parent else Version(0, 0)
         head = replace(start, number=state.number, generation=0, lineage=0)
-        released = state.clusters[new.parent].released if new.parent else start
-        cluster = Cluster(head, [new.centre], new.parent, founded_from=start, released=released)
+        cluster = Cluster(head, [new.centre], new.parent, founded_from=start)
         state.clusters[f"c{len(state.clusters) + 1}"] = cluster
     return None
 

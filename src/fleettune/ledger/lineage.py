@@ -1,7 +1,8 @@
 """The rules that end a cluster's lineage, so that work which can no longer be trusted never moves its adapter.
 
 Each gives the cluster a new head. Legs in flight are void, and their examples are trained again. An acknowledged update
-cannot be taken back, so it is *muted*: the new head is the one version that holds it, with a weight of zero.
+cannot be taken back, so a rollback or a revocation *mutes* it: the new head is the one version that holds it, with a
+weight of zero.
 """
 
 from collections.abc import Callable
@@ -9,26 +10,8 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.records import Rollback
-from fleettune.ledger.state import Cluster, Saved, State, Version
+from fleettune.ledger.state import Saved, State, Version
 from fleettune.wire.refusals import Reason
-
-
-def roll_back(state: State, record: Rollback) -> str | None:
-    """Returns a reason to reject, or None. An ended cluster can be rolled back too, which reaches those split from
-    it."""
-    if (cluster := state.clusters.get(record.cluster)) is None:
-        return "there is no such cluster"
-    if (target := next((each for each in cluster.versions if each.number == record.version), None)) is None:
-        return f"version {record.version} of {record.cluster} is not kept"
-    why = f"{record.cluster} was rolled back to version {target.number}"
-    descendants = _founded_since(state, record.cluster, target)
-    for name in (record.cluster, *descendants):
-        begin(state, name, target, why)
-        _release_head(state.clusters[name], target)
-    for name in descendants:
-        state.clusters[name].founded_from = target
-    return None
 
 
 def shut_out(state: State, device: str) -> None:
@@ -51,30 +34,8 @@ def resume_from_backup(state: State) -> None:
         begin(state, name, cluster.head, "a backup was restored", is_revoked)
 
 
-def _founded_since(state: State, name: str, target: Version) -> list[str]:
-    """The clusters that began from a later version of this one, and all of their descendants."""
-    found: list[str] = []
-    for other, cluster in state.clusters.items():  # a parent comes before its children
-        start = cluster.founded_from
-        is_later = start.number > target.number and start.weights != target.weights
-        if cluster.parent in found or (cluster.parent == name and is_later):
-            found.append(other)
-    return found
-
-
-def _release_head(cluster: Cluster, target: Version) -> None:
-    """A rollback is the operator's verdict on every night since, and on the version itself."""
-    cluster.released, cluster.measuring = cluster.head, None
-    for index, review in enumerate(cluster.reviews):
-        if review.weights == target.weights:
-            if review.outcome not in ("released", "changed"):
-                cluster.reviews[index] = replace(review, outcome="overruled")
-        elif review.version > target.number:
-            cluster.reviews[index] = replace(review, outcome="withdrawn")
-
-
 def begin(
-    state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool] = lambda _: True
+    state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool] = lambda _: False
 ) -> None:
     cluster = state.clusters[name]
     for leg in [leg for leg in state.legs.values() if leg.assignment.cluster == name]:
@@ -82,5 +43,5 @@ def begin(
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
     cluster.pending = {leg: saved for leg, saved in cluster.pending.items() if not is_muted(saved)}
     # A new generation, even with the same weights, makes the owner throw away the sums that it has begun.
-    cluster.head = Version(state.number, cluster.head.generation + 1, start.weights, start.rank, lineage=state.number)
+    cluster.head = replace(start, number=state.number, generation=cluster.head.generation + 1, lineage=state.number)
     cluster.lineage_why, cluster.cycle_ends = why, 0.0

@@ -266,7 +266,7 @@ class Republish(Record, frozen=True):
 
 
 class Rollback(Record, frozen=True):
-    """Publishes the weights of a kept version under a new number, there and in the clusters founded from it since."""
+    """Publishes the weights of a kept version under a new number, and releases them."""
 
     cluster: str
     version: int
@@ -290,6 +290,10 @@ class Measurement(Record, frozen=True):
     """The round in which each example was held back."""
     losses: list[float]
     released_losses: list[float]
+    base_losses: list[float]
+    """Of the base model, on this round's examples."""
+    swapped_losses: list[float]
+    """Of the last version, on this round's answers after one another's prompts. Empty if that changes nothing."""
 
 
 class Loss(msgspec.Struct, frozen=True):
@@ -299,7 +303,21 @@ class Loss(msgspec.Struct, frozen=True):
     """On the same examples, of the version that was the released one then."""
 
 
-Outcome = Literal["released", "changed", "held", "unmeasured", "deserted", "overruled", "withdrawn"]
+class Score(msgspec.Struct, frozen=True):
+    loss: float
+    exact_match: float
+
+
+class Scores(msgspec.Struct, frozen=True):
+    """Of a night's last version, the one released before it and the base model, on one evaluation set."""
+
+    evaluation_set: str
+    new: Score
+    released: Score
+    base: Score
+
+
+Outcome = Literal["released", "changed", "held", "unmeasured", "overruled", "withdrawn"]
 """`changed` is released, for a task that has changed. The last two are an operator's later `release` and `rollback`."""
 
 
@@ -315,6 +333,15 @@ class Review(msgspec.Struct, frozen=True):
     devices: int
     losses: dict[str, Loss]
     """For `all` examples that count, those of `tonight`, of `earlier` nights, of `slow` devices, and each `kind:`."""
+    scores: Scores | None = None
+    dissent: str = ""
+    """How the devices' measurements disagree with the evaluation set."""
+    set_aside: int = 0
+    """Acknowledged examples that a hold keeps out of later versions. The rules count them."""
+
+    @property
+    def is_release(self) -> bool:
+        return self.outcome in ("released", "changed", "overruled")
 
 
 class Reviewed(Record, frozen=True):
@@ -326,6 +353,14 @@ class Release(Record, frozen=True):
 
     cluster: str
     version: int
+
+
+class EvaluationSet(Record, frozen=True):
+    """The operator's own examples of a task, which decide its releases from now on."""
+
+    cluster: str
+    examples: str
+    """A blob; empty to leave the decision to the devices again."""
 
 
 class Restored(Record, frozen=True):
@@ -341,7 +376,7 @@ class Restored(Record, frozen=True):
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Retire | Assignment
     | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
-    | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
+    | Terms | Invite | Withdraw | Join | NameCluster | Measurement | EvaluationSet | Reviewed | Release
 )  # fmt: skip
 
 

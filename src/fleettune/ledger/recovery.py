@@ -10,7 +10,7 @@ _LOST = "the update was saved, but is not in the backup that has been restored"
 def needed_blobs(state: State) -> set[str]:
     keys: set[str] = set()
     for cluster in state.clusters.values():
-        keys |= {version.weights for version in cluster.versions}
+        keys |= {cluster.evaluation_set, *(version.weights for version in cluster.versions)}
         keys |= {saved.update.factors for saved in cluster.pending.values()}
     return keys - {""}
 
@@ -32,6 +32,8 @@ def do_without(state: State, missing: set[str]) -> None:
             else:
                 state.answers[saved.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=_LOST)
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
+        if cluster.evaluation_set in missing:
+            cluster.evaluation_set = ""
         if cluster.released.weights in missing:
             cluster.released, cluster.measuring = Version(0, 0), None
         if cluster.head.weights in missing:

@@ -1,50 +1,68 @@
 """The rules by which a night's last version is measured, and then released or held. Each returns a reason, or None.
 
-The verdict itself is a coordinator's. These rules see that it is about the right weights,
-that it is given once, and that no night builds on a held version.
+The verdict itself is a coordinator's. These rules see that it is about the right weights, that it is given once, that a
+device has one vote, and that no night builds on a held version.
 """
 
 import hashlib
-from collections import Counter, defaultdict
+from collections import Counter
 
 from msgspec.structs import replace
 
 from fleettune.ledger import lineage
-from fleettune.ledger.records import Measurement, NameCluster, Release, Review, Rollback
-from fleettune.ledger.state import Cluster, Measuring, State
+from fleettune.ledger.records import EvaluationSet, Measurement, NameCluster, Release, Review, Rollback
+from fleettune.ledger.state import Cluster, Measuring, SavedLeg, State, Version
 
-MEASURERS = 256
-"""About so many of each cluster are drawn. More would cost a large fleet time, and tell it nothing new."""
+PANEL_SIZE = 256
+"""About so many devices of each cluster are drawn. More would cost a large fleet time, and tell it nothing new."""
 KEPT_REVIEWS = 30
 
 
-def is_drawn(night: int, device: str, cluster_size: float) -> bool:
-    lot = int.from_bytes(hashlib.blake2b(f"{night} {device}".encode(), digest_size=4).digest()) / 2**32
-    return lot * cluster_size < MEASURERS
+def is_drawn(secret: int, device: str, cluster_size: float) -> bool:
+    """No device knows the round's secret, so none can pick a name that will be drawn."""
+    lot = int.from_bytes(hashlib.blake2b(f"{secret} {device}".encode(), digest_size=4).digest()) / 2**32
+    return lot * cluster_size < PANEL_SIZE
+
+
+def begin_round(state: State, secret: int) -> None:
+    state.round.secret = secret
+    for cluster in state.clusters.values():
+        cluster.measuring = None
+
+
+def count_work(cluster: Cluster, device: str, examples: int) -> None:
+    cluster.unreviewed[device] = cluster.unreviewed.get(device, 0) + examples
 
 
 def begin_measuring(state: State) -> None:
-    """Called as a round closes. A device that went silent in it is not waited for."""
-    night, ran_out = state.round.number, state.time >= state.round.last_call
+    """Called as a round closes."""
     sizes = Counter(device.cluster for device in state.devices.values() if device.backlog_report)
-    drawn = defaultdict(list)
-    for name, device in state.devices.items():
-        is_willing = device.backlog_report and device.backlog_report.measures and not (device.revoked or device.excuse)
-        if is_willing and (device.done or ran_out) and is_drawn(night, name, sizes[device.cluster]):
-            drawn[device.cluster].append(name)
+    highest = max((device.highest_version for device in state.devices.values()), default=0)
     for name, cluster in state.clusters.items():
-        if not cluster.ended and (state.is_unfinished(cluster) or cluster.head.weights != cluster.released.weights):
-            cluster.measuring = Measuring(drawn[name])
+        released = in_use(state, cluster)
+        if not cluster.ended and (state.mergeable(cluster) or cluster.head.weights != released.weights):
+            cluster.measuring = Measuring(_panel(state, name, sizes[name]), released)
+            if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
+                cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
 
 
-def set_held_aside(state: State) -> None:
-    """Called as a round opens, so that the night does not build on a held version."""
-    for name, cluster in state.clusters.items():
-        cluster.measuring = None
-        review = next(reversed(cluster.reviews), None)
-        if review and review.outcome in ("held", "deserted") and cluster.head.weights == review.weights:
-            why = f"version {review.version} was {review.outcome}, so the night begins from the released one"
-            lineage.begin(state, name, cluster.released, why)
+def in_use(state: State, cluster: Cluster) -> Version:
+    """The version that its devices have. Until a new cluster has its own, that is its parent's."""
+    while not cluster.released.number and cluster.parent:
+        cluster = state.clusters[cluster.parent]
+    return cluster.released
+
+
+def _panel(state: State, name: str, size: int) -> list[str]:
+    """Of the devices that trained it. If most were done at the close, the rest have gone silent and are left out."""
+    drawn = [
+        each
+        for each in state.clusters[name].unreviewed
+        if (report := (device := state.devices[each]).backlog_report) and report.measures
+        if device.cluster == name and not (device.revoked or device.excuse) and is_drawn(state.round.secret, each, size)
+    ]
+    done = [each for each in drawn if state.devices[each].done]
+    return done if 2 * len(done) >= len(drawn) else drawn
 
 
 def measure(state: State, record: Measurement) -> str | None:
@@ -62,9 +80,19 @@ def review(state: State, record: Review) -> str | None:
     cluster = state.clusters.get(record.cluster)
     if cluster is None or cluster.measuring is None or not _is_last(state, cluster, record):
         return "that version is not being measured"
-    cluster.measuring, cluster.reviews = None, [*cluster.reviews, record][-KEPT_REVIEWS:]
-    if record.outcome in ("released", "changed"):
-        cluster.released = cluster.head
+    carried = Counter[str]()
+    for saved in cluster.pending.values():
+        if isinstance(saved, SavedLeg):
+            carried[saved.leg.assignment.device] += saved.update.work.examples
+    if record.outcome == "held":
+        record = replace(record, set_aside=max(0, sum(cluster.unreviewed.values()) - carried.total()))
+        lineage.begin(state, record.cluster, in_use(state, cluster), f"version {record.version} was held")
+    if record.outcome != "unmeasured":
+        cluster.unreviewed = dict(carried)
+        if record.outcome != "held" or cluster.released.number:
+            _release_head(state, cluster)
+    cluster.measuring, cluster.is_rolled_back = None, False
+    cluster.reviews = [*cluster.reviews, record][-KEPT_REVIEWS:]
     return None
 
 
@@ -74,10 +102,44 @@ def overrule(state: State, record: Release) -> str | None:
         return f"version {record.version} is not waiting to be released"
     if (version := next((each for each in cluster.versions if each.weights == latest.weights), None)) is None:
         return f"version {record.version} is no longer kept"
-    if cluster.is_held and version is not cluster.head:  # a later night has begun without it
-        return lineage.roll_back(state, Rollback(record.cluster, version.number))
-    cluster.released, cluster.reviews[-1] = version, replace(latest, outcome="overruled")
+    lineage.begin(state, record.cluster, version, f"the operator released version {record.version}")
+    cluster.reviews[-1] = replace(latest, outcome="overruled", set_aside=0)
+    _release_head(state, cluster)
     return None
+
+
+def roll_back(state: State, record: Rollback) -> str | None:
+    """The operator's verdict on every night since. It touches no other cluster."""
+    if (cluster := state.clusters.get(record.cluster)) is None:
+        return "there is no such cluster"
+    if (target := next((each for each in cluster.versions if each.number == record.version), None)) is None:
+        return f"version {record.version} of {record.cluster} is not kept"
+    if (verdict := cluster.review_of(target)) and verdict.outcome == "held":
+        return f"version {record.version} was held, and a rollback does not release it"
+    lineage.begin(state, record.cluster, target, f"{record.cluster} was rolled back to version {target.number}", _all)
+    for index, each in enumerate(cluster.reviews):
+        if each is verdict:
+            cluster.reviews[index] = each if each.is_release else replace(each, outcome="overruled")
+        elif each.version > (verdict.version if verdict else target.number) and each.outcome != "held":
+            cluster.reviews[index] = replace(each, outcome="withdrawn")
+    cluster.unreviewed, cluster.is_rolled_back = {}, True
+    _release_head(state, cluster)
+    return None
+
+
+def set_evaluation(state: State, record: EvaluationSet) -> str | None:
+    if (cluster := state.clusters.get(record.cluster)) is None:
+        return "there is no such cluster"
+    cluster.evaluation_set = record.examples
+    return None
+
+
+def _all(_: object) -> bool:
+    return True
+
+
+def _release_head(state: State, cluster: Cluster) -> None:
+    cluster.released, cluster.measuring, state.released_at = cluster.head, None, state.time
 
 
 def name_cluster(state: State, record: NameCluster) -> str | None:

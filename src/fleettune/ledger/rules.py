@@ -54,7 +54,7 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.Revoke():
             return _revoke(state, record)
         case r.OpenRound():
-            return _open_round(state, record)
+            return _open_round(state, record, envelope.nonce)
         case r.CloseRound():
             return _close_round(state, record)
         case r.BacklogReport():
@@ -76,7 +76,7 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.Republish():
             return _republish(state, record)
         case r.Rollback():
-            return _rejected_if(lineage.roll_back(state, record))
+            return _rejected_if(releases.roll_back(state, record))
         case r.NameCluster():
             return _rejected_if(releases.name_cluster(state, record))
         case r.Measurement():
@@ -85,6 +85,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(releases.review(state, record.review))
         case r.Release():
             return _rejected_if(releases.overrule(state, record))
+        case r.EvaluationSet():
+            return _rejected_if(releases.set_evaluation(state, record))
         case r.Restored():
             return _restore(state, record)
         case _:
@@ -114,7 +116,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
     return None
 
 
-def _open_round(state: State, record: r.OpenRound) -> Verdict:
+def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     if state.round.open or record.number != state.round.number + 1:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
     state.round = Round(record.number, True, state.time, record.window_s, record.at_least_s, heard_at=state.time)
@@ -124,7 +126,7 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
         cluster.earlier_nights += cluster.trained > 0
         cluster.trained, cluster.examples, cluster.cycle_ends = 0, 0.0, 0.0
         cluster.concurrency = r.Concurrency()
-    releases.set_held_aside(state)
+    releases.begin_round(state, secret)
     return None
 
 
@@ -225,6 +227,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     cluster.pending[leg.number] = SavedLeg(leg, record, now.merging_in, state.time, concurrency)
     cluster.concurrency = cluster.concurrency.faded(1 - record.work.examples / (FADES_IN * cluster.examples + 1))
     cluster.trained += record.work.examples
+    releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes = device.abandoned = 0
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)

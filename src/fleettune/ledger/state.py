@@ -34,6 +34,8 @@ class Round(Struct):
     """When a device last caused a record."""
     closed_at: float = 0.0
     why_closed: str = ""
+    secret: int = 0
+    """Draws the devices that measure its last versions."""
     last_heard: list[str] = []
     """The latest devices to have caused a record."""
 
@@ -116,8 +118,14 @@ Saved = SavedLeg | SavedReplica
 
 class Measuring(Struct):
     awaited: list[str]
+    released: Version
+    """The version that the night's is compared with."""
     reports: list[tuple[float, Measurement]] = []
     """Each with the time at which it came."""
+
+    @property
+    def has_quorum(self) -> bool:
+        return len(self.reports) >= len(self.awaited)
 
 
 class Cluster(Struct):
@@ -154,20 +162,32 @@ class Cluster(Struct):
     measuring: Measuring | None = None
     """From a round's close until its last version has been reviewed."""
     reviews: list[Review] = []
+    unreviewed: dict[str, int] = {}
+    """Each device's acknowledged examples that no release or hold has covered yet."""
+    is_rolled_back: bool = False
+    """Since its latest review."""
+    evaluation_set: str = ""
+    """A blob of the operator's examples, if there is one."""
 
     @property
     def versions(self) -> list[Version]:
         """All whose weights the store must keep."""
         return [self.head, self.released, *self.kept.values()]
 
+    def review_of(self, version: Version) -> Review | None:
+        """That of the night which made these weights, whatever number they have now."""
+        return next((each for each in reversed(self.reviews) if each.weights == version.weights), None)
+
     @property
     def is_held(self) -> bool:
-        return bool(self.reviews) and self.reviews[-1].outcome == "held"
+        return bool(self.reviews) and self.reviews[-1].outcome == "held" and self.is_unreleased
 
     @property
     def is_unreleased(self) -> bool:
         """Its latest night's version waits for the operator."""
-        return bool(self.reviews) and self.reviews[-1].outcome in ("held", "unmeasured")
+        if not self.reviews or self.reviews[-1].outcome not in ("held", "unmeasured"):
+            return False
+        return not self.is_rolled_back
 
 
 class Device(Struct, gc=False):
@@ -240,6 +260,8 @@ class State(Struct):
     devices: dict[str, Device] = {}
     clusters: dict[str, Cluster] = {}
     grouping: int = 0
+    released_at: float = 0.0
+    """When any cluster last had a release."""
     legs: dict[int, Leg] = {}
     """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)

@@ -31,6 +31,12 @@ class Inference:
             scored += int(batch.scored_A.sum())
         return total / scored
 
+    def mark(self, example: Tokens) -> tuple[float, bool]:
+        """Its loss, and whether taking the likeliest token each time would give exactly its answer."""
+        prediction = self._predict(batch := Batch.of([example]))
+        likeliest_A = (prediction.hidden_AD @ self._base.head.values.T).argmax(axis=1)
+        return self._device.loss(prediction)[0], bool((likeliest_A == batch.labels_A)[batch.scored_A].all())
+
     def answer(self, prompt: Sequence[int], most_tokens: int, end_ids: Collection[int] = ()) -> list[int]:
         """The likeliest token each time, up to the eos or any of `end_ids`."""
         ids, eos_id = list(prompt), self._base.config.eos_id

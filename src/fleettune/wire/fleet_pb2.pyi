@@ -232,6 +232,8 @@ class MeasureRequest(_message.Message):
     NIGHTS_FIELD_NUMBER: _builtins.int
     LOSSES_FIELD_NUMBER: _builtins.int
     RELEASED_LOSSES_FIELD_NUMBER: _builtins.int
+    BASE_LOSSES_FIELD_NUMBER: _builtins.int
+    SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
     @_builtins.property
@@ -240,6 +242,14 @@ class MeasureRequest(_message.Message):
     def losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     @_builtins.property
     def released_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def base_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """on this round's examples"""
+
+    @_builtins.property
+    def swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """on their answers after one another's prompts; empty if that changes nothing"""
+
     def __init__(
         self,
         *,
@@ -248,10 +258,12 @@ class MeasureRequest(_message.Message):
         nights: _abc.Iterable[_builtins.int] | None = ...,
         losses: _abc.Iterable[_builtins.float] | None = ...,
         released_losses: _abc.Iterable[_builtins.float] | None = ...,
+        base_losses: _abc.Iterable[_builtins.float] | None = ...,
+        swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_losses", b"base_losses", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -289,7 +301,7 @@ class MeasureReply(_message.Message):
     cluster: _builtins.str
     @_builtins.property
     def ticket(self) -> Global___Sealed:
-        """an EvaluationTicket for the night's last version, and then the released one"""
+        """an EvaluationTicket for the night's last version, the released one and the base model"""
 
     @_builtins.property
     def trusted_nights(self) -> _containers.ScalarMap[_builtins.int, _builtins.str]:

@@ -1,45 +1,51 @@
-"""Decides from the devices' held-out losses whether a night's last version is released, and when enough are in."""
+"""Decides whether a night's last version is released: by the operator's evaluation set, or else by the devices."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
+from fleettune.coordinator.releases.evaluation_set import Marks
+from fleettune.coordinator.releases.votes import consensus, is_higher
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import Loss, Measurement, Outcome, Review
+from fleettune.ledger.records import Loss, Measurement, Outcome, Review, Scores
 from fleettune.ledger.releases import KEPT_REVIEWS
-from fleettune.ledger.state import Cluster, Measuring, State
+from fleettune.ledger.state import Measuring, State
 
-LEAST_RISE = 0.01
-STANDARD_ERRORS = 2
-OUTLYING = 0.02
-"""This share of the loss differences at each end is clipped (winsorized), so that a few lying devices cannot decide."""
-LEAST_WAIT_S = 30.0
-SLOWEST_TIMES = 12
+LOSS_TOLERANCE = 0.05
+MATCH_TOLERANCE = 0.02
+STRAGGLERS_S = 10.0
 MOST_KINDS = 8
 
 
+class Verdict(NamedTuple):
+    outcome: Outcome
+    why: str
+
+
+class Evaluated(NamedTuple):
+    """The marks of three versions on one evaluation set."""
+
+    blob: str
+    new: Marks
+    released: Marks
+    base: Marks
+
+
 def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
-    """Whether the new loss is higher by more than sampling error. Both are losses on the same examples."""
-    if not len(rise_E := new_E - old_E):
-        return False
-    rise_E = rise_E.clip(
-        np.quantile(rise_E, OUTLYING, method="lower"), np.quantile(rise_E, 1 - OUTLYING, method="higher")
-    )
-    most_noise = min(0.25, 0.05 + old_E.mean() / 4)  # however few the examples, more is not put down to chance
-    noise = min(STANDARD_ERRORS * rise_E.std() / np.sqrt(len(rise_E)), most_noise)
-    return bool(rise_E.mean() > max(LEAST_RISE, noise))
+    """Whether the new loss is higher by enough to matter. Both are losses on the same trusted examples."""
+    return is_higher([new_E - old_E], LOSS_TOLERANCE)
 
 
 def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_s: float) -> bool:
-    """Waits for half of the devices, since fewer may mean an outage. Then the rest get the time that the slowest
-    needs."""
+    """Waits for half of the panel, since fewer may mean an outage, and then for twice as long again."""
     if not measuring.awaited or now >= began_at + longest_s:
         return True
-    half = (len(measuring.awaited) + len(measuring.reports) - 1) // 2
-    if len(measuring.reports) <= half:
+    if not measuring.has_quorum:
         return False
-    return now >= began_at + LEAST_WAIT_S + SLOWEST_TIMES * max(0.0, measuring.reports[half][0] - began_at)
+    half_at, _ = measuring.reports[(len(measuring.awaited) + len(measuring.reports) - 1) // 2]
+    return now >= half_at + 2 * (half_at - began_at) + STRAGGLERS_S
 
 
 def history(state: State, name: str) -> list[Review]:
@@ -52,63 +58,119 @@ def history(state: State, name: str) -> list[Review]:
 
 
 def trusted_nights(reviews: Sequence[Review]) -> dict[int, str]:
-    """Those whose examples a new version must not have got worse on, the latest first, each with its cluster.
-
-    They are the nights that were released, since the task last changed.
-    """
+    """The nights that were released since the answers last changed, the latest first, each with its cluster."""
     nights = {}
     for review in reversed(reviews):
-        if review.outcome in ("released", "changed", "overruled"):
+        if review.is_release:
             nights[review.round] = review.cluster
         if review.outcome in ("changed", "overruled"):
             break
     return nights
 
 
-def review(state: State, name: str, reports: Sequence[Measurement], settings: Settings) -> Review:
+def review(state: State, name: str, settings: Settings, evaluated: Evaluated | None = None) -> Review:
     cluster, night, earlier = state.clusters[name], state.round.number, history(state, name)
-    losses_E = np.array([loss for report in reports for loss in report.losses])
-    released_E = np.array([loss for report in reports for loss in report.released_losses])
-    nights_E = np.array([each for report in reports for each in report.nights])
-    kinds_E = np.array([report.kind for report in reports for _ in report.nights])
-    tonight_E, earlier_E = nights_E == night, np.isin(nights_E, list(trusted_nights(earlier)))
-    counted_E = tonight_E | earlier_E
-    groups = {"all": counted_E, "tonight": tonight_E, "earlier": earlier_E}
-    groups["slow"] = counted_E & np.array([report.is_slow for report in reports for _ in report.nights], bool)
-    for kind, _ in Counter(report.kind for report in reports).most_common(MOST_KINDS):
-        groups[f"kind:{kind}"] = counted_E & (kinds_E == kind)
-    losses = {
-        group: Loss(int(chosen_E.sum()), float(losses_E[chosen_E].mean()), float(released_E[chosen_E].mean()))
-        for group, chosen_E in groups.items()
-        if chosen_E.any()
-    }
-    worse = [group for group in ("tonight", "earlier") if is_worse(losses_E[groups[group]], released_E[groups[group]])]
-    outcome, why = _decide(cluster, earlier, losses, worse, settings)
-    if outcome == "unmeasured" and not any(
-        each.cluster == name for each in state.devices.values() if each.backlog_report
-    ):
-        outcome, why = "deserted", "its devices have left, and may first have trained it on what made them leave"
-    return Review(name, night, cluster.head.number, cluster.head.weights, outcome, why, len(reports), losses)
+    assert cluster.measuring
+    reports = [report for _, report in cluster.measuring.reports if cluster.measuring.has_quorum]
+    trusted, is_first = trusted_nights(earlier), not cluster.released.number
+    losses = _losses(reports, night, trusted)
+    if losses:
+        was_held = [each.outcome for each in earlier if each.outcome != "unmeasured"][-1:] == ["held"]
+        verdict = _by_devices(reports, night, trusted, losses, is_first, was_held)
+    elif not settings.held_back:
+        verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
+    elif not cluster.measuring.released.number:
+        verdict = Verdict("released", "too few devices measured it, and it is the first")
+    else:
+        verdict = Verdict("unmeasured", "too few devices measured it")
+    scores, dissent = None, ""
+    if evaluated:
+        scores = Scores(evaluated.blob, evaluated.new.score, evaluated.released.score, evaluated.base.score)
+        devices, verdict = verdict, _by_evaluation_set(evaluated)
+        if losses and (devices.outcome == "held") != (verdict.outcome == "held"):
+            dissent = f"the devices would have {'held' if devices.outcome == 'held' else 'released'} it: {devices.why}"
+        if devices.outcome == "changed" and verdict.outcome == "released":
+            verdict = verdict._replace(outcome="changed")
+    head = cluster.head
+    return Review(name, night, head.number, head.weights, *verdict, len(reports), losses, scores, dissent)
 
 
-def _decide(
-    cluster: Cluster, earlier: list[Review], losses: dict[str, Loss], worse: list[str], settings: Settings
-) -> tuple[Outcome, str]:
-    if not losses:
-        if not settings.held_back:
-            return "released", "nothing measured it, since coordinator.held_back is 0"
-        if not cluster.released.number:
-            return "released", "no device measured it, and it is the first"
-        return "unmeasured", "no device measured it"
-    # A changed task and a night of wrong labels look alike, except that the change lasts.
-    patience = settings.changed_after_nights - 1
-    latest = [review.outcome for review in earlier if review.outcome not in ("unmeasured", "deserted")][-patience:]
-    if latest == ["held"] * patience and "tonight" in losses and worse == ["earlier"]:
-        return "changed", f"the task has changed, since {patience + 1} nights in a row have contradicted earlier ones"
-    group = worse[0] if worse else "all"
-    examples = {"all": "held-back", "tonight": "of tonight's held-back", "earlier": "of earlier nights' held-back"}
-    loss, before = losses[group], "the released version" if cluster.released.number else "the base model"
-    return "held" if worse else "released", (
-        f"its loss on {loss.examples} {examples[group]} examples is {loss.loss:.3f}, "
-        f"and that of {before} {loss.released_loss:.3f}"
-    )
+def _by_evaluation_set(evaluated: Evaluated) -> Verdict:
+    _, new, released, base = evaluated
+
+    def beside(other: Marks, who: str) -> str:
+        return (
+            f"on the {len(new.losses_E)} examples of the evaluation set its loss is {new.score.loss:.3f} with "
+            f"{new.score.exact_match:.1%} exact, and that of {who} {other.score.loss:.3f} with "
+            f"{other.score.exact_match:.1%}"
+        )
+
+    def misses_more(other: Marks) -> bool:
+        return is_higher([other.matches_E - new.matches_E], MATCH_TOLERANCE)
+
+    if new.score.loss > base.score.loss or misses_more(base):
+        return Verdict("held", beside(base, "the base model"))
+    is_held = is_worse(new.losses_E, released.losses_E) or misses_more(released)
+    why = beside(released, "the base model" if released is base else "the released version")
+    return Verdict("held" if is_held else "released", why)
+
+
+def _by_devices(
+    reports: Sequence[Measurement],
+    night: int,
+    trusted: Collection[int],
+    losses: dict[str, Loss],
+    is_first: bool,
+    was_held: bool,
+) -> Verdict:
+    def on(group: str, examples: str) -> str:
+        loss = losses[group]
+        return (
+            f"its loss on {loss.examples} {examples} examples is {loss.loss:.3f}, "
+            f"and that of the {'model in use' if is_first else 'released version'} {loss.released_loss:.3f}"
+        )
+
+    def rises(nights: Collection[int]) -> list[np.ndarray]:
+        return [np.subtract(each.losses, each.released_losses)[np.isin(each.nights, [*nights])] for each in reports]
+
+    tonight = [(each, _of(each, each.losses, [night])) for each in reports if night in each.nights]
+    base = consensus(np.array([np.mean(each.base_losses) for each, _ in tonight])) if tonight else np.inf
+    if tonight and consensus(np.array([np.mean(own_E - each.base_losses) for each, own_E in tonight])) > 0:
+        new = losses["tonight"].loss
+        return Verdict("held", f"its loss on tonight's examples is {new:.3f}, and that of the base model {base:.3f}")
+    if is_higher(rises([night]), LOSS_TOLERANCE):
+        return Verdict("held", on("tonight", "of tonight's held-back"))
+    if not is_higher(earlier := rises(trusted), LOSS_TOLERANCE):
+        return Verdict("released", on("all", "held-back"))
+
+    # Tonight's answers contradict earlier ones. They are noise, or a mistake, or the new truth.
+    contradiction = on("earlier", "of earlier nights' held-back")
+    swapped = [each.swapped_losses - own_E for each, own_E in tonight if each.swapped_losses]
+    if not tonight or (swapped and not is_higher(swapped, 0.0)):
+        return Verdict("held", f"{contradiction}, and tonight's answers fit other prompts as well as their own")
+    is_untaught = losses["tonight"].released_loss > (base + losses["tonight"].loss) / 2
+    if 2 * sum(len(each_E) > 0 for each_E in earlier) < len(reports) or (is_first and is_untaught):
+        return Verdict("changed", f"the task is new to most of its devices, and {on('tonight', 'held-back')}")
+    if was_held:
+        return Verdict("changed", "the right answers have changed, since two nights running contradict earlier ones")
+    return Verdict("held", f"{contradiction}. If the answers have changed, the next night's version will be released")
+
+
+def _losses(reports: Sequence[Measurement], night: int, trusted: Collection[int]) -> dict[str, Loss]:
+    counted = [night, *trusted]
+    groups = {"all": (reports, counted), "tonight": (reports, [night]), "earlier": (reports, [*trusted])}
+    groups["slow"] = [each for each in reports if each.is_slow], counted
+    for kind, _ in Counter(each.kind for each in reports).most_common(MOST_KINDS):
+        groups[f"kind:{kind}"] = [each for each in reports if each.kind == kind], counted
+    losses = {}
+    for group, (members, nights) in groups.items():
+        if voters := [each for each in members if set(each.nights) & set(nights)]:
+            new = [_of(each, each.losses, nights) for each in voters]
+            released = [_of(each, each.released_losses, nights) for each in voters]
+            means = (consensus(np.array([each_E.mean() for each_E in side])) for side in (new, released))
+            losses[group] = Loss(sum(map(len, new)), *means)
+    return losses
+
+
+def _of(report: Measurement, losses: list[float], nights: list[int]) -> np.ndarray:
+    return np.array(losses)[np.isin(report.nights, nights)]

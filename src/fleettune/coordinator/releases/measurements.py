@@ -8,7 +8,7 @@ from fleettune.coordinator.releases.evaluation import evaluation_ticket
 from fleettune.coordinator.releases.judging import history, trusted_nights
 from fleettune.ledger.records import Measurement
 from fleettune.ledger.releases import is_drawn
-from fleettune.ledger.state import Device
+from fleettune.ledger.state import Device, Version
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
@@ -37,14 +37,15 @@ class MeasurementService:
         wait_s = min(LONGEST_WAIT_S, 0.25 + (self._ledger.now() - this.opened_at) / 50)
         if this.open:
             # The cluster may yet shrink to half, and the draw is made from its size at the close.
-            if is_drawn(this.number, name, self._view.census.sizes[home] / 2):
+            if is_drawn(this.secret, name, self._view.census.sizes[home] / 2):
                 reply.call_again_s = wait_s
         elif cluster.measuring and name in cluster.measuring.awaited:
+            versions = [cluster.head, cluster.measuring.released, Version(0, 0)]
             if state.mergeable(cluster):
                 reply.call_again_s = min(wait_s, 1.0)
             elif request.version == cluster.head.number:
                 await self._record(name, device, request, home, cluster.head.weights)
-            elif ticket := evaluation_ticket(self._context, self._view, name, [cluster.head, cluster.released]):
+            elif ticket := evaluation_ticket(self._context, self._view, name, versions):
                 reply.ticket.CopyFrom(ticket)
             else:
                 reply.call_again_s = wait_s
@@ -54,13 +55,11 @@ class MeasurementService:
         if name in self._recording:
             raise TryAgain("this device's measurement is being recorded")
         kind = device.backlog_report.kind if device.backlog_report else ""
-        new, released = ([min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request))
+        losses = ([min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request))
         self._recording.add(name)
         try:
             await self._ledger.propose(
-                Measurement(
-                    cluster, request.round, weights, name, kind, device.is_slow, [*request.nights], new, released
-                )
+                Measurement(cluster, request.round, weights, name, kind, device.is_slow, [*request.nights], *losses)
             )
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
@@ -68,13 +67,15 @@ class MeasurementService:
             self._recording.remove(name)
 
 
-def _losses(request: pb.MeasureRequest) -> tuple[list[float], list[float]]:
-    return list(request.losses), list(request.released_losses)
+def _losses(request: pb.MeasureRequest) -> list[list[float]]:
+    return [[*request.losses], [*request.released_losses], [*request.base_losses], [*request.swapped_losses]]
 
 
 def _check(request: pb.MeasureRequest) -> None:
-    new, released = _losses(request)
+    new, released, base, swapped = _losses(request)
     if not len(request.nights) == len(new) == len(released) <= MOST_EXAMPLES:
         raise Refused(Reason.MALFORMED, f"a measurement has a night and two losses for up to {MOST_EXAMPLES} examples")
-    if not all(map(math.isfinite, new + released)):
+    if len(base) != [*request.nights].count(request.round) or len(swapped) not in (0, len(base)):
+        raise Refused(Reason.MALFORMED, "each of this round's examples needs its loss under the base model")
+    if not all(map(math.isfinite, new + released + base + swapped)):
         raise Refused(Reason.NOT_FINITE, "a loss is not finite")

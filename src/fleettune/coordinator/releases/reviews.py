@@ -1,35 +1,47 @@
-"""After a round closes, has devices measure each cluster's last version, and records whether it is released."""
+"""After a round closes, waits for each cluster's last version to be measured, and records whether it is released."""
 
 import asyncio
 import logging
 from collections.abc import Callable
-from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.coordinator.releases import judging
+from fleettune.coordinator.releases.evaluation_set import Marker
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import Reviewed
-from fleettune.store.errors import StoreUnavailable
+from fleettune.ledger.state import Cluster, Measuring, Version
+from fleettune.store.context import Context
+from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.follower import Ledger
 
 log = logging.getLogger(__name__)
 
 
-async def review_nights(ledger: Ledger, settings: Settings, leads: Callable[[], bool]) -> NoReturn:
-    state = ledger.state
-    began_at: dict[tuple[str, int], float] = {}
-    while True:
-        await asyncio.sleep(0.1)
-        ready = [
-            name for name, cluster in state.clusters.items() if cluster.measuring and not state.is_unfinished(cluster)
-        ]
-        now, night = ledger.now(), state.round.number
-        began_at = {(name, night): began_at.get((name, night), now) for name in ready}
-        for name in ready if leads() else ():
-            if (measuring := state.clusters[name].measuring) and judging.has_heard_enough(
-                measuring, began_at[name, night], now, settings.measure_s
-            ):
-                review = judging.review(state, name, [report for _, report in measuring.reports], settings)
-                log.info("version %d of %s is %s: %s", review.version, name, review.outcome, review.why)
-                with suppress(StoreUnavailable):
-                    await ledger.propose(Reviewed(review))
+async def review_nights(context: Context, ledger: Ledger, settings: Settings, leads: Callable[[], bool]) -> NoReturn:
+    state, marker = ledger.state, Marker(context)
+    reviewing: dict[str, asyncio.Task[None]] = {}
+
+    async def review(name: str, cluster: Cluster, measuring: Measuring) -> None:
+        began_at, head, blob, evaluated = ledger.now(), cluster.head, cluster.evaluation_set, None
+        try:
+            if blob:
+                marks = [await marker.mark(blob, version) for version in (head, measuring.released, Version(0, 0))]
+                evaluated = judging.Evaluated(blob, *marks) if len(marks[0].losses_E) else None
+            while (cluster := state.clusters[name]).measuring and cluster.head.weights == head.weights and leads():
+                if judging.has_heard_enough(cluster.measuring, began_at, ledger.now(), settings.measure_s):
+                    verdict = judging.review(state, name, settings, evaluated)
+                    log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
+                    await ledger.propose(Reviewed(verdict))
+                await asyncio.sleep(0.1)
+        except (StoreUnavailable, BlobMissing) as error:
+            log.warning("cannot review %s yet: %s", name, error)
+            await asyncio.sleep(1)
+
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            await asyncio.sleep(0.1)
+            reviewing = {name: task for name, task in reviewing.items() if not task.done()}
+            for name, cluster in state.clusters.items():
+                if cluster.measuring and name not in reviewing and not state.mergeable(cluster) and leads():
+                    reviewing[name] = tasks.create_task(review(name, cluster, cluster.measuring))
+    raise AssertionError

@@ -1,6 +1,7 @@
 """Measures a device's losses under fixed versions, by forward passes through a split server. Nothing is trained."""
 
 from collections.abc import Iterator, Sequence
+from itertools import zip_longest
 
 import numpy as np
 
@@ -20,15 +21,22 @@ TIMEOUT_S = 120.0
 
 
 def losses_under(
-    link: Link, base: BaseModel, sealed: pb.Sealed, examples: Sequence[Tokens], max_positions: int = 0
+    link: Link,
+    base: BaseModel,
+    sealed: pb.Sealed,
+    examples: Sequence[Tokens],
+    max_positions: int = 0,
+    counts: Sequence[int] = (),
 ) -> list[list[float]]:
     """For each version of the ticket, each example's mean loss. Raises `Refused` or `TryAgain` if it cannot go on.
 
-    Examples share a round trip while they fit in `max_positions`.
+    Examples share a round trip while they fit in `max_positions`. `counts` limits each version to its first so many.
     """
     ticket = pb.EvaluationTicket.FromString(sealed.body)
 
-    def under(version: pb.FixedVersion) -> list[float]:
+    def under(version: pb.FixedVersion, examples: Sequence[Tokens]) -> list[float]:
+        if not examples:
+            return []
         opening = pb.EvaluateRequest(ticket=sealed, version=version.number, examples=len(examples))
         opened = link.call(ticket.server_address, calls.EVALUATE, opening, TIMEOUT_S)
         with refusing_bad_tensors():
@@ -50,7 +58,7 @@ def losses_under(
         return (sums[0] / sums[1]).tolist()
 
     try:
-        return [under(version) for version in ticket.versions]
+        return [under(version, examples[:count]) for version, count in zip_longest(ticket.versions, counts)]
     finally:
         link.hang_up("split")  # it holds no slot, so a connection that it kept would be one of a few spare ones
 

@@ -45,10 +45,9 @@ def kept_versions(state: State, task: str) -> list[KeptVersion]:
     cluster = state.clusters[name := resolve(state, task)]
     rounds: dict[Version, int | None] = {version: None for version in cluster.versions if version.number}
     rounds |= {version: number for number, version in sorted(cluster.kept.items(), reverse=True)}
-    reviews = {review.round: review for review in cluster.reviews}
     listed = [
         KeptVersion(
-            name, version, number, version == cluster.head, version == cluster.released, reviews.get(number or 0)
+            name, version, number, version == cluster.head, version == cluster.released, cluster.review_of(version)
         )
         for version, number in rounds.items()
     ]
@@ -71,12 +70,13 @@ def in_words(review: Review, task: str) -> str:
     verdict = {
         "changed": "released",
         "unmeasured": "not released",
-        "deserted": "not released",
         "overruled": "released by the operator",
         "withdrawn": "withdrawn by a rollback",
     }.get(review.outcome, review.outcome)
     advice = f" To use it all the same, `fleettune release {task}`." if review.outcome in ("held", "unmeasured") else ""
-    return f"Version {review.version} of {task} is {verdict}: {review.why}.{advice}"
+    aside = f" {review.set_aside:,} examples were set aside." if review.set_aside else ""
+    dissent = f" But {review.dissent}." if review.dissent else ""
+    return f"Version {review.version} of {task} is {verdict}: {review.why}.{dissent}{aside}{advice}"
 
 
 def base_of(deployment: Deployment, state: State) -> BaseModel:

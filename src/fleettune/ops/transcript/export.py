@@ -34,11 +34,12 @@ _CAUSES: dict[type, lines.Cause] = {
     records.Rollback: "rollback",
     records.Revoke: "revoke",
     records.Restored: "restore",
-    records.OpenRound: "hold",
-    records.Release: "rollback",
+    records.CloseRound: "republish",
+    records.Reviewed: "hold",
+    records.Release: "release",
 }
 _OF_A_LEG = records.BacklogReport | records.Assignment | records.Update
-_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.OpenRound | records.Release
+_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.Reviewed | records.Release
 
 
 async def export_ledger(store: Store, path: Path) -> None:
@@ -91,22 +92,12 @@ def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterat
 
 def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
     """The versions that this record may go back to, by their weights."""
-    match record:
-        case records.Rollback(name, number) | records.Release(name, number) if name in state.clusters:
-            pairs = [(other, version) for other, each in state.clusters.items() for version in each.versions]
-            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))
-            return {"": None} | {version.weights: _origin(state, other, version.number) for other, version in pairs}
-        case records.OpenRound():
-            clusters = state.clusters.items()
-            return {each.released.weights: _origin(state, name, each.released.number) for name, each in clusters}
-    return {}
-
-
-def _origin(state: State, name: str | None, number: int) -> _Origin:
-    """A new cluster's released version is its parent's."""
-    while name and number <= state.clusters[name].founded_from.number:
-        name = state.clusters[name].parent
-    return (name, number) if name else None
+    if not isinstance(record, records.Rollback | records.Release | records.Reviewed):
+        return {}
+    name = record.review.cluster if isinstance(record, records.Reviewed) else record.cluster
+    names = sorted(state.clusters, key=lambda other: other == name)  # a new cluster goes back to its parent's
+    starts = {version.weights: (each, version.number) for each in names for version in state.clusters[each].versions}
+    return {**starts, "": None}
 
 
 def _leg(leg: Leg, place: _Place) -> lines.Leg:
@@ -177,8 +168,9 @@ def _happenings(
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):
             yield lines.Named(cluster, label, **place)
-        case records.Reviewed(records.Review(cluster, _, version, _, outcome, why, devices, losses)):
-            yield lines.Review(cluster, version, outcome, why, devices, msgspec.to_builtins(losses), **place)
+        case records.Reviewed(records.Review(cluster)):
+            facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
+            yield lines.Review(**{name: facts[name] for name in facts.keys() - {"round", "weights"}}, **place)
         case records.Release(cluster, version):
             yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -125,7 +125,7 @@ class Arithmetic(msgspec.Struct):
     state_tolerance: float | None
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold"]
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "release"]
 
 
 class Version(Line):
@@ -164,6 +164,10 @@ class Review(Line):
     why: str
     devices: int = 0
     losses: dict[str, dict[str, float]] = {}
+    scores: dict[str, Any] | None = None
+    """On the operator's evaluation set: the `loss` and `exact_match` of the `new`, `released` and `base` versions."""
+    dissent: str = ""
+    set_aside: int = 0
 
 
 class Released(Line):

@@ -1,4 +1,4 @@
-"""Promise 1's exception: a revocation, a rollback or a hold mutes all the work that it should, and no other."""
+"""Promise 1's exception: a revocation or a rollback mutes all the work that it should, and no other."""
 
 from fleettune.lab.audit.evidence import Breach, Evidence, Findings
 from fleettune.ops.transcript import lines
@@ -11,12 +11,14 @@ def check_run(evidence: Evidence) -> Findings:
         if isinstance(line, lines.Revoked):
             revoked[line.device] = line
         elif isinstance(line, lines.Version):
-            if line.cause in ("rollback", "hold"):
+            if line.cause == "rollback":
                 discarded_at[line.cluster] = line
             for update in filter(None, map(evidence.all_updates.get, line.updates)):
                 legs, discard = _legs_of(update), discarded_at.get(line.cluster)
                 revocations = [revoked[device] for device in legs.values() if device in revoked]
-                if line.cause == "revoke" and not revocations:
+                if line.cause in ("hold", "release"):
+                    yield Breach(f"{update.update} was muted by a {line.cause}", [update, line])
+                elif line.cause == "revoke" and not revocations:
                     yield Breach(f"{update.update} was muted, and holds no revoked device's work", [update, line])
                 elif line.cause == "merge" and revocations:
                     yield Breach(f"{update.update} was merged with a revoked device's work", [*revocations, line])

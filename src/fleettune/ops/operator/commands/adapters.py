@@ -56,7 +56,7 @@ def versions(deployment_file: Path, as_json: bool) -> None:
         review = row["review"] or {"outcome": "", "losses": {}}
         loss = f"{review['losses']['all']['loss']:.3f}" if review["losses"] else "-"
         marks = ["released"] if row["released"] else []
-        marks += [review["outcome"]] if review["outcome"] in ("held", "unmeasured", "deserted", "withdrawn") else []
+        marks += [review["outcome"]] if review["outcome"] in ("held", "unmeasured", "withdrawn") else []
         marks += ["ended" if row["ended"] else "newest"] if row["newest"] else []
         version = f"{row['version']} ({', '.join(marks)})" if marks else row["version"]
         click.echo(f"{row['name']:{width}}  {row['devices']:7} {row['round'] or '-':>6}  {loss:>8}  {version}")
@@ -87,8 +87,8 @@ def name(task: str, label: str, deployment_file: Path) -> None:
 def release(task: str, deployment_file: Path, as_json: bool) -> None:
     """Release the latest night's version, though it was held or not measured.
 
-    Later nights build on it, and need not do well on examples from before it. If a night has already begun without
-    it, what that night has learnt so far is dropped.
+    Later nights build on it, and need not do well on examples from before it. If another night has already begun,
+    what that night has learnt so far is dropped.
     """
     from fleettune.ledger.records import Release
     from fleettune.ops.operator import session, versions
@@ -138,25 +138,28 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
     """Publish an older version's weights again, under a new number, and release it.
 
     TASK is a cluster of devices, such as c1. What was learnt since VERSION is dropped, and is not trained again.
-    So is what is on its way, and the clusters that were founded from TASK since VERSION go back to it too.
+    So is what is on its way. No other cluster changes, and a version that was held is refused.
     """
     from fleettune.ledger.records import Rollback
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
-        name = versions.find(ledger.state, task, version).cluster
+        name, target, *_ = versions.find(ledger.state, task, version)
         await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`")
         clusters = ledger.state.clusters
-        number = clusters[name].head.lineage
-        also = [ledger.state.title(each) for each in clusters if clusters[each].head.lineage == number and each != name]
-        return {"cluster": task, "version": number, "weights_of": version, "also": also}
+        since = [
+            ledger.state.title(other)
+            for other, each in clusters.items()
+            if each.parent == name and not each.ended and each.founded_from.generation > target.generation
+        ]
+        return {"cluster": task, "version": clusters[name].head.lineage, "weights_of": version, "founded_since": since}
 
     result = session.on_ledger(deployment_file, work)
     if as_json:
         return click.echo(json.dumps(result))
     click.echo(f"Version {result['version']} of {task} has the weights of {version}.")
-    for name in result["also"]:
-        click.echo(f"So has {name}, which began from a later version.")
+    for name in result["founded_since"]:
+        click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
 
 
 @click.command()

@@ -1,0 +1,61 @@
+"""Fetches each release of the clusters that a device has trained in lately, without being asked."""
+
+import logging
+from pathlib import Path
+
+from fleettune.device.adapter import Adapters
+from fleettune.device.disk import Disk
+from fleettune.device.limits import Limits
+from fleettune.device.servers import Servers
+from fleettune.errors import UserError
+from fleettune.model.config import ModelConfig
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused
+
+log = logging.getLogger(__name__)
+
+FOLLOWED_NIGHTS = 7
+"""A device follows a cluster until it has trained for so many nights without it."""
+
+
+class Subscription:
+    def __init__(self, servers: Servers, disk: Disk, folder: Path, limits: Limits) -> None:
+        self._servers, self._disk, self._folder, self._limits = servers, disk, folder, limits
+        self._given_up: set[tuple[int, str, int]] = set()
+
+    def follow(self, cluster: str, night: int) -> None:
+        notes = self._disk.notes
+        if notes.clusters.get(cluster) != night:
+            recent = {name: last for name, last in notes.clusters.items() if last > night - FOLLOWED_NIGHTS}
+            notes.clusters = recent | {cluster: night}
+            self._disk.save_notes()
+
+    def fetch(self, hello: pb.HelloReply, config: ModelConfig) -> None:
+        """Oldest first, so that versions only move forward. What the cap does not allow waits for the next round's."""
+        notes = self._disk.notes
+        if not (notes.clusters and hello.released):
+            return
+        adapters, followed = Adapters(self._servers, config, self._folder, self._limits), {*notes.clusters, hello.cluster}
+
+        def note(offer: pb.AdapterReply) -> None:
+            self._disk.record_fetch(hello.round, offer)
+            notes.highest_version = max(notes.highest_version, offer.version)
+
+        for version, cluster in sorted((hello.released.get(name, 0), name) for name in followed):
+            is_new = version > adapters.version_of(cluster) and version >= notes.highest_version
+            if is_new and (attempt := (hello.round, cluster, version)) not in self._given_up:
+                try:
+                    released = adapters.update(cluster, note)
+                    log.info("Version %d of %s is in %s.", released.version, released.cluster, released.folder)
+                    adapters.keep_only(followed)
+                except (Refused, UserError) as error:
+                    if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
+                        raise
+                    self._given_up.add(attempt)
+                    log.warning("Version %d of %s is not fetched yet: %s", version, cluster, error)
+                finally:
+                    notes.spending = self._limits.spending
+                    self._disk.save_notes()
+                    self._disk.record(hello.round, "rested", **self._limits.traffic.report())
+        if hello.cluster:
+            adapters.prefer(hello.cluster)
