@@ -25,6 +25,7 @@ COMMANDS = {
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("name", "release", "ask"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("backup", "restore", "scrub", "trim", "vouch"), "fleettune.ops.operator.commands.store"),
+    "evaluation-set": "fleettune.ops.operator.commands.evaluation_set",
     "plan": "fleettune.ops.capacity.commands",
     "workload": "fleettune.lab.workloads.commands",
 }
@@ -38,7 +39,7 @@ class _LazyGroup(click.Group):
         return sorted(COMMANDS)
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        return getattr(import_module(COMMANDS[cmd_name]), cmd_name) if cmd_name in COMMANDS else None
+        return getattr(import_module(COMMANDS[cmd_name]), cmd_name.replace("-", "_")) if cmd_name in COMMANDS else None
 
     def invoke(self, ctx: click.Context) -> Any:
         try:

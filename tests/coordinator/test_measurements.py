@@ -7,7 +7,7 @@ import pytest
 
 from fleettune.coordinator.releases.measurements import HIGHEST_LOSS, MeasurementService
 from fleettune.coordinator.rounds.census import FleetCensus
-from fleettune.ledger.releases import MEASURERS
+from fleettune.ledger.releases import PANEL_SIZE
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from fleettune.wire.seal import Seal
@@ -23,7 +23,7 @@ def service(fleet: Fleet) -> MeasurementService:
 
 
 async def test_a_large_fleet_keeps_only_some_devices_waiting_and_those_include_all_that_are_drawn():
-    fleet = Fleet(devices=8 * MEASURERS)
+    fleet = Fleet(devices=8 * PANEL_SIZE)
     fleet.close, close = lambda: None, fleet.close
     fleet.work("right")
     measurements = service(fleet)
@@ -32,7 +32,7 @@ async def test_a_large_fleet_keeps_only_some_devices_waiting_and_those_include_a
     }
     close()
     drawn = set(fleet.cluster.measuring.awaited)
-    assert len(drawn) == pytest.approx(MEASURERS, rel=0.25) and len(waiting) < 3 * MEASURERS
+    assert len(drawn) == pytest.approx(PANEL_SIZE, rel=0.25) and len(waiting) < 3 * PANEL_SIZE
     assert drawn <= waiting
 
 
@@ -42,11 +42,13 @@ async def test_only_a_sound_measurement_of_the_last_version_is_recorded_and_only
     measurements, head, reports = service(fleet), fleet.cluster.head.number, fleet.cluster.measuring.reports
 
     async def report(version: int = head, losses: tuple[float, ...] = (1e30, -5.0)) -> pb.MeasureReply:
-        request = pb.MeasureRequest(round=1, version=version, nights=[1, 1], losses=losses, released_losses=[1, 1])
+        request = pb.MeasureRequest(
+            round=1, version=version, nights=[1, 1], losses=losses, released_losses=[1, 1], base_losses=[2, 2]
+        )
         return await measurements.measure("d0", request)
 
     ticket = pb.EvaluationTicket.FromString((await report(version=head - 1)).ticket.body)
-    assert [version.number for version in ticket.versions] == [head, 0]
+    assert [version.number for version in ticket.versions] == [head, 0, 0]
     for losses in ((1.0,), (1.0, math.nan)):
         with pytest.raises(Refused):
             await report(losses=losses)

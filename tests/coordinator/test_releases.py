@@ -2,21 +2,28 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fleettune.aggregator.sweep import garbage
 from fleettune.coordinator.releases import judging
+from fleettune.coordinator.releases.evaluation_set import Marks
+from fleettune.coordinator.releases.votes import is_higher
 from fleettune.coordinator.settings import Settings
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
-from fleettune.ledger.state import Measuring
+from fleettune.ledger.releases import is_drawn
+from fleettune.ledger.state import Measuring, Version
 from fleettune.ops.transcript import lines
 from tests.support.scripted import Script
 
-GOOD, BAD, UNTRAINED = 0.1, 3.0, 2.0
+GOOD, GUESS, BAD, UNTRAINED = 0.1, 0.6, 2.0, 6.0
 
 
 class Fleet(Script):
-    """A version knows the labels of the last night that went into it, and is confidently wrong about any others."""
+    """A version knows the labels of the last night that went into it, and is confidently wrong about any others.
+
+    One that was trained on `shuffled` labels guesses. `other` labels are those of an unrelated task.
+    """
 
     def __init__(self, devices: int = 3) -> None:
         super().__init__({f"d{number}": "box" if number else "scanner" for number in range(devices)})
@@ -40,29 +47,37 @@ class Fleet(Script):
         self.publish(self.home), self.close()
         self.knows[self.cluster.head.weights] = labels
 
-    def measure(self, name: str) -> list:
-        nights = [self.state.round.number, *judging.trusted_nights(judging.history(self.state, self.home))][:4] * 8
+    def loss(self, weights: str, labels: str) -> float:
+        if not weights or (self.knows[weights] == "other") != (labels == "other"):
+            return UNTRAINED
+        return GUESS if self.knows[weights] == "shuffled" else GOOD if self.knows[weights] == labels else BAD
 
-        def losses(weights: str) -> list[float]:
-            return [
-                UNTRAINED if not weights else GOOD if self.knows[weights] == self.labels[n] else BAD for n in nights
-            ]
+    def measure(self, name: str, is_new: bool = False, **lies: list) -> list:
+        night, head = self.state.round.number, self.cluster.head.weights
+        earlier = [] if is_new else [*judging.trusted_nights(judging.history(self.state, self.home))]
+        nights = [night, *earlier][:4] * 8
+        new, released = (
+            [self.loss(weights, self.labels[each]) for each in nights]
+            for weights in (head, self.cluster.measuring.released.weights)
+        )
+        about = (self.home, night, head, name, self.kinds[name], name == "d1")
+        truth = r.Measurement(*about, nights, new, released, [UNTRAINED] * 8, [self.loss(head, "shuffled")] * 8)
+        return self.propose(replace(truth, **lies))
 
-        head, released = self.cluster.head.weights, self.cluster.released.weights
-        about = (self.home, self.state.round.number, head, name, self.kinds[name], name == "d1")
-        return self.propose(r.Measurement(*about, nights, losses(head), losses(released)))
-
-    def review(self, held_back: int = 8) -> r.Review:
-        reports = [report for _, report in self.cluster.measuring.reports]
-        review = judging.review(self.state, self.home, reports, Settings(held_back=held_back))
+    def review(self, held_back: int = 8, evaluated: judging.Evaluated | None = None) -> r.Review:
+        review = judging.review(self.state, self.home, Settings(held_back=held_back), evaluated)
         assert isinstance(self.propose(r.Reviewed(review))[0], lines.Review)
-        return review
+        return self.cluster.reviews[-1]
 
-    def night(self, labels: str) -> str:
+    def night(self, labels: str, evaluated: judging.Evaluated | None = None) -> str:
         self.work(labels)
         for name in self.kinds:
             self.measure(name)
-        return self.review().outcome
+        return self.review(evaluated=evaluated).outcome
+
+    def breaches(self, folder) -> list:
+        run = self.write(folder, nights=self.state.round.number)
+        return [breach for verdict in audit_run(run) for breach in verdict.breaches]
 
 
 def test_a_night_of_wrong_labels_is_held_and_the_next_builds_on_the_released_version(tmp_path):
@@ -70,7 +85,9 @@ def test_a_night_of_wrong_labels_is_held_and_the_next_builds_on_the_released_ver
     assert fleet.night("right") == "released"
     good = fleet.cluster.released
     assert fleet.night("wrong") == "held"
-    assert fleet.cluster.released == good and fleet.cluster.is_held
+    released = fleet.cluster.released
+    assert released.weights == good.weights and released.number > fleet.cluster.reviews[-1].version
+    assert fleet.cluster.is_held and fleet.cluster.reviews[-1].set_aside == 24
     losses = fleet.cluster.reviews[-1].losses
     assert losses["earlier"] == r.Loss(24, pytest.approx(BAD), pytest.approx(GOOD))
     assert (losses["slow"].examples, losses["kind:box"].examples) == (16, 32)
@@ -81,44 +98,98 @@ def test_a_night_of_wrong_labels_is_held_and_the_next_builds_on_the_released_ver
     assert not [breach for verdict in audit_run(fleet.write(tmp_path, nights=3)) for breach in verdict.breaches]
 
 
-def test_a_task_that_really_changes_is_released_on_its_fourth_night_and_guarded_from_then_on():
+@pytest.mark.parametrize(
+    "nights",
+    [
+        "old:released old:released new:held new:changed new:released old:held",
+        "old:released shuffled:held shuffled:held shuffled:held old:released",
+        "old:released new:held shuffled:held new:changed",
+        "old:released new:held old:released new:held",
+    ],
+)
+def test_a_change_is_released_on_its_second_night_and_noise_never(nights, tmp_path):
     fleet = Fleet()
-    outcomes = [fleet.night(labels) for labels in ("old", "old", "new", "new", "new", "new", "new", "old")]
-    assert outcomes == ["released", "released", "held", "held", "held", "changed", "released", "held"]
+    labels = [each.partition(":")[0] for each in nights.split()]
+    assert " ".join(f"{each}:{fleet.night(each)}" for each in labels) == nights
+    assert not fleet.breaches(tmp_path)
 
 
-def test_wrong_labels_do_not_escape_by_founding_a_cluster_of_their_own(tmp_path):
+@pytest.mark.parametrize(("labels", "outcome"), [("new", "held"), ("shuffled", "held"), ("other", "changed")])
+def test_a_new_cluster_is_released_at_once_only_for_a_new_task(labels, outcome, tmp_path):
     fleet = Fleet()
     fleet.night("old")
-    good, outcomes = fleet.cluster.released, []
-    for _ in range(4):
-        fleet.home = fleet.found(fleet.home)
-        assert fleet.cluster.released == good
-        outcomes.append(fleet.night("new"))
-    assert outcomes == ["held", "held", "held", "changed"]
-    assert not [breach for verdict in audit_run(fleet.write(tmp_path, nights=5)) for breach in verdict.breaches]
+    good, fleet.home = fleet.cluster.released, fleet.found("c1")
+    assert fleet.night(labels) == outcome
+    if outcome == "held":
+        assert not fleet.cluster.released.number and fleet.cluster.head.weights == good.weights
+    assert not fleet.breaches(tmp_path)
 
 
-def test_a_cluster_does_not_keep_what_its_devices_taught_it_on_their_way_out():
+def test_a_few_old_examples_do_not_outvote_many_new_ones():
+    fleet = Fleet(devices=30)
+    fleet.night("old"), fleet.work("new")
+    for name in fleet.kinds:
+        fleet.measure(name, is_new=name != "d0")
+    assert fleet.review().outcome == "changed"
+
+
+def test_a_version_that_beats_the_released_one_but_not_the_base_model_is_held():
+    fleet = Fleet()
+    fleet.night("old"), fleet.work("new")
+    for name in fleet.kinds:
+        fleet.measure(name, is_new=True, base_losses=[GOOD - 0.01] * 8)
+    assert (review := fleet.review()).outcome == "held" and "base model" in review.why
+
+
+def test_a_hold_leaves_a_carried_update_its_weight(tmp_path):
     fleet = Fleet()
     fleet.night("right")
-    good = fleet.cluster.released
     fleet.close, close = lambda: None, fleet.close
     fleet.work("wrong")
-    child = fleet.found("c1")
-    for name in fleet.kinds:
-        fleet.report_backlog(name, 0, child, measures=True)
-    close()
-    assert fleet.review().outcome == "deserted" and not fleet.cluster.is_unreleased
-    fleet.open()
-    assert fleet.cluster.head.weights == good.weights
+    fleet.report_backlog("d0", 8, "c1", measures=True)
+    late = fleet.assign("d0", "c1")
+    update = fleet.train(late, 8)
+    fleet.publish("c1"), close()
+    fleet.knows[fleet.cluster.head.weights] = "wrong"
+    assert fleet.hand_in(late, update).carried
+    fleet.measure("d1"), fleet.measure("d2")
+    assert ((review := fleet.review()).outcome, review.set_aside) == ("held", 24)
+    fleet.open(), fleet.publish("c1"), close()
+    (home,) = [line for line in fleet.lines if isinstance(line, lines.Version) and late.update_id in line.updates]
+    assert home.cause == "merge" and min(home.weights) > 0
+    assert not fleet.breaches(tmp_path)
+
+
+def test_the_evaluation_set_decides_and_the_devices_dissent_is_recorded():
+    def evaluated(loss: float, right: int) -> judging.Evaluated:
+        def marks(loss: float, right: int) -> Marks:
+            return Marks(np.full(100, loss), (np.arange(100) < right).astype(float))
+
+        return judging.Evaluated("set", marks(loss, right), marks(0.5, 80), marks(3.0, 10))
+
+    fleet = Fleet()
+    assert fleet.night("old", evaluated(0.5, 80)) == "released" and not fleet.cluster.has_notice
+    assert fleet.night("old", evaluated(0.4, 60)) == "held"
+    assert fleet.cluster.reviews[-1].dissent.startswith("the devices would have released it")
+    assert fleet.night("old", evaluated(0.7, 80)) == "held"
+    assert fleet.night("shuffled", evaluated(0.4, 85)) == "released" and fleet.cluster.has_notice
+    assert fleet.cluster.reviews[-1].scores.new == r.Score(pytest.approx(0.4), 0.85)
+
+
+def test_a_rollback_never_releases_a_held_version_and_shows_the_loss_of_the_one_that_it_does():
+    fleet = Fleet()
+    fleet.night("right"), fleet.night("wrong"), fleet.night("right")
+    assert isinstance(fleet.propose(r.Rollback("c1", fleet.cluster.kept[2].number))[0], lines.Rejected)
+    fleet.propose(r.Rollback("c1", fleet.cluster.kept[1].number))
+    assert [each.outcome for each in fleet.cluster.reviews] == ["released", "held", "withdrawn"]
+    assert fleet.cluster.review_of(fleet.cluster.released).round == 1
 
 
 @pytest.mark.parametrize("too_late", [False, True], ids=["in the morning", "once the next night has begun"])
 def test_the_operator_can_overrule(too_late, tmp_path):
     fleet = Fleet()
     fleet.night("old"), fleet.night("new")
-    held = fleet.cluster.head
+    held = fleet.cluster.kept[2]
     if too_late:
         fleet.open(), fleet.close()
     fleet.propose(r.Release("c1", held.number))
@@ -131,8 +202,7 @@ def test_a_rollback_releases_its_version_under_a_higher_number_and_stops_the_cou
     fleet = Fleet()
     fleet.night("right")
     good = fleet.cluster.released
-    for _ in range(3):
-        fleet.night("wrong")
+    fleet.night("wrong")
     fleet.propose(r.Rollback("c1", good.number))
     assert fleet.cluster.released.weights == good.weights and fleet.cluster.released.number > good.number
     assert not fleet.cluster.is_held
@@ -163,24 +233,54 @@ def test_each_device_is_heard_once_and_only_about_the_last_version():
     fleet = Fleet()
     fleet.work("right")
     assert [len(fleet.measure("d0")) for _ in range(2)] == [0, 1]
-    review = judging.review(fleet.state, "c1", [], Settings())
+    review = judging.review(fleet.state, "c1", Settings())
     fleet.open()
     assert isinstance(fleet.propose(r.Reviewed(review))[0], lines.Rejected)
 
 
-def test_a_few_liars_decide_nothing_and_a_few_examples_can():
+@pytest.mark.parametrize(("devices", "liars"), [(3, 1), (20, 3), (256, 25)])
+@pytest.mark.parametrize(("labels", "outcome"), [("right", "released"), ("wrong", "held"), ("shuffled", "held")])
+@pytest.mark.parametrize(("new", "old"), [(30.0, 0.0), (0.0, 30.0)], ids=["against", "for"])
+def test_liars_with_the_most_examples_allowed_change_no_verdict(devices, liars, labels, outcome, new, old):
+    fleet = Fleet(devices)
+    fleet.night("right"), fleet.work(labels)
+    lies = {"nights": [1, 2] * 64, "losses": [new] * 128, "released_losses": [old] * 128}
+    lies |= {"base_losses": [old] * 64, "swapped_losses": [old] * 64}
+    for index, name in enumerate(fleet.kinds):
+        fleet.measure(name, **lies if index < liars else {})
+    assert fleet.review().outcome == outcome
+
+
+def test_one_report_in_an_outage_decides_nothing():
+    fleet = Fleet()
+    fleet.night("right"), fleet.work("right"), fleet.measure("d0")
+    assert fleet.review().outcome == "unmeasured"
+
+
+def test_only_a_device_that_trained_is_asked_and_its_name_does_not_decide_the_lot():
+    fleet = Fleet()
+    fleet.close, close = lambda: None, fleet.close
+    fleet.work("right")
+    fleet.kinds["idle"] = "box"
+    fleet.propose(r.Enroll(["idle"])), fleet.report_backlog("idle", 0, "c1", measures=True), close()
+    assert fleet.cluster.measuring.awaited == ["d0", "d1", "d2"]
+    assert sum(is_drawn(secret, "eve", 2560) for secret in range(2000)) == pytest.approx(200, rel=0.25)
+
+
+def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
     rng = np.random.default_rng(0)
-    old_E = rng.gamma(2, 0.5, 8000)
-    same_E, worse_E = old_E + rng.normal(0, 0.2, 8000), old_E + rng.normal(0.05, 0.2, 8000)
-    same_E[:100], worse_E[:100] = 30, -30
-    assert not judging.is_worse(same_E, old_E) and judging.is_worse(worse_E, old_E)
+    for devices in (1, 3, 30, 256):
+        assert sum(is_higher(rng.normal(0, 0.3, (devices, 8)), 0.05) for _ in range(200)) < 16
+    assert is_higher(rng.normal(0.1, 0.3, (256, 8)), 0.05)
     assert judging.is_worse(np.array([0, 0, 5, 7.0]), np.zeros(4))
 
 
 def test_the_wait_for_measurements_allows_for_slow_devices_and_for_an_outage():
     def enough(reported_at: list[float], awaited: int, now: float) -> bool:
-        return judging.has_heard_enough(Measuring(["x"] * awaited, [(at, None) for at in reported_at]), 0, now, 900)
+        return judging.has_heard_enough(
+            Measuring(["x"] * awaited, Version(0, 0), [(at, None) for at in reported_at]), 0, now, 900
+        )
 
     assert enough([1, 1], 0, 1)
-    assert not enough([9, 10, 11], 1, 149) and enough([9, 10, 11], 1, 150)
+    assert not enough([9, 10, 11], 1, 39) and enough([9, 10, 11], 1, 40)
     assert not enough([1], 3, 899) and enough([1], 3, 900)

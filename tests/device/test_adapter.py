@@ -2,19 +2,25 @@
 
 import asyncio
 import hashlib
+import json
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fleettune.coordinator.releases import adapter_downloads
-from fleettune.device.adapter import bring_up_to_date
+from fleettune.device.adapter import Adapters
+from fleettune.device.disk import Disk
+from fleettune.device.limits import Limits
+from fleettune.device.releases import Subscription
 from fleettune.errors import UserError
 from fleettune.ledger.state import Version
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, pack
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import import_peft
+from fleettune.wire import fleet_pb2 as pb
 from tests.support.states import Script
 
 CONFIG = ModelConfig.load(SMALL_MODEL)
@@ -44,9 +50,13 @@ class Coordinator:
         return reply
 
     def fetch(self) -> int:
-        folder, _, version = bring_up_to_date(self, CONFIG, self.folder, None)
+        folder, _, version = Adapters(self, CONFIG, self.folder, Limits()).update("", Mock())
         assert all(np.allclose(b_RO, version) for _, b_RO in import_peft(folder, CONFIG).values())
         return version
+
+
+def in_use(coordinator: Coordinator, link: str = "adapter") -> int:
+    return json.loads((coordinator.folder / link / "release.json").read_text())["version"]
 
 
 @pytest.fixture
@@ -72,7 +82,7 @@ def test_a_damaged_download_never_replaces_the_adapter_in_use(coordinator):
     coordinator.meddle = lambda reply: setattr(reply, "data", bytes(len(reply.data)))
     with pytest.raises(UserError, match="did not arrive as it was released"):
         coordinator.fetch()
-    assert (coordinator.folder / "adapter").resolve().name == "5"
+    assert in_use(coordinator) == 5
     coordinator.meddle = Mock()
     assert coordinator.fetch() == 6
 
@@ -86,10 +96,51 @@ def test_a_release_in_the_middle_of_a_download_is_the_one_that_arrives(coordinat
 def test_a_device_never_goes_back_to_an_older_version(coordinator):
     for number in (5, 6, 7):
         coordinator.release("c1", number), coordinator.fetch()
-    assert sorted(path.name for path in (coordinator.folder / "adapters").iterdir()) == ["6", "7"]
-    coordinator.state.devices["a"].cluster = "c2"
+    assert len(list(coordinator.folder.glob("adapters/c1.*"))) == 2
+    coordinator.state.devices["a"].cluster, coordinator.state.devices["a"].highest_version = "c2", 7
     assert coordinator.fetch() == 7
     coordinator.release("c2", 4)
     assert coordinator.fetch() == 7
     coordinator.release("c2", 9)
     assert coordinator.fetch() == 9
+
+
+def test_a_version_older_than_one_that_it_trained_on_is_withheld_until_it_is_renumbered(coordinator):
+    coordinator.release("c1", 5)
+    coordinator.state.devices["a"].highest_version = 6
+    with pytest.raises(UserError, match="try after the next round"):
+        coordinator.fetch()
+    assert not coordinator.offsets
+
+
+def subscribed(coordinator: Coordinator, limits: Limits, *clusters: str):
+    subscription = Subscription(coordinator, Disk(coordinator.folder), coordinator.folder, limits)
+    for cluster in clusters:
+        subscription.follow(cluster, 1)
+
+    def wake(round: int = 1) -> None:
+        released = {name: each.released.number for name, each in coordinator.state.clusters.items()}
+        subscription.fetch(pb.HelloReply(round=round, cluster="c1", released=released), CONFIG)
+
+    return wake
+
+
+def test_a_device_fetches_each_of_its_clusters_in_16_bits_and_a_hold_costs_no_download(coordinator):
+    wake = subscribed(coordinator, Limits(), "c1", "c2")
+    coordinator.release("c1", 6), coordinator.release("c2", 5), wake()
+    assert [in_use(coordinator, link) for link in ("adapter", "adapters/c1", "adapters/c2")] == [6, 6, 5]
+    assert b'"F32"' not in (coordinator.folder / "adapter/adapter_model.safetensors").read_bytes()
+    cluster, coordinator.offsets = coordinator.state.clusters["c1"], []
+    cluster.released = replace(cluster.released, number=9)
+    wake()
+    assert in_use(coordinator) == 9 and not coordinator.offsets
+
+
+def test_a_download_that_would_pass_the_cap_is_not_begun_until_the_next_rounds_allowance(coordinator):
+    limits = Limits(bytes_a_night=1 << 20)
+    limits.count_from(1, spent=1_000_000)
+    wake = subscribed(coordinator, limits, "c1")
+    coordinator.release("c1", 5), wake()
+    assert not coordinator.offsets
+    limits.count_from(2), wake(round=2)
+    assert in_use(coordinator) == 5

@@ -102,7 +102,13 @@ def left_slots(record: Record) -> Iterator[tuple[Line, bool]]:
     for history in record.histories.values():
         for line, after in pairwise(line for line in history if line.get("what") not in ("replay", "lost_reply")):
             stepped = after.get("what") in ("silent", "restart") or after.get("steps")
-            if line["event"] != "handed" or not stepped or f"u{line['leg']}" in closed or line["leg"] not in legs:
+            if (
+                line["event"] != "handed"
+                or line.get("to_use")
+                or not stepped
+                or f"u{line['leg']}" in closed
+                or line["leg"] not in legs
+            ):
                 continue
             leg = legs[line["leg"]]
             log, due = record.logs.get(leg["server"], []), after["t"] + SLOT_S
@@ -125,7 +131,7 @@ def waits(record: Record) -> Iterator[Wait]:
         start = first_sent[ack["update"]]
         yield Wait(start, ack["t"] - start, f"{ack['update']} waited for its answer")
     for handed, after in pairwise(record.events("handed", "trained")):
-        if record.is_normal(handed["device"]) and after["event"] == "trained" and after["leg"] == handed["leg"]:
+        if record.is_normal(handed["device"]) and after["event"] == "trained" and after["leg"] == handed.get("leg"):
             unstepped_s = after["t"] - handed["t"] - sum(after["step_ms"]) / 1000
             longest_s = max([unstepped_s, *(ms / 1000 for ms in after["step_ms"])])
             yield Wait(after["t"] - longest_s, longest_s, f"leg {handed['leg']} waited for its split server")

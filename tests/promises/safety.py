@@ -134,8 +134,12 @@ def versions_forward(record: Record) -> Breaches:
             yield from (f"the id {cluster} was used again" for cluster in founded.intersection(line["founded"]))
             founded.update(line["founded"])
     legs = record.by("leg", "leg")
+    released = {(line["cluster"], line["version"]) for line in record.lines("released")}
     for line in record.events("handed"):
-        if any(legs.get(line["leg"], {}).get(field) != line[field] for field in ("device", "cluster", "version")):
+        if line.get("to_use"):
+            if (line["cluster"], line["version"]) not in released:
+                yield f"{line['device']} fetched version {line['version']}, which was never released"
+        elif any(legs.get(line["leg"], {}).get(field) != line[field] for field in ("device", "cluster", "version")):
             yield f"{line['device']} was handed leg {line['leg']}, which the ledger does not have as handed"
 
 
@@ -232,7 +236,7 @@ def _answer(line: Line) -> str:
 def _forgot(history: list[Line]) -> bool:
     """Whether the device lost its outbox, and so the means to ask again, before it took another leg."""
     for line in history:
-        if line["event"] == "handed":
+        if line["event"] == "handed" and "leg" in line:
             break
         if line.get("what") == "restart" and line["disk"] != "same":
             return True

@@ -92,9 +92,10 @@ class Site:
         self.wait_for(name, "Waiting for a round")
 
     def history(self, name: str, *events: str) -> list[dict]:
+        """Of its training, without its fetches."""
         path = self.folder / name / ".fleettune" / "history.jsonl"
         lines = path.read_text().split("\n")[:-1] if path.exists() else []
-        return [line for line in map(json.loads, lines) if line["event"] in events]
+        return [line for line in map(json.loads, lines) if line["event"] in events and "to_use" not in line]
 
     def page(self, server: str, path: str) -> str:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -22,6 +22,7 @@ from fleettune.store.context import Context, running
 from fleettune.store.presence import Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.serving import Handlers, Limits, serving, serving_strangers
 
 LIMITS = Limits(request_bytes=4096, read_s=10, connections=1536, idle_s=30)
@@ -55,13 +56,19 @@ async def run(context: Context, settings: Settings) -> None:
             )
 
         downloads, joining = ModelDownloads(context.base, catch_up.enrolled), context.joining
+        adapters = AdapterDownloads(store, ledger, catch_up.enrolled)
+
+        async def hello(name: str, request: pb.HelloRequest) -> pb.HelloReply:
+            reply = await check_ins.hello(name, request)
+            return adapters.announce(reply, name, context.base.config, settings.download_mb_s)
+
         handlers: Handlers = {
-            calls.HELLO: check_ins.hello,
+            calls.HELLO: hello,
             calls.CHECK_IN: check_ins.check_in,
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: downloads.fetch,
             calls.MEASURE: MeasurementService(context, view, catch_up.enrolled).measure,
-            calls.ADAPTER: AdapterDownloads(store, ledger, catch_up.enrolled).fetch,
+            calls.ADAPTER: adapters.fetch,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}
         reach = StoreReach(store)

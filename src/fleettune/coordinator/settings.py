@@ -27,6 +27,8 @@ class Settings:
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
     held_back: int = 8
     """The most of a night's examples that a device keeps back to measure with. With 0, every version is released."""
+    download_mb_s: float = 100.0
+    """What the whole fleet may take to fetch a release. Devices' turns are spread out to stay under it."""
     measure_s: float = 900.0
     """The longest wait for devices to measure a night's last version."""
 

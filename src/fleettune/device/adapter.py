@@ -19,6 +19,7 @@ from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.errors import UserError
 from fleettune.model.adapter import VERSION_CODEC, packed_size, unpack
+from fleettune.model.arrays import Adapter, Factors
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import export_peft
 from fleettune.wire import fleet_pb2 as pb
@@ -159,10 +160,10 @@ class Adapters:
                 draft.unlink()
                 raise UserError(f"Version {offer.version} did not arrive as it was released: try again.")
             file.seek(0)
-            size, adapter = packed_size(self._config, range(1), offer.rank, VERSION_CODEC), {}
+            size, adapter = packed_size(self._config, range(1), offer.rank, VERSION_CODEC), Adapter()
             for layer in range(self._config.layers):
                 part = unpack(file.read(size), self._config, range(layer, layer + 1), offer.rank, VERSION_CODEC)
-                adapter |= {key: each._make(side.astype("float16") for side in each) for key, each in part.items()}
+                adapter |= {key: Factors(a.astype("float16"), b.astype("float16")) for key, (a, b) in part.items()}
         export_peft(adapter, self._config, folder, dtype="float16")
         for path in folder.iterdir():
             with path.open("rb") as file:
@@ -187,6 +188,8 @@ def _read(folder: Path) -> Released | None:
 def _point(link: Path, target: Path) -> None:
     (draft := link.with_name(f"{link.name}.link")).unlink(missing_ok=True)
     draft.symlink_to(target)
+    if link.is_dir() and not link.is_symlink():  # the state folder was copied by a tool that follows links
+        shutil.rmtree(link)
     draft.replace(link)
 
 

@@ -67,7 +67,7 @@ def device(
     nights: int | None,
     retrain_unsure: bool,
 ) -> None:
-    """Be a device: train each night on what is new in a folder."""
+    """Be a device: train each night on what is new in a folder, and fetch each release."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fleettune.device.trainer import Trainer
 
@@ -100,12 +100,13 @@ def _reason_in(path: Path) -> str | bool:
     type=click.Path(exists=True, file_okay=False, path_type=Path),
     help="The state folder of `fleettune device`, which may be running.",
 )
+@click.option("--task", default="", help="For a device of several tasks.  [default: the one that it did last]")
 @click.option("--base", help="Where this device has the whole base model, for AutoPeftModelForCausalLM to find.")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-def fetch(state: Path, base: str | None, as_json: bool) -> None:
-    """Download the released adapter of this device's cluster, as a PEFT folder."""
+def fetch(state: Path, task: str, base: str | None, as_json: bool) -> None:
+    """Download the released adapter now, as a PEFT folder. `fleettune device` does so by itself, in its own time."""
     from fleettune.device.adapter import fetch_adapter
 
-    folder, cluster, version = fetch_adapter(state, base)
+    folder, cluster, version = fetch_adapter(state, base, task)
     facts = {"cluster": cluster, "version": version, "folder": str(folder)}
     click.echo(json.dumps(facts) if as_json else f"Version {version} of {cluster} is in {folder}.")

@@ -24,6 +24,8 @@ class Notes:
     highest_version: int = 0
     epoch: int = 0
     pace: dict[str, float] = field(default_factory=dict)
+    clusters: dict[str, int] = field(default_factory=dict)
+    """Those whose releases it fetches, each with the last round in which it trained there."""
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
 
@@ -99,6 +101,9 @@ class Disk:
         """Call between nights. A full history replaces the one before it."""
         if self._history.exists() and self._history.stat().st_size > HISTORY_BYTES:
             self._history.replace(self._history.with_suffix(".old"))
+
+    def record_fetch(self, night: int, offer: pb.AdapterReply) -> None:
+        self.record(night, "handed", cluster=offer.cluster, version=offer.version, to_use=True)
 
     def record(self, night: int, event: str, **fields: Any) -> None:
         """Adds a line to the history, from which an audit can check what the servers promised."""

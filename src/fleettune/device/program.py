@@ -14,6 +14,7 @@ from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
@@ -31,6 +32,7 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 log = logging.getLogger(__name__)
 
 STEPS_TO_KNOW_PACE = 4
+LONGEST_MORNING_REST_S = 60.0
 
 
 class Device:
@@ -48,11 +50,12 @@ class Device:
         link: Link,
         limits: Limits | None = None,
         measures: bool = True,
+        fetches: bool = True,
     ) -> None:
         """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
 
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
-        back, and its night may last until the round has closed.
+        back, and its night may last until the round has closed. If it `fetches`, it does so between nights.
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
@@ -66,7 +69,8 @@ class Device:
         self._least_leg_bytes = 0
         self._kind = kind
         self._link = link
-        self._measures = measures
+        self._measures, self._fetches = measures, fetches
+        self._subscription = Subscription(self._servers, self._disk, folder, self._limits)
         self._night = self._token_limit = self._most_held_back = 0
         self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
@@ -83,6 +87,7 @@ class Device:
             self._night, self._token_limit = hello.round, hello.token_limit
             self._most_held_back = hello.held_back if self._measures else 0
             self._check_model(hello)
+            self._fetch_if_due(hello)
             why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
@@ -105,6 +110,23 @@ class Device:
             self._disk.record(self._night, "rested", **self._limits.traffic.report())
         return self._night
 
+    def morning(self, in_turn: bool = True) -> None:
+        """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
+        try:
+            while self._notes.clusters and hasattr(self, "_base"):
+                hello = self._hello()
+                if (hello.reviewed or hello.round != self._night) and not (in_turn and hello.fetch_in_s):
+                    return self._subscription.fetch(hello, self._base.config)
+                if not hello.held_back:
+                    return None
+                self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_MORNING_REST_S))
+        finally:
+            self._link.hang_up()
+
+    def _fetch_if_due(self, hello: pb.HelloReply) -> None:
+        if self._fetches and not hello.fetch_in_s and hasattr(self, "_base"):
+            self._subscription.fetch(hello, self._base.config)
+
     @property
     def _will_measure(self) -> bool:
         return bool(self._most_held_back and self._disk.held_back.nights)
@@ -114,6 +136,7 @@ class Device:
         if (hello := self._hello()).round <= after and hello.epoch <= self._notes.epoch:
             self._prepare(hello)
         while hello.round <= after and hello.epoch <= self._notes.epoch:
+            self._fetch_if_due(hello)
             self._servers.rest(hello.call_again_s)
             hello = self._hello()
         if hello.epoch > self._notes.epoch:
@@ -320,6 +343,7 @@ class Device:
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
+            self._subscription.follow(pending.cluster, pending.night)
             if self._inventory.is_next(pending.position, receipt.examples):
                 self._disk.advance(pending.position + receipt.examples)
             self._saved, self._void_updates = self._saved + receipt.examples, 0

@@ -35,7 +35,10 @@ class Subscription:
         notes = self._disk.notes
         if not (notes.clusters and hello.released):
             return
-        adapters, followed = Adapters(self._servers, config, self._folder, self._limits), {*notes.clusters, hello.cluster}
+        adapters, followed = (
+            Adapters(self._servers, config, self._folder, self._limits),
+            {*notes.clusters, hello.cluster},
+        )
 
         def note(offer: pb.AdapterReply) -> None:
             self._disk.record_fetch(hello.round, offer)
@@ -48,7 +51,7 @@ class Subscription:
                     released = adapters.update(cluster, note)
                     log.info("Version %d of %s is in %s.", released.version, released.cluster, released.folder)
                     adapters.keep_only(followed)
-                except (Refused, UserError) as error:
+                except (Refused, UserError, OSError) as error:
                     if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                         raise
                     self._given_up.add(attempt)

@@ -8,7 +8,7 @@ import fcntl
 import logging
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -115,6 +115,9 @@ class Trainer:
             said = ""
             if nights is not None and device.progress is not None:
                 nights -= 1
+                if not nights:
+                    with suppress(Refused):
+                        device.morning()
 
     def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool) -> tuple[int, Device]:
         try:

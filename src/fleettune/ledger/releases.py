@@ -39,9 +39,8 @@ def begin_measuring(state: State) -> None:
     sizes = Counter(device.cluster for device in state.devices.values() if device.backlog_report)
     highest = max((device.highest_version for device in state.devices.values()), default=0)
     for name, cluster in state.clusters.items():
-        released = in_use(state, cluster)
-        if not cluster.ended and (state.mergeable(cluster) or cluster.head.weights != released.weights):
-            cluster.measuring = Measuring(_panel(state, name, sizes[name]), released)
+        if cluster.unreviewed and not cluster.ended:
+            cluster.measuring = Measuring(_panel(state, name, sizes[name]), in_use(state, cluster))
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
 

@@ -183,6 +183,11 @@ class Cluster(Struct):
         return bool(self.reviews) and self.reviews[-1].outcome == "held" and self.is_unreleased
 
     @property
+    def has_notice(self) -> bool:
+        """The operator should read its latest review."""
+        return self.is_unreleased or any(each.dissent or each.outcome == "changed" for each in self.reviews[-1:])
+
+    @property
     def is_unreleased(self) -> bool:
         """Its latest night's version waits for the operator."""
         if not self.reviews or self.reviews[-1].outcome not in ("held", "unmeasured"):

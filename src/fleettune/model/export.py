@@ -10,15 +10,17 @@ from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
 
 
-def export_peft(adapter: Adapter, config: ModelConfig, folder: Path | str, base: str | None = None) -> None:
+def export_peft(
+    adapter: Adapter, config: ModelConfig, folder: Path | str, base: str | None = None, dtype: str = "float32"
+) -> None:
     """`base` is the base model's folder or its name on a hub. With it, `AutoPeftModelForCausalLM` loads the folder."""
     tensors = {}
     for layer in range(config.layers):
         for projection in PROJECTIONS:
             a_RI, b_RO = adapter[layer, projection]
             name = f"base_model.model.{module_name(layer, projection)}"
-            tensors[f"{name}.lora_A.weight"] = np.ascontiguousarray(a_RI, np.float32)
-            tensors[f"{name}.lora_B.weight"] = np.ascontiguousarray(b_RO.T, np.float32)
+            tensors[f"{name}.lora_A.weight"] = np.ascontiguousarray(a_RI, dtype)
+            tensors[f"{name}.lora_B.weight"] = np.ascontiguousarray(b_RO.T, dtype)
     settings = {
         "peft_type": "LORA",
         "base_model_name_or_path": base,
@@ -37,7 +39,8 @@ def export_peft(adapter: Adapter, config: ModelConfig, folder: Path | str, base:
 
 def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
     """Reads what `export_peft` wrote."""
-    tensors = load_file(Path(folder) / "adapter_model.safetensors")
+    stored = load_file(Path(folder) / "adapter_model.safetensors")
+    tensors = {name: tensor.astype(np.float32, copy=False) for name, tensor in stored.items()}
 
     def factors(name: str) -> Factors:
         return Factors(tensors[f"{name}.lora_A.weight"], np.ascontiguousarray(tensors[f"{name}.lora_B.weight"].T))

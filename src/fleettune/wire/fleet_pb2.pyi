@@ -541,7 +541,7 @@ class AdapterReply(_message.Message):
     label: _builtins.str
     """the operator's name for the cluster"""
     version: _builtins.int
-    """0 if none has been released"""
+    """0 if none has been released, or the device has trained on a later one"""
     rank: _builtins.int
     sha256: _builtins.bytes
     size: _builtins.int
@@ -585,6 +585,26 @@ Global___HelloRequest: _TypeAlias = HelloRequest  # noqa: Y015
 class HelloReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class ReleasedEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.int
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     ROUND_FIELD_NUMBER: _builtins.int
     OPEN_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
@@ -593,6 +613,10 @@ class HelloReply(_message.Message):
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    REVIEWED_FIELD_NUMBER: _builtins.int
+    RELEASED_FIELD_NUMBER: _builtins.int
+    FETCH_IN_S_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -605,8 +629,18 @@ class HelloReply(_message.Message):
     """rises when a backup is restored, after which rounds and positions may have gone back"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
+    cluster: _builtins.str
+    """the one that the device is in"""
+    reviewed: _builtins.bool
+    """the round is closed, and each of its versions is released or held"""
+    fetch_in_s: _builtins.float
+    """until this device's turn to download them"""
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
+        """each cluster's version; empty from a round's close until it is reviewed"""
+
     def __init__(
         self,
         *,
@@ -618,10 +652,14 @@ class HelloReply(_message.Message):
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
         held_back: _builtins.int = ...,
+        cluster: _builtins.str = ...,
+        reviewed: _builtins.bool = ...,
+        released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
+        fetch_in_s: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "epoch", b"epoch", "held_back", b"held_back", "model", b"model", "open", b"open", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

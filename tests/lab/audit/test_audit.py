@@ -62,6 +62,7 @@ def eventful_run() -> Script:
     script.close()
     head = script.state.clusters[first].head
     script.propose(r.Reviewed(r.Review(first, 2, head.number, head.weights, "held", "it is worse", 1, {})))
+    script.propose(r.Release(first, head.number))
     script.open()
     script.close()
     return script

@@ -5,10 +5,12 @@ import json
 import pytest
 import torch
 from peft import AutoPeftModelForCausalLM
+from safetensors.torch import load_file
 from transformers import AutoTokenizer
 
+from fleettune.model.base import SMALL_MODEL
 from tests.support.servers import sums
-from tests.support.site import Site, running_site
+from tests.support.site import Site, running_site, until
 
 QUESTION = "Parcel 9003 weighs 3 kilos. How heavy is it?"
 
@@ -24,12 +26,16 @@ def test_a_named_clusters_release_answers_on_the_device_and_off_it(tmp_path):
         assert "Cluster weights (c1)" in site.run("status")
         assert site.run("ask", "weights", QUESTION) == "3 kilos"
 
-        exported, fetched = site.json("export", "weights", "out"), site.json("fetch", "--state", "a/.fleettune")
+        exported, fetched = (
+            site.json("export", "weights", "out"),
+            site.json("fetch", "--state", "a/.fleettune", "--base", SMALL_MODEL),
+        )
         assert (fetched["cluster"], fetched["version"]) == ("weights", exported["version"])
         assert site.metric("coordinator-1", "fleettune_released_version", cluster="weights") == exported["version"]
     files = [tmp_path / folder / "adapter_model.safetensors" for folder in ("out", fetched["folder"])]
-    assert files[0].read_bytes() == files[1].read_bytes()
-    model = AutoPeftModelForCausalLM.from_pretrained(tmp_path / "out")
+    whole, halved = map(load_file, files)
+    assert all(torch.equal(whole[name].half(), halved[name]) for name in whole)
+    model = AutoPeftModelForCausalLM.from_pretrained(tmp_path / fetched["folder"])
     tokenizer = AutoTokenizer.from_pretrained(model.name_or_path)
     ids = torch.tensor([tokenizer(QUESTION + "\n", add_special_tokens=False).input_ids])
     answer = model.generate(input_ids=ids, max_new_tokens=8)[0, ids.shape[1] :]
@@ -38,7 +44,7 @@ def test_a_named_clusters_release_answers_on_the_device_and_off_it(tmp_path):
 
 def day(site: Site, night: int, shift: int) -> dict:
     """Each device gathers examples with every weight out by `shift`. Returns the night's review."""
-    count = 500 if night < 6 else 2000  # the rate falls from night to night, and the last two must be learnt well
+    count = 500 if night < 5 else 2000  # the rate falls from night to night, and the last two must be learnt well
     for index, name in enumerate("ab"):
         pairs = sums(count, seed=1000 * night + 500 * index)
         site.write(f"{name}/{night}.jsonl", [(q, f"{(int(a[0]) + shift) % 7} kilos") for q, a in pairs])
@@ -50,7 +56,7 @@ def day(site: Site, night: int, shift: int) -> dict:
 
 
 def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
-    with running_site(tmp_path, "coordinator.held_back=8", "coordinator.changed_after_nights=3") as site:
+    with running_site(tmp_path, "coordinator.held_back=8") as site:
         good = day(site, 1, shift=0)
         assert good["outcome"] == "released"
         assert good["losses"]["all"]["loss"] < good["losses"]["all"]["released_loss"] / 4
@@ -66,16 +72,33 @@ def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
         site.wait_for("dashboard", "report is in")
         (report,) = json.loads((tmp_path / "reports/night-2/report.json").read_text())["nights"]
         assert report["coverage"]["outcomes"] == {"merged": 2} and bad["why"] in str(report["reviews"])
-        assert site.json("export", task, "out")["version"] == good["version"]
-        assert site.json("fetch", "--state", "a/.fleettune")["version"] == good["version"]
+        assert "984 examples were set aside" in site.run("status") and report["examples_set_aside"] == 984
+        republished = site.json("export", task, "out")["version"]
+        assert republished > bad["version"]
+        until(lambda: f"Version {republished} of {task} is in" in site.log("a"))
         assert site.run("ask", task, QUESTION) == "3 kilos"
 
-        reviews = [day(site, night, shift) for night, shift in enumerate((0, 3, 3, 3), 3)]
-        assert [review["outcome"] for review in reviews] == ["released", "held", "held", "changed"]
+        reviews = [day(site, night, shift) for night, shift in enumerate((0, 3, 3), 3)]
+        assert [review["outcome"] for review in reviews] == ["released", "held", "changed"]
+        assert "the right answers have changed" in site.run("status")
         assert site.json("export", reviews[-1]["cluster"], "changed")["version"] == reviews[-1]["version"]
 
-        back = day(site, 7, shift=5)
+        back = day(site, 6, shift=5)
         assert back["outcome"] == "held"
-        assert site.json("release", back["cluster"])["version"] == back["version"]
-        assert site.json("fetch", "--state", "a/.fleettune")["version"] == back["version"]
+        overruled = site.json("release", back["cluster"])["version"]
+        assert site.json("fetch", "--state", "a/.fleettune")["version"] == overruled > back["version"]
+        assert site.run("ask", back["cluster"], QUESTION) == "1 kilos"
         assert "waits to be released" in site.run("release", back["cluster"], code=1)
+
+
+def test_the_operators_evaluation_set_decides(tmp_path):
+    with running_site(tmp_path, "coordinator.held_back=8") as site:
+        task = day(site, 1, shift=0)["cluster"]
+        site.write("own/set.jsonl", sums(50, seed=90_000))
+        assert "These 50 examples decide" in site.run("evaluation-set", task, "own/set.jsonl")
+        good = day(site, 2, shift=0)
+        assert good["outcome"] == "released" and good["scores"]["new"]["exact_match"] > 0.9
+        assert good["scores"]["base"]["exact_match"] < 0.1 and "On the evaluation set" in site.run("status")
+        assert [day(site, night, shift=3)["outcome"] for night in (3, 5)] == ["held", "held"]
+        assert "the devices would have released it" in site.run("status")
+        assert "was held" in site.run("rollback", task, site.json("status")["clusters"][0]["review"]["version"], code=1)

@@ -1,9 +1,12 @@
-"""Hands each device its cluster's released adapter, a piece at a time."""
+"""Tells devices what has been released, and hands out the adapters a piece at a time."""
 
 import asyncio
+import zlib
 from collections.abc import Awaitable, Callable
 
 from fleettune.ledger.state import Device
+from fleettune.model.adapter import VERSION_CODEC, packed_size
+from fleettune.model.config import ModelConfig
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -17,13 +20,30 @@ class AdapterDownloads:
 
     def __init__(self, store: Store, ledger: Ledger, enrolled: Callable[[str], Awaitable[Device]]) -> None:
         self._store = store
-        self._state = ledger.state
+        self._ledger, self._state = ledger, ledger.state
         self._enrolled = enrolled
         self._blobs: dict[str, asyncio.Task[bytes]] = {}
 
+    def announce(self, hello: pb.HelloReply, device: str, config: ModelConfig, mb_s: float) -> pb.HelloReply:
+        """Each device has its own turn, so that the whole fleet's downloads stay under `mb_s`."""
+        state = self._state
+        hello.cluster, hello.reviewed = state.devices[device].cluster or "", state.reviewed
+        if hello.reviewed or state.round.open:
+            live = ((name, cluster.released) for name, cluster in state.clusters.items() if not cluster.ended)
+            hello.released.update({name: version.number for name, version in live if version.weights})
+        if hello.released and state.terms:
+            size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
+            turn_s = zlib.crc32(device.encode()) / 2**32 * len(state.devices) * size / (mb_s * 2**20)
+            hello.fetch_in_s = max(0.0, state.released_at + turn_s - self._ledger.now())
+        return hello
+
     async def fetch(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
-        name = (await self._enrolled(device)).cluster or ""
-        if (cluster := self._state.clusters.get(name)) is None or not (version := cluster.released).weights:
+        asker, clusters = await self._enrolled(device), self._state.clusters
+        wanted = request.cluster or asker.cluster
+        if not (name := next((name for name, each in clusters.items() if wanted in (name, each.label or name)), "")):
+            return pb.AdapterReply()
+        cluster = clusters[name]
+        if not (version := cluster.released).weights or version.number < asker.highest_version:  # promise 2
             return pb.AdapterReply(cluster=name)
         reply = pb.AdapterReply(
             cluster=name,

@@ -48,5 +48,5 @@ class Marker:
         base = self._context.base
         encoder, model = Encoder(base.folder, self._context.token_limit), Inference(base, adapter)
         usable = filter(None, map(encoder.encode_example, json.loads(stored)))
-        marks = [model.mark((np.array(each.ids), each.answer, each.unscored)) for each in usable]
+        marks = [model.mark((np.array(each.ids), each.answer, each.ignored)) for each in usable]
         return Marks(*np.nan_to_num(np.array(marks, float).reshape(-1, 2), nan=1e3).T)

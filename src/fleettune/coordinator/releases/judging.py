@@ -76,7 +76,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     losses = _losses(reports, night, trusted)
     if losses:
         was_held = [each.outcome for each in earlier if each.outcome != "unmeasured"][-1:] == ["held"]
-        verdict = _by_devices(reports, night, trusted, losses, is_first, was_held)
+        verdict = _by_devices(reports, night, trusted, losses, is_first, was_held and not cluster.is_rolled_back)
     elif not settings.held_back:
         verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     elif not cluster.measuring.released.number:

@@ -21,7 +21,7 @@ def is_higher(rises: Sequence[np.ndarray], tolerance: float) -> bool:
         return False
     votes_N = _winsorized(np.array([each_E.mean() for each_E in rises]))
     # A handful of devices may agree by chance, which the spread of their own examples shows.
-    own_error = float(np.median([each_E.std() / np.sqrt(len(each_E)) for each_E in rises]))
+    own_error = float(np.median([each_E.std() / np.sqrt(max(1, len(each_E) - 1)) for each_E in rises]))
     error = max(votes_N.std() / (1 - 2 * CLIPPED), own_error) / np.sqrt(len(rises))
     return bool(votes_N.mean() > max(tolerance, min(STANDARD_ERRORS * error, MOST_NOISE)))
 

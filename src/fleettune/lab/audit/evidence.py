@@ -56,6 +56,7 @@ class Evidence:
                 self.stored_steps[steps.leg].append((stored, steps))
         self.refusals = {line.update: line for line in self.ledger.of(lines.Refusal)}
         self.versions = {(line.cluster, line.version): line for line in self.ledger.of(lines.Version)}
+        self.releases = {(line.cluster, line.version) for line in self.ledger.of(lines.Released)}
         self.updates_of: dict[str, list[lines.Update]] = defaultdict(list)
         for update in self.updates.values():
             self.updates_of[update.device].append(update)

@@ -118,7 +118,7 @@ class Machine:
         # A day passes between two nights, so a fault that would end by itself has ended.
         under_way = [task for task in self._injections.values() if task and task.cancel()]
         await asyncio.gather(*under_way, return_exceptions=True)
-        if not await until(lambda: self._fleet.all_are("finished", night), _STRAGGLERS_S):
+        if not await until(lambda: self._fleet.all_are("rested", night), _STRAGGLERS_S):
             log.warning("some devices on %s were still busy %d s after night %d", self.share.host, _STRAGGLERS_S, night)
         self.stage = settled
 

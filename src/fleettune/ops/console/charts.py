@@ -77,14 +77,18 @@ def night_plots(
 
 
 def held_out_plot(state: State) -> Plot:
+    """Each night's version on the operator's evaluation set. Devices' own examples differ from night to night."""
     measured = [
-        review for each in state.clusters.values() if not each.ended for review in each.reviews if review.losses
+        (review, review.scores.new.loss)
+        for each in state.clusters.values()
+        for review in each.reviews
+        if not each.ended and review.scores and review.scores.evaluation_set == each.evaluation_set
     ]
-    first = min((review.round for review in measured), default=1)
+    first = min((review.round for review, _ in measured), default=1)
     series: dict[str, list[tuple[float, float]]] = {}
-    for review in measured:
-        series.setdefault(review.cluster, []).append((review.round - first, review.losses["all"].loss))
-    held = [(review.round - first, review.why) for review in measured if review.outcome == "held"]
+    for review, loss in measured:
+        series.setdefault(review.cluster, []).append((review.round - first, loss))
+    held = [(review.round - first, review.why) for review, _ in measured if review.outcome == "held"]
     return plot(series, 1, words.brief, held, x_label=lambda nights: f"night {first + nights:.0f}")
 
 

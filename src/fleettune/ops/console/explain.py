@@ -35,9 +35,13 @@ def explain_round(watch: Watch) -> Explanation:
         sentences.append(f"Cluster {title}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}.")
         if cluster.released:
             sentences.append(f"  Version {cluster.released} is the released one.")
-        if (review := cluster.review) and review.losses:
+        if (review := cluster.released_review) and review.losses:
             losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
             sentences.append(f"  Held-out loss after round {review.round}: {', '.join(losses)}.")
+        if review and (scores := review.scores):
+            sentences.append(
+                f"  On the evaluation set: loss {brief(scores.new.loss)}, {scores.new.exact_match:.1%} exact."
+            )
     if view.refusals:
         when = " lately" if view.counted_from_s else ""
         sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")

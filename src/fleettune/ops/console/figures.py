@@ -74,6 +74,7 @@ def night_figures(nights: Nights, number: int) -> Figures:
         "devices_moved": len({move.device for move in nights.trends.nights[number].moves}),
         "refusals": dict(nights.trends.nights[number].refusals.most_common()),
         "lines": {kind: line_counts[kind] for kind in ("broken", "skipped", "trimmed")},
+        "examples_set_aside": sum(review.set_aside for review in ledger.of(lines.Review)),
         "reviews": [_review(review) for review in ledger.of(lines.Review)],
         "devices": {device: _device(night, opened_at) for device, night in fleet.items()},
     }
@@ -102,7 +103,10 @@ def _device(night: DeviceNight, opened_at: float) -> Figures:
 
 
 def _review(line: lines.Review) -> Figures:
-    return {name: getattr(line, name) for name in ("cluster", "version", "outcome", "why", "devices", "losses")}
+    return {
+        name: getattr(line, name)
+        for name in ("cluster", "version", "outcome", "why", "devices", "losses", "scores", "dissent", "set_aside")
+    }
 
 
 def _work(updates: Iterable[lines.Update]) -> dict[str, int]:

@@ -48,6 +48,8 @@ class ClusterView(Struct):
     released: int | None
     review: Review | None
     """Of its latest night."""
+    released_review: Review | None = None
+    """Of the night that made the released version."""
 
 
 class ServerView(Struct):
@@ -211,7 +213,7 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
 
 
 def _unreleased(state: State) -> list[str]:
-    waiting = (name for name, cluster in state.clusters.items() if cluster.is_unreleased and not cluster.ended)
+    waiting = (name for name, cluster in state.clusters.items() if cluster.has_notice and not cluster.ended)
     return [in_words(state.clusters[name].reviews[-1], state.title(name)) for name in waiting]
 
 
@@ -234,7 +236,12 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
         if cluster.pending or not cluster.ended:
             merges = trend.merges.get(name, [])
             loss, unmerged = merges[-1].loss if merges else None, len(cluster.pending)
-            morning = state.title(name), cluster.released.number or None, next(reversed(cluster.reviews), None)
+            morning = (
+                state.title(name),
+                cluster.released.number or None,
+                next(reversed(cluster.reviews), None),
+                cluster.review_of(cluster.released),
+            )
             views.append(
                 ClusterView(
                     name, sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner, *morning

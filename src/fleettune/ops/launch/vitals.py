@@ -149,6 +149,8 @@ def _night(reading: Reading, ledger: Ledger) -> None:
         reading.gauges(
             metric, meaning, "cluster", {state.title(name): value_of(cluster) for name, cluster in clusters.items()}
         )
-    measured = {name: cluster.reviews[-1].losses for name, cluster in clusters.items() if cluster.reviews}
+    measured = {
+        name: each.losses for name, cluster in clusters.items() if (each := cluster.review_of(cluster.released))
+    }
     losses = {state.title(name): groups["all"].loss for name, groups in measured.items() if groups}
-    reading.gauges("held_out_loss", "Of the latest night's last version.", "cluster", losses)
+    reading.gauges("held_out_loss", "Of the released version.", "cluster", losses)

@@ -13,11 +13,20 @@ PROMISE = "Versions only move forward, and no device is handed one older than it
 def check_run(evidence: Evidence) -> Findings:
     heads: dict[str, lines.Version] = {}
     highest: dict[str, lines.Leg] = {}
+    verdicts: dict[tuple[str, str], lines.Review] = {}
     for line in evidence.ledger.lines:
         if isinstance(line, lines.Version):
             if (head := heads.get(line.cluster)) and line.version <= head.version:
                 yield Breach(f"{line.cluster} went from version {head.version} to {line.version}", [head, line])
             heads[line.cluster] = line
+        elif isinstance(line, lines.Review):
+            if reviewed := evidence.versions.get((line.cluster, line.version)):
+                verdicts[line.cluster, reviewed.blob] = line
+        elif isinstance(line, lines.Released):
+            if (verdict := verdicts.get((line.cluster, line.blob))) and verdict.outcome == "held":
+                yield Breach(
+                    f"version {line.version} of {line.cluster} releases weights that are held", [verdict, line]
+                )
         elif isinstance(line, lines.Leg):
             if line.version < (earlier := highest.get(line.device, line)).version:
                 yield Breach(f"leg {line.leg} was started on an older version", [earlier, line], line.device)
@@ -34,9 +43,12 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             yield Breach(f"it was handed version {event.version} of {event.cluster}, which never existed", [event])
         if highest and (event.version or 0) < (highest.version or 0):
             yield Breach(f"it was handed version {event.version} after {highest.version}", [highest, event])
-        else:
+        elif not event.to_use:
             highest = event
+        if event.to_use and (event.cluster, event.version) not in evidence.releases:
+            yield Breach(f"it fetched version {event.version} of {event.cluster}, which was not released", [event])
     for event in history:
         if event.event == "refused" and event.reason == Reason.OLDER_VERSION:
             yield Breach("it had to turn down an older version", [event])
     yield Checked("versions handed to devices", len(handed))
+    yield Checked("of them fetched to use", sum(event.to_use for event in handed))

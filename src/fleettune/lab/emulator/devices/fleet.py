@@ -56,7 +56,7 @@ class Fleet:
             yield "emulator", self._tap.pid
 
     def all_are(self, column: str, night: int) -> bool:
-        """Whether every living device is "ready" for that night, or has "finished" it."""
+        """Whether every living device is "ready" for that night, or has "rested" after it."""
         return bool(((self.status_table.rows[column] >= night) | (self.status_table.rows["exit_code"] != 0)).all())
 
     def ended(self) -> dict[str, str]:

@@ -1,6 +1,8 @@
 """An emulated device's process, from its fork to its end."""
 
+import math
 import os
+import random
 import resource
 import time
 from dataclasses import dataclass
@@ -25,6 +27,7 @@ _HELD_PER_BYTE = 4
 """A night's examples, as text and tokens, are part of the fixed cost: they do not shrink with the model."""
 _LEAST_ROOM = 6 << 20
 """A device too small even for the shared weights must live to be refused, and its heap grows 2 MB at a time."""
+_MOST_FETCHING, _FETCHES_A_SECOND = 2000, 200
 
 
 @dataclass(frozen=True)
@@ -74,14 +77,25 @@ class DeviceProcess:
             spec.kind,
             link,
             Limits(setting.traffic),
+            fetches=False,
         )
         for night in range(max(1, restarted_on), self.share.workload.nights + 1):
             setting.night = night
             if night == restarted_on or self._join(setting, data(night)):
                 device.night(after=night - 1)
                 link.hang_up()
-            row["finished"] = night
+                row["finished"] = night
+                self._fetch_in_the_morning(device, setting, index)
+            row["finished"] = row["rested"] = night
         setting.wait_for(Phase.SETTLED)  # the meter cannot read a process that has gone
+
+    def _fetch_in_the_morning(self, device: Device, setting: links.Setting, index: int) -> None:
+        """An emulated day lasts seconds, so in a large fleet only a sample of the devices has time to."""
+        fleet = len(self.share.workload.devices)
+        if index % math.ceil(fleet / _MOST_FETCHING) == 0:
+            setting.wait_for(Phase.SETTLED)
+            time.sleep(random.uniform(0, min(fleet, _MOST_FETCHING) / _FETCHES_A_SECOND))
+            device.morning(in_turn=False)
 
     def _join(self, setting: links.Setting, data: Path) -> bool:
         """Waits for the device's time to call. False if the round is over by then."""

@@ -12,8 +12,10 @@ from fleettune.lab.emulator.messages import Phase, Stage
 
 OVER_CAP_CODE, RESTART_CODE = 12, 75
 
-_ROW = np.dtype([(name, np.int64) for name in ("pid", "exit_code", "ready", "finished", "examples", "trained")])
-"""`ready` and `finished` are nights. `exit_code` stays zero for as long as the device lives or will restart."""
+_ROW = np.dtype(
+    [(name, np.int64) for name in ("pid", "exit_code", "ready", "finished", "rested", "examples", "trained")]
+)
+"""`ready`, `finished` and `rested` are nights. `exit_code` stays zero while the device lives or will restart."""
 
 
 class StatusTable:
