@@ -35,14 +35,14 @@ class Fleet(Script):
     def cluster(self):
         return self.state.clusters[self.home]
 
-    def work(self, labels: str) -> None:
+    def work(self, labels: str, left: int = 0) -> None:
         self.open()
         self.labels[self.state.round.number] = labels
         if not self.state.clusters:
             self.found()
         self.started_from = self.cluster.head.weights
         for name in self.kinds:
-            self.report_backlog(name, 8, self.home, measures=True)
+            self.report_backlog(name, 8 + left * (name == "d0"), self.home, measures=True)
             self.leg(name, self.home, 8)
         self.publish(self.home), self.close()
         self.knows[self.cluster.head.weights] = labels
@@ -145,8 +145,7 @@ def test_a_hold_leaves_a_carried_update_its_weight(tmp_path):
     fleet = Fleet()
     fleet.night("right")
     fleet.close, close = lambda: None, fleet.close
-    fleet.work("wrong")
-    fleet.report_backlog("d0", 8, "c1", measures=True)
+    fleet.work("wrong", left=8)
     late = fleet.assign("d0", "c1")
     update = fleet.train(late, 8)
     fleet.publish("c1"), close()

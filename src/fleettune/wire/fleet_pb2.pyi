@@ -617,6 +617,7 @@ class HelloReply(_message.Message):
     REVIEWED_FIELD_NUMBER: _builtins.int
     RELEASED_FIELD_NUMBER: _builtins.int
     FETCH_IN_S_FIELD_NUMBER: _builtins.int
+    REPLACE_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -641,6 +642,10 @@ class HelloReply(_message.Message):
     def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
         """each cluster's version; empty from a round's close until it is reviewed"""
 
+    @_builtins.property
+    def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the secrets to replace in its examples: kinds by name, or regular expressions"""
+
     def __init__(
         self,
         *,
@@ -656,10 +661,11 @@ class HelloReply(_message.Message):
         reviewed: _builtins.bool = ...,
         released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
         fetch_in_s: _builtins.float = ...,
+        replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
