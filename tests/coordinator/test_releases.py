@@ -275,11 +275,11 @@ def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
 
 
 def test_the_wait_for_measurements_allows_for_slow_devices_and_for_an_outage():
-    def enough(reported_at: list[float], awaited: int, now: float) -> bool:
+    def enough(reported_at: list[float], awaited: int, now: float, ends_at: float = 1000) -> bool:
         return judging.has_heard_enough(
-            Measuring(["x"] * awaited, Version(0, 0), [(at, None) for at in reported_at]), 0, now, 900
+            Measuring(["x"] * awaited, Version(0, 0), [(at, None) for at in reported_at]), 0, now, 900, ends_at
         )
 
-    assert enough([1, 1], 0, 1)
+    assert enough([1, 1], 0, 1) and enough([9, 10, 11], 1, 19.5, ends_at=20)
     assert not enough([9, 10, 11], 1, 39) and enough([9, 10, 11], 1, 40)
     assert not enough([1], 3, 899) and enough([1], 3, 900)

@@ -91,7 +91,10 @@ class Adapters:
                     if task
                     else "This device is in no cluster yet: let it train for a night first."
                 )
-            if offer.version <= self.version_of(offer.cluster) or self._install(offer, on_offer):
+            have = _read(self._copies / offer.cluster)
+            if not offer.version or (have and offer.version < have.version):
+                break
+            if (have and have[1:] == (offer.label or offer.cluster, offer.version)) or self._install(offer, on_offer):
                 break
         if have := _read(self._copies / offer.cluster):
             if task:
@@ -130,7 +133,7 @@ class Adapters:
         with self._alone():
             if not _read(folder):
                 self._convert(offer, draft, folder)
-            if offer.version > self.version_of(offer.cluster):
+            if offer.version >= self.version_of(offer.cluster):
                 facts = {"cluster": offer.label or offer.cluster, "version": offer.version}
                 replace_file(folder / FACTS_FILE, json.dumps(facts).encode())
                 if (before := link.resolve()) != folder.resolve():

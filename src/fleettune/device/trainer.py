@@ -150,7 +150,7 @@ class Trainer:
             if nights is not None and device.progress is not None:
                 nights -= 1
                 if not nights:
-                    with suppress(Refused):
+                    with suppress(Refused, Stopped):
                         device.morning()
 
     def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool) -> tuple[int, Device]:

@@ -40,7 +40,7 @@ def test_the_reference_lists_every_setting_and_no_other():
 def test_the_reference_lists_every_refusal_and_every_command_of_the_operator():
     assert rows("Refusals") == set(Reason)
     commands = {name for name, module in COMMANDS.items() if ".operator." in module or ".device." in module}
-    assert commands <= set(re.findall(r"`fleettune (\w+)`", (ROOT / "docs/reference.md").read_text()))
+    assert commands <= set(re.findall(r"`fleettune ([\w-]+)`", (ROOT / "docs/reference.md").read_text()))
 
 
 def test_each_alert_leads_to_a_section_of_the_runbook():

@@ -38,14 +38,14 @@ def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
     return is_higher([new_E - old_E], LOSS_TOLERANCE)
 
 
-def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_s: float) -> bool:
-    """Waits for half of the panel, since fewer may mean an outage, and then for twice as long again."""
+def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_s: float, ends_at: float) -> bool:
+    """Waits for half of the panel, since fewer may mean an outage, and then twice as long again, within the window."""
     if not measuring.awaited or now >= began_at + longest_s:
         return True
     if not measuring.has_quorum:
         return False
     half_at, _ = measuring.reports[(len(measuring.awaited) + len(measuring.reports) - 1) // 2]
-    return now >= half_at + 2 * (half_at - began_at) + STRAGGLERS_S
+    return now >= min(half_at + 2 * (half_at - began_at) + STRAGGLERS_S, ends_at - 1)
 
 
 def history(state: State, name: str) -> list[Review]:

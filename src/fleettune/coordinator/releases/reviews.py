@@ -28,7 +28,8 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
                 marks = [await marker.mark(blob, version) for version in (head, measuring.released, Version(0, 0))]
                 evaluated = judging.Evaluated(blob, *marks) if len(marks[0].losses_E) else None
             while (cluster := state.clusters[name]).measuring and cluster.head.weights == head.weights and leads():
-                if judging.has_heard_enough(cluster.measuring, began_at, ledger.now(), settings.measure_s):
+                now, ends_at = ledger.now(), state.round.ends_at
+                if judging.has_heard_enough(cluster.measuring, began_at, now, settings.measure_s, ends_at):
                     verdict = judging.review(state, name, settings, evaluated)
                     log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
                     await ledger.propose(Reviewed(verdict))

@@ -74,7 +74,7 @@ class Machine:
             resumed=self._has_a_past and self.stage.night == self._first_night,
             examples=int(rows["examples"].sum()),
             trained=int(rows["trained"].sum()),
-            finished=int((rows["finished"] >= self.stage.night).sum()),
+            finished=int((rows["stopped"] >= self.stage.night).sum()),
             is_at_rest=self.stage.phase >= Phase.OPEN and self._fleet.all_are("stopped", self.stage.night),
             ended=self._fleet.ended(),
             usage=self._meter.usage,
