@@ -232,7 +232,7 @@ class Leg:
 
     def update(self, receipt: pb.Sealed, size: float = 0.01) -> pb.HandInRequest:
         factors = made_up_half(range(self.ticket.cut), 2 * self.ticket.rank, update_codec(self.ticket.codec), size)
-        return pb.HandInRequest(receipt=receipt, steps=self.stamp.step, factors=factors, loss=1.0)
+        return pb.HandInRequest(receipt=receipt, factors=factors, loss=1.0)
 
     async def ask(self, call: Call, request):
         return await self.device.insist([self.ticket.server_address], call, request)
@@ -257,8 +257,7 @@ class Leg:
         for _ in range(steps):
             await self.step(hidden, gradient)
         reply = await self.ask(calls.CLOSE, pb.CloseRequest(stamp=self.stamp))
-        if reply.hang_up:
-            self.device.hang_up("split")
+        self.device.hang_up("split")
         return reply.receipt
 
     async def hand_in(self, request: pb.HandInRequest) -> pb.HandInReply:

@@ -5,7 +5,7 @@ from fleettune.ledger import rules
 from fleettune.ledger.state import Leg, State
 
 PLAN = r.Plan(1, 4, 8, 768, 2, "")
-ARITHMETIC = r.Arithmetic([], 0, [], [], [], 0, 0)
+ARITHMETIC = r.Arithmetic([], [], [], 0, 0)
 
 
 class Script:
@@ -25,38 +25,27 @@ class Script:
     def report_backlog(self, device: str, total: int, cluster: str = "c1", at: float = 0.0) -> None:
         self.write(r.BacklogReport(device, 1, "scanner", total, cluster), at)
 
-    def assign(
-        self, device: str, cluster: str = "c1", at: float = 0.0, leg_s: float = 10.0, duty: float = 0.5, **more
-    ) -> Leg:
-        """In cycles of 10 s."""
-        position = self.state.devices[device].position
-        assignment = r.Assignment(
-            device,
-            1,
-            cluster,
-            position,
-            0,
-            PLAN,
-            more.pop("server", "s0"),
-            1,
-            duty,
-            10,
-            leg_s,
-            15,
-            "k",
-            self.state.sequence,
-            **more,
-        )
+    def assign(self, device: str, cluster: str = "c1", at: float = 0.0, server: str = "s0", **more) -> Leg:
+        state = self.state
+        position, night = state.devices[device].position, state.round.number
+        assignment = r.Assignment(device, night, cluster, position, 0, PLAN, server, 1, "k", state.sequence, **more)
         leg = self.write(assignment, at)
         assert isinstance(leg, Leg)
         return leg
 
-    def replica_update(self, *legs: Leg, examples: int = 8) -> r.ReplicaUpdate:
-        """One step of each leg, on the first one's server."""
-        assignment, index = legs[0].assignment, self.state.sequence
-        steps = [r.LegSteps(leg.number, leg.assignment.device, examples, [index]) for leg in legs]
-        key, lineage = f"replica-{assignment.round}-1.{index}.x", legs[0].version.lineage
-        return r.ReplicaUpdate(assignment.server, 1, index, 7, assignment.cluster, lineage, key, 2, steps, b"")
+    def replica_update(self, *legs: Leg, examples: int = 8) -> r.Publish:
+        """A version that holds one more step of each leg, and no device's update."""
+        name, index = legs[0].assignment.cluster, self.state.sequence
+        cluster, steps = self.state.clusters[name], []
+        for leg in legs:
+            steps.append(r.LegSteps(leg.number, leg.assignment.device, examples, (index,), examples))
+        replica, parent = (
+            r.ReplicaUpdate(self.state.number, steps, cluster.head.tokens + 10, b""),
+            cluster.head.generation,
+        )
+        return r.Publish(
+            name, cluster.term, parent, f"version-{name}.{parent + 1}.weights", 32, {}, ARITHMETIC, replica
+        )
 
     def update(self, leg: Leg, examples: int = 8) -> r.Update:
         return r.Update(leg.number, f"half.{leg.number}.x", r.Work(1, examples, 100, 10, 1.0), 1.0, b"")
@@ -71,4 +60,4 @@ class Script:
         cluster = self.state.clusters[name]
         parent, updates = cluster.head.generation, dict.fromkeys(cluster.pending, 1.0)
         weights = f"version-{name}.{parent + 1}.weights"
-        self.write(r.Publish(name, cluster.term, parent, weights, 32, updates, ARITHMETIC, 0.0), at)
+        self.write(r.Publish(name, cluster.term, parent, weights, 32, updates, ARITHMETIC), at)

@@ -26,7 +26,6 @@ class Notes:
     highest_version: int = 0
     epoch: int = 0
     model: str = ""
-    pace: dict[str, float] = field(default_factory=dict)
     clusters: dict[str, int] = field(default_factory=dict)
     """Those whose releases it fetches, each with the last round in which it trained there."""
     spending: tuple[int, int] = (0, 0)
@@ -92,7 +91,6 @@ class Disk:
             shutil.rmtree(self.model, ignore_errors=True)
             self.fingerprint.unlink(missing_ok=True)
             self.held_back.drop_unconfirmed(position=0)
-            self.notes.pace = {}
         if self.notes.model != identity:
             self.notes.model = identity
             self.save_notes()

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fleettune.ledger import lineage
 from fleettune.ledger.records import EvaluationSet, Measurement, NameCluster, Release, Review, Rollback
-from fleettune.ledger.state import Cluster, Measuring, SavedLeg, State, Version
+from fleettune.ledger.state import Cluster, Measuring, State, Version
 
 PANEL_SIZE = 256
 """About so many devices of each cluster are drawn. More would cost a large fleet time, and tell it nothing new."""
@@ -81,8 +81,7 @@ def review(state: State, record: Review) -> str | None:
         return "that version is not being measured"
     carried = Counter[str]()
     for saved in cluster.pending.values():
-        if isinstance(saved, SavedLeg):
-            carried[saved.leg.assignment.device] += saved.update.work.examples
+        carried[saved.device] += saved.update.work.examples
     if record.outcome == "held":
         record = replace(record, set_aside=max(0, sum(cluster.unreviewed.values()) - carried.total()))
         lineage.begin(state, record.cluster, in_use(state, cluster), f"version {record.version} was held")
