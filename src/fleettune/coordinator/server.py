@@ -3,7 +3,6 @@
 from contextlib import nullcontext
 
 from fleettune.coordinator.admission.check_in import CheckInService
-from fleettune.coordinator.admission.forecaster import Forecaster
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.wait_queue import WaitQueue
@@ -22,6 +21,7 @@ from fleettune.store.context import Context, running
 from fleettune.store.presence import Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.serving import Handlers, Limits, serving, serving_strangers
 
 LIMITS = Limits(request_bytes=4096, read_s=10, connections=1536, idle_s=30)
@@ -42,25 +42,32 @@ async def run(context: Context, settings: Settings) -> None:
             Codec[settings.codec.upper()],
             settings.light_above_kb,
         )
-        forecaster, catch_up = Forecaster(view, planner), LedgerCatchUp(ledger)
-        check_ins = CheckInService(view, planner, settings, queue, forecaster, catch_up, context.replace)
-        scheduler, leader = Scheduler(context, view, settings, queue, forecaster), Leader(context.name, view, settings)
+        scheduler, catch_up = Scheduler(context, view, queue), LedgerCatchUp(ledger)
+        check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, context.replace)
+        leader = Leader(context.name, view, settings)
 
         def describe() -> Member:
             return context.member(
                 ledger_time=ledger.now(),
                 terms=ledger.state.terms,
                 waiting=len(queue.devices),
+                unreached=sorted(scheduler.vacancies.unreached),
             )
 
         downloads, joining = ModelDownloads(context.base, catch_up.enrolled), context.joining
+        adapters = AdapterDownloads(store, ledger, catch_up.enrolled)
+
+        async def hello(name: str, request: pb.HelloRequest) -> pb.HelloReply:
+            reply = await check_ins.hello(name, request)
+            return adapters.announce(reply, name, context.base.config, settings.download_mb_s)
+
         handlers: Handlers = {
-            calls.HELLO: check_ins.hello,
+            calls.HELLO: hello,
             calls.CHECK_IN: check_ins.check_in,
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: downloads.fetch,
             calls.MEASURE: MeasurementService(context, view, catch_up.enrolled).measure,
-            calls.ADAPTER: AdapterDownloads(store, ledger, catch_up.enrolled).fetch,
+            calls.ADAPTER: adapters.fetch,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}
         reach = StoreReach(store)
@@ -70,7 +77,7 @@ async def run(context: Context, settings: Settings) -> None:
             running(reach.watch(), view.keep_census()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads)),
-            running(review_nights(ledger, settings, leader.leads)),
+            running(review_nights(context, ledger, settings, leader.leads)),
         ):
             await context.stopping.wait()
             await beat(store, describe())

@@ -15,6 +15,7 @@ from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
@@ -27,11 +28,11 @@ from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
 
-STEPS_TO_KNOW_PACE = 4
+LONGEST_MORNING_REST_S = 60.0
 
 
 class Device:
@@ -51,12 +52,13 @@ class Device:
         measures: bool = True,
         replace: Sequence[Rule] = (),
         on_progress: Callable[[dict[str, Progress]], None] = lambda _: None,
+        fetches: bool = True,
     ) -> None:
         """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
 
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
         back, and its night may last until the round has closed. It replaces the secrets that the deployment names, and
-        those of `replace`.
+        those of `replace`. If it `fetches` releases, it does so between nights.
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
@@ -71,6 +73,7 @@ class Device:
         self._kind = kind
         self._link = link
         self._measures, self._on_progress = measures, on_progress
+        self._fetches, self._subscription = fetches, Subscription(self._servers, self._disk, folder, self._limits)
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._most_held_back = 0
@@ -101,6 +104,7 @@ class Device:
             self._most_held_back = hello.held_back if self._measures else 0
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
+            self._fetch_if_due(hello)
             why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
@@ -123,6 +127,23 @@ class Device:
             self._disk.record(self._night, "rested", **self._limits.traffic.report())
         return self._night
 
+    def morning(self, in_turn: bool = True) -> None:
+        """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
+        try:
+            while self._notes.clusters and hasattr(self, "_base"):
+                hello = self._hello()
+                if (hello.reviewed or hello.round != self._night) and not (in_turn and hello.fetch_in_s):
+                    return self._subscription.fetch(hello, self._base.config)
+                if not hello.held_back:
+                    return None
+                self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_MORNING_REST_S))
+        finally:
+            self._link.hang_up()
+
+    def _fetch_if_due(self, hello: pb.HelloReply) -> None:
+        if self._fetches and not hello.fetch_in_s and hasattr(self, "_base"):
+            self._subscription.fetch(hello, self._base.config)
+
     @property
     def _will_measure(self) -> bool:
         return bool(self._most_held_back and self._disk.held_back.nights)
@@ -141,6 +162,7 @@ class Device:
         if (hello := self._hello()).round <= after and hello.epoch <= self._notes.epoch:
             self._prepare(hello)
         while hello.round <= after and hello.epoch <= self._notes.epoch:
+            self._fetch_if_due(hello)
             self._servers.rest(hello.call_again_s)
             hello = self._hello()
         if hello.epoch > self._notes.epoch:
@@ -242,7 +264,6 @@ class Device:
             round=self._night,
             kind=self._kind,
             memory_bytes=self._memory_bytes,
-            pace=pb.Pace(**self._notes.pace),
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
             layers=self._download.layers,
@@ -263,31 +284,28 @@ class Device:
     def _run_leg(self, reply: pb.CheckInReply, backlog: Backlog, waited_s: float) -> None:
         leg, position = Leg(self._link, self._base, reply.ticket), self._inventory.position
         ticket = leg.ticket
-        self._servers.leave_for(ticket.seconds)
+        self._link.hang_up()
         first = position - backlog.first
         batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(next(batches), batches, ticket)
-        try:
-            self._accept(ticket, reply.why, waited_s)
-            request = leg.run(batches, least_steps=1 if self._notes.pace else STEPS_TO_KNOW_PACE)
-        except (Refused, TryAgain) as failure:
-            if isinstance(failure, Refused):
-                self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
-            self._record_steps(leg)
-            self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
-            self._link.hang_up("split")
-            self._servers.back_off(self._failed_legs)
-            self._failed_legs, self._failed_server = self._failed_legs + 1, ticket.server
-            return
+        request = leg.run(batches) if self._accept(ticket, reply.why, waited_s) else None
+        self._link.hang_up()
         self._record_steps(leg)
-        self._failed_legs, self._failed_server, self._notes.pace = 0, "", leg.pace()
+        if isinstance(failure := leg.failure, Refused):
+            self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
+        self._failed_server = ticket.server if failure else ""
+        if request is None:
+            self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
+            self._servers.back_off(self._failed_legs)
+            self._failed_legs += 1
+            return
+        self._failed_legs = 0
         pending = PendingUpdate(self._night, ticket.cluster, position, list(reply.aggregators), request)
         request.bookmark = self._inventory.bookmark(position + pending.receipt.examples).encrypt(self._bookmark_key)
         self._disk.put_pending(pending)
         self._deliver()
         if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step
             self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
-        self._servers.leave_for(ticket.seconds)
 
     def _while_allowed(self, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket) -> Iterator[Batch]:
         """Refuses unless the cap has room for a leg of one step. A leg that runs out of batches is handed in."""
@@ -301,14 +319,17 @@ class Device:
 
         return chain([first], takewhile(is_allowed, rest))
 
-    def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> None:
+    def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> bool:
         plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}
         handed = {"cluster": ticket.cluster, "version": ticket.version, "leg": ticket.leg}
         self._disk.record(self._night, "handed", **handed, **plan, check_in_ms=round(1000 * waited_s, 1))
         if ticket.version < self._notes.highest_version:
-            raise Refused(Reason.OLDER_VERSION, f"this device has trained on version {self._notes.highest_version}")
+            why = f"this device has trained on version {self._notes.highest_version}"
+            self._disk.record(self._night, "refused", reason=Reason.OLDER_VERSION, why=why, leg=ticket.leg)
+            return False
         self._notes.highest_version = ticket.version
         self._save_notes()
+        return True
 
     def _record_steps(self, leg: Leg) -> None:
         runs = []
@@ -322,7 +343,7 @@ class Device:
             "trained",
             leg=leg.ticket.leg,
             version=leg.ticket.version,
-            steps=len(leg.step_s),
+            steps=len(leg.applied),
             seconds=round(sum(leg.step_s), 3),
             applied=runs,
             replica_steps=[[stamp.replica, stamp.replica_step] for stamp in leg.applied],
@@ -341,15 +362,15 @@ class Device:
         self._disk.record(
             pending.night, "sent", update=update, cluster=pending.cluster, position=pending.position, **work
         )
-        sending_s = len(request.factors) / self._notes.pace.get("bytes_per_s", 1e5)
         try:
-            reply = self._servers.hand_in(request, pending.aggregators, sending_s)
+            reply = self._servers.hand_in(request, pending.aggregators)
         except Refused as refusal:
             self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
             self._void_updates += refusal.reason == Reason.LEG_VOID
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
+            self._subscription.follow(pending.cluster, pending.night)
             if self._inventory.is_next(pending.position, receipt.examples):
                 self._disk.advance(pending.position + receipt.examples)
             self._saved, self._void_updates = self._saved + receipt.examples, 0

@@ -22,8 +22,8 @@ class Inference:
 
     def __init__(self, base: BaseModel, adapter: Adapter) -> None:
         self._base = base
-        self._device = DeviceHalf(base, adapter, cut=1, rank=1, rate=0.0)
-        self._server = ServerHalf(base, adapter)
+        self._device = DeviceHalf(base, adapter, cut=1, rank=1)
+        self._server = ServerHalf(base, adapter, cut=1)
 
     def loss(self, examples: Sequence[Tokens]) -> float:
         """The mean over all their scored tokens."""
@@ -33,6 +33,12 @@ class Inference:
             total += self._device.loss(self._predict(batch))[0] * int(batch.scored_A.sum())
             scored += int(batch.scored_A.sum())
         return total / scored
+
+    def mark(self, example: Tokens) -> tuple[float, bool]:
+        """Its loss, and whether taking the likeliest token each time would give exactly its answer."""
+        prediction = self._predict(batch := Batch.of([example]))
+        likeliest_A = (prediction.hidden_AD @ self._base.head.values.T).argmax(axis=1)
+        return self._device.loss(prediction)[0], bool((likeliest_A == batch.labels_A)[batch.scored_A].all())
 
     def each_loss(self, examples: Sequence[Tokens]) -> Iterator[float]:
         """Each example's mean loss, in order, with a batch on each usable core. BLAS should have one thread."""
@@ -59,4 +65,4 @@ class Inference:
         return [float(losses[scored].mean()) for losses, scored in pairs]
 
     def _predict(self, batch: Batch) -> Prediction:
-        return self._server.forward(self._device.forward(batch), batch.layout, cut=1, keep_graph=False)[0]
+        return self._server.predict(self._device.forward(batch), batch.layout)

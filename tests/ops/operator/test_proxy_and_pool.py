@@ -19,7 +19,7 @@ EXAMPLES = 1500
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     """No split server is in its file."""
-    with proxied_site(tmp_path_factory.mktemp("proxied"), "pool_network=127.0.8.0/24", "recipe.leg_steps=8") as site:
+    with proxied_site(tmp_path_factory.mktemp("proxied"), "pool_network=127.0.8.0/24") as site:
         site.edit("\nsplit = 1\n", "\nsplit = 0\n")
         site.run("reload")
         until(lambda: not [name for name, state in states(site).items() if "split" in name])

@@ -57,6 +57,7 @@ class Evidence:
                 self.stored_steps[steps.leg].append((stored, steps))
         self.refusals = {line.update: line for line in self.ledger.of(lines.Refusal)}
         self.versions = {(line.cluster, line.version): line for line in self.ledger.of(lines.Version)}
+        self.releases = {(line.cluster, line.version) for line in self.ledger.of(lines.Released)}
         self.updates_of: dict[str, list[lines.Update]] = defaultdict(list)
         for update in self.updates.values():
             self.updates_of[update.device].append(update)
@@ -92,7 +93,7 @@ class Evidence:
     def may_be_merged_unseen(self, update: lines.Update | lines.ReplicaUpdate) -> bool:
         """Whether its version may be in a gap of the ledger, or yet to come."""
         merge, number = self._last_merge.get(update.cluster), int(update.update[1:])
-        is_overdue = merge is not None and merge.night > update.night + update.carried
+        is_overdue = merge is not None and merge.night > update.night + getattr(update, "carried", False)
         return any(number <= after and not (is_overdue and last == math.inf) for after, last in self._gaps)
 
     def rests_on_a_gap(self, breach: Breach) -> bool:

@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.ledger.state import State
-from fleettune.ops.console import words
-from fleettune.ops.console.trends import Trend
+from fleettune.ops.status import words
+from fleettune.ops.status.trends import Trend
 
 WIDTH, HEIGHT = 520, 230
 LEFT, RIGHT, TOP, BOTTOM = 46, 500, 14, 206
@@ -68,23 +68,25 @@ def night_plots(
     progress = {"": trend.merged} | ({FORECAST: [trend.merged[-1], forecast]} if forecast else {})
     merges = dict(sorted(trend.merges.items(), key=lambda item: (len(item[0]), item[0])))
     losses = {name: [(merge.at_s, merge.loss) for merge in each] for name, each in merges.items()}
-    dropped = {name: [(merge.at_s, merge.dropped) for merge in each] for name, each in merges.items()}
     return {
         "progress": plot(progress, now_s, words.brief, marks, reach=examples),
         "loss": plot(losses, now_s, words.brief, marks),
-        "dropped": plot(dropped, now_s, words.percent, marks, reach=0.004),
     }
 
 
 def held_out_plot(state: State) -> Plot:
+    """Each night's version on the operator's evaluation set. Devices' own examples differ from night to night."""
     measured = [
-        review for each in state.clusters.values() if not each.ended for review in each.reviews if review.losses
+        (review, review.scores.new.loss)
+        for each in state.clusters.values()
+        for review in each.reviews
+        if not each.ended and review.scores and review.scores.evaluation_set == each.evaluation_set
     ]
-    first = min((review.round for review in measured), default=1)
+    first = min((review.round for review, _ in measured), default=1)
     series: dict[str, list[tuple[float, float]]] = {}
-    for review in measured:
-        series.setdefault(review.cluster, []).append((review.round - first, review.losses["all"].loss))
-    held = [(review.round - first, review.why) for review in measured if review.outcome == "held"]
+    for review, loss in measured:
+        series.setdefault(review.cluster, []).append((review.round - first, loss))
+    held = [(review.round - first, review.why) for review, _ in measured if review.outcome == "held"]
     return plot(series, 1, words.brief, held, x_label=lambda nights: f"night {first + nights:.0f}")
 
 
