@@ -89,6 +89,7 @@ async def test_the_overall_limit_holds_for_a_server_that_is_alive(authority):
             await echo(GrpcLink(authority.issue("device", "d")), wire.address, limit_s=3)
 
 
+@pytest.mark.slow
 async def test_a_transfer_may_take_longer_than_the_silence_each_way(authority):
     async with split_server(authority) as wire:
         link = GrpcLink(authority.issue("device", "d"))

@@ -8,6 +8,8 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.model.base import SMALL_MODEL
 
@@ -18,6 +20,7 @@ def blocks(text: str, language: str) -> str:
     return "".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
 
 
+@pytest.mark.slow
 def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
     with free_ports() as port, (tmp_path / "output").open("w") as output:
         script = blocks(TUTORIAL.read_text(), "bash").replace("--port 7400", f"--port {port}")
