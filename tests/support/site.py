@@ -64,7 +64,7 @@ class Site:
 
     def wait_for(self, name: str, text: str) -> None:
         until(lambda: text in self.log(name) or self.processes[name].poll() is not None)
-        assert text in self.log(name)
+        assert text in self.log(name), self.log(name)
 
     def stop(self, name: str) -> int:
         self.processes[name].terminate()
