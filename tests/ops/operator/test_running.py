@@ -56,7 +56,7 @@ def test_a_rolling_restart_loses_no_leg_and_a_new_split_server_takes_legs_in_mid
 
 
 def test_a_stop_lets_the_leg_under_way_end_and_the_schedule_opens_the_round(tmp_path):
-    with running_site(tmp_path, "recipe.leg_steps=100") as site:
+    with running_site(tmp_path) as site:
         site.write("a/day.jsonl", 50_000)
         site.device("a")
         site.edit("# opens_at =", f'opens_at = "{datetime.datetime.now() - datetime.timedelta(minutes=1):%H:%M}"')

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from statistics import median_low
 
 import numpy as np
 
@@ -28,11 +29,14 @@ class FleetCensus:
     """When a census last found that more devices had called."""
     sizes: Counter[str | None] = field(default_factory=Counter)
     """Each cluster's devices that have called in this round."""
+    usual: dict[str | None, float] = field(default_factory=dict)
+    """The examples in this round of each cluster's median device."""
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
         enrolled = unfinished = unable = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
+        nights: dict[str | None, list[float]] = defaultdict(list)
         for device in state.devices.values():
             if not device.revoked:
                 enrolled += 1
@@ -40,6 +44,7 @@ class FleetCensus:
                     unfinished += 1
                     continue
                 claims[device.cluster].append(left := device.remaining)
+                nights[device.cluster].append(left + device.pull)
                 if left or not device.done:
                     unfinished += 1
                 elif device.excuse or device.is_blocked_by_data:
@@ -50,9 +55,12 @@ class FleetCensus:
         # Devices that are not in a cluster yet are taken to divide as the others do.
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
-        number = state.round.number
+        number, usual = state.round.number, {name: median_low(each) for name, each in nights.items()}
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
-        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes)
+        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, usual)
+
+    def usual_examples(self, cluster: str) -> float:
+        return max(self.usual.get(cluster, 0.0), FEWEST_USUAL)
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
