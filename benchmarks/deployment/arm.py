@@ -55,9 +55,11 @@ def night(folder: Path, python: list[str]) -> dict[str, object]:
         started = time.monotonic()
         site.run("open", "--wait")
         assert site.processes["van"].wait() == 0, site.log("van")
+        counts = site.history("van", "trained", "finished", "measured")
         return {
             "machine and kernels": subprocess.check_output([*python, "-c", _DESCRIBE], text=True).strip(),
             "night, s": round(time.monotonic() - started),
+            "MB counted": round(sum(line["bytes_up"] + line["bytes_down"] for line in counts) / 1e6, 2),
             "legs abandoned": len(site.history("van", "abandoned")),
             "the device said": [line.split(" ", 2)[2] for line in site.log("van").splitlines() if "Round 1" in line],
         }

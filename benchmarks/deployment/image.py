@@ -8,7 +8,10 @@ import os
 import subprocess
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
+
+import psutil
 
 from fleettune.lab.emulator.sizing import free_ports
 from tests.support.site import Site
@@ -33,6 +36,13 @@ def build(buildah: list[str], scratch: Path) -> None:
     output(*buildah, "build", "--isolation=chroot", "--build-arg=BASE=localhost/base", "--tag=fleettune", ROOT)
 
 
+def drain(site: Site, name: str) -> int:
+    """Signals the container's first process, as a runtime does. Sent SIGTERM itself, buildah kills it."""
+    inside = psutil.Process(site.processes[name].pid).children(recursive=True)
+    next(process for process in inside if process.name() == "tini").terminate()
+    return site.processes.pop(name).wait(400)
+
+
 def night(site: Site, port: int) -> dict[str, object]:
     """The only split server is a lent one."""
     site.run("init", "--port", port, "--cores", 2, "--set=coordinator.idle_call_s=1")
@@ -49,8 +59,8 @@ def night(site: Site, port: int) -> dict[str, object]:
     site.run("export", "c1", "adapter")
     assert list((site.folder / "adapter").glob("*.safetensors"))
     said = [line.split(" ", 2)[2] for line in site.log("van").splitlines() if "Round 1" in line]
-    site.stop("van")
-    return {"the device said": said, "exit codes after SIGTERM": {name: site.stop(name) for name in ("lend", "up")}}
+    drain(site, "van")
+    return {"the device said": said, "exit codes after SIGTERM": {name: drain(site, name) for name in ("lend", "up")}}
 
 
 def main(scratch: Path) -> None:
@@ -72,7 +82,8 @@ def main(scratch: Path) -> None:
             figures |= night(site, port)
     finally:
         for name in list(site.processes):
-            site.stop(name)
+            with suppress(psutil.NoSuchProcess, StopIteration):
+                drain(site, name)
     print(json.dumps(figures, indent=1))
 
 

@@ -20,7 +20,7 @@ from hpack import Decoder, HPACKError
 from fleettune.wire import frames
 from fleettune.wire.addresses import dial, tls_name
 from fleettune.wire.frames import frame
-from fleettune.wire.traffic import Traffic, delivered_bytes, socket_bytes
+from fleettune.wire.traffic import SocketMeter, Traffic
 
 MAX_REPLY_BYTES = 256 << 20
 SILENCE_S = 8
@@ -67,6 +67,7 @@ class Connection:
         except TimeoutError:
             raise Silence("it did not pick up") from None
         self._decoder, self._received, self._due = Decoder(), bytearray(), bytearray(_OPENING)
+        self._meter = SocketMeter(self._socket)
         self._delivered = self._quiet_s = 0
         self._stream, self._frame_bytes, self._receiving_room = -1, frames.FIRST_FRAME_BYTES, frames.FIRST_WINDOW
         self._connection_room = self._each_stream_room = frames.FIRST_WINDOW
@@ -79,7 +80,7 @@ class Connection:
         except (HPACKError, struct.error, ValueError) as error:
             raise ConnectionError(f"the connection broke ({error})") from None
         finally:
-            (up, down), self._counted = self._counted, socket_bytes(self._socket)
+            (up, down), self._counted = self._counted, self._meter.on_link()
             self._traffic.up += self._counted[0] - up
             self._traffic.down += self._counted[1] - down
 
@@ -162,9 +163,11 @@ class Connection:
 
     def _send_or_receive(self) -> None:
         if self._due:
-            del self._due[: self._socket.send(self._due)]
+            self._meter.sent += (sent := self._socket.send(self._due))
+            del self._due[:sent]
         elif data := self._socket.recv(1 << 14):
             self._received += data
+            self._meter.received += len(data)
             self._quiet_s = 0
         else:
             raise ConnectionError("the server hung up")
@@ -175,7 +178,7 @@ class Connection:
         A slow transfer shows only in the kernel's counts. A paused server's kernel still takes a ping, which is why
         that much is no sign of life.
         """
-        earlier, self._delivered = self._delivered, delivered_bytes(self._socket)
+        earlier, self._delivered = self._delivered, self._meter.delivered()
         self._quiet_s = 1 if self._delivered - earlier > _PING_BYTES else self._quiet_s + 1
         if self._quiet_s == SILENCE_S // 2:
             self._due += _PING
