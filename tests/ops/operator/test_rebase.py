@@ -1,5 +1,7 @@
 """A change of the base model under a device that keeps running."""
 
+import shutil
+
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from fleettune.ops.operator.recovery import _replay
@@ -49,5 +51,8 @@ def test_devices_stay_enrolled_and_train_their_examples_again_on_the_new_model(t
         assert (tmp_path / "van/.fleettune/model/tokenizer.json").read_bytes() == (
             model / "tokenizer.json"
         ).read_bytes()
+        shutil.copytree(tmp_path / "van/.fleettune", tmp_path / "devices/van")
+        site.run("audit", "--devices", "devices", "--servers", "servers")
+        site.run("status")
         [old] = _replay(tmp_path / "before", backup.verified(tmp_path / "before")).clusters.values()
         assert backup.blob_in(tmp_path / "before", old.released.weights)

@@ -39,8 +39,12 @@ class Sources:
             )
         ends, starts = [0, *(file.last for file in files)], [*(file.after for file in files), math.inf]
         gaps = [(end, start) for end, start in zip(ends, starts, strict=True) if start > end]
-        ledger = lines.Transcript(line for file in files for line in _lines_in(file.path))
-        return cls(folder, ledger, servers, devices, gaps=gaps)
+        kept: list[lines.AnyLine] = []
+        for line in (line for file in files for line in _lines_in(file.path)):
+            if isinstance(line, lines.Rebased):  # examples are trained again, so only the latest model's are audited
+                kept, gaps = [], [(0, line.number), *(gap for gap in gaps if gap[1] > line.number)]
+            kept.append(line)
+        return cls(folder, lines.Transcript(kept), servers, devices, gaps=gaps)
 
 
 def _lines_in(path: Path) -> Iterator[lines.AnyLine]:

@@ -165,6 +165,8 @@ def _happenings(
             yield lines.Enrolled(devices, **place)
         case records.Revoke(device):
             yield lines.Revoked(device, **place)
+        case records.Rebase(terms):
+            yield lines.Rebased(terms.model, state.number, **place)
         case records.OpenRound(window_s=window_s):
             yield lines.Opened(window_s, **place)
         case records.CloseRound(why=why):

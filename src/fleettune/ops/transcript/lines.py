@@ -21,6 +21,13 @@ class Enrolled(Line):
     devices: list[str]
 
 
+class Rebased(Line):
+    """The base model changed. Clusters and devices' positions begin again after the record of this number."""
+
+    model: str
+    number: int
+
+
 class Revoked(Line):
     device: str
 
@@ -182,7 +189,7 @@ class Rejected(Line):
 
 _Tagged = (
     Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
-    | Version | Rejected | Named | Review | Released
+    | Version | Rejected | Named | Review | Released | Rebased
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)
