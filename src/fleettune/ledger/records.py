@@ -242,7 +242,7 @@ class Republish(Record, frozen=True):
 
 
 class Rollback(Record, frozen=True):
-    """Publishes the weights of a kept version under a new number, there and in the clusters founded from it since."""
+    """Publishes the weights of a kept version under a new number, and releases them."""
 
     cluster: str
     version: int
@@ -266,6 +266,10 @@ class Measurement(Record, frozen=True):
     """The round in which each example was held back."""
     losses: list[float]
     released_losses: list[float]
+    base_losses: list[float]
+    """Of the base model, on this round's examples."""
+    swapped_losses: list[float]
+    """Of the last version, on this round's answers after one another's prompts. Empty if that changes nothing."""
 
 
 class Loss(msgspec.Struct, frozen=True):
@@ -275,7 +279,21 @@ class Loss(msgspec.Struct, frozen=True):
     """On the same examples, of the version that was the released one then."""
 
 
-Outcome = Literal["released", "changed", "held", "unmeasured", "deserted", "overruled", "withdrawn"]
+class Score(msgspec.Struct, frozen=True):
+    loss: float
+    exact_match: float
+
+
+class Scores(msgspec.Struct, frozen=True):
+    """Of a night's last version, the one released before it and the base model, on one evaluation set."""
+
+    evaluation_set: str
+    new: Score
+    released: Score
+    base: Score
+
+
+Outcome = Literal["released", "changed", "held", "unmeasured", "overruled", "withdrawn"]
 """`changed` is released, for a task that has changed. The last two are an operator's later `release` and `rollback`."""
 
 
@@ -291,6 +309,15 @@ class Review(msgspec.Struct, frozen=True):
     devices: int
     losses: dict[str, Loss]
     """For `all` examples that count, those of `tonight`, of `earlier` nights, of `slow` devices, and each `kind:`."""
+    scores: Scores | None = None
+    dissent: str = ""
+    """How the devices' measurements disagree with the evaluation set."""
+    set_aside: int = 0
+    """Acknowledged examples that a hold keeps out of later versions. The rules count them."""
+
+    @property
+    def is_release(self) -> bool:
+        return self.outcome in ("released", "changed", "overruled")
 
 
 class Reviewed(Record, frozen=True):
@@ -302,6 +329,14 @@ class Release(Record, frozen=True):
 
     cluster: str
     version: int
+
+
+class EvaluationSet(Record, frozen=True):
+    """The operator's own examples of a task, which decide its releases from now on."""
+
+    cluster: str
+    examples: str
+    """A blob; empty to leave the decision to the devices again."""
 
 
 class Restored(Record, frozen=True):
@@ -316,7 +351,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Retire | Assignment
-    | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored | Rebase
+    | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored | Rebase | EvaluationSet
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip
 

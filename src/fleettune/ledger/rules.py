@@ -53,7 +53,7 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.Revoke():
             return _revoke(state, record)
         case r.OpenRound():
-            return _open_round(state, record)
+            return _open_round(state, record, envelope.nonce)
         case r.CloseRound():
             return _close_round(state, record)
         case r.BacklogReport():
@@ -73,7 +73,7 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.Republish():
             return _republish(state, record)
         case r.Rollback():
-            return _rejected_if(lineage.roll_back(state, record))
+            return _rejected_if(releases.roll_back(state, record))
         case r.NameCluster():
             return _rejected_if(releases.name_cluster(state, record))
         case r.Measurement():
@@ -82,6 +82,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(releases.review(state, record.review))
         case r.Release():
             return _rejected_if(releases.overrule(state, record))
+        case r.EvaluationSet():
+            return _rejected_if(releases.set_evaluation(state, record))
         case r.Restored():
             return _restore(state, record)
         case _:
@@ -111,7 +113,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
     return None
 
 
-def _open_round(state: State, record: r.OpenRound) -> Verdict:
+def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     if state.round.open or record.number != state.round.number + 1:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number)
@@ -119,7 +121,7 @@ def _open_round(state: State, record: r.OpenRound) -> Verdict:
         device.backlog_report, device.excuse, device.strikes, device.pull = None, None, 0, 0.0
     for cluster in state.clusters.values():
         cluster.trained = 0
-    releases.set_held_aside(state)
+    releases.begin_round(state, secret)
     return None
 
 
@@ -202,6 +204,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
 
     cluster.pending[leg.number] = Saved(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
+    releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes = 0
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)

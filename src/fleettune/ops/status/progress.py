@@ -30,7 +30,9 @@ class ClusterView(Struct):
     released: int | None
     review: Review | None
     """Of its latest night."""
-    is_unreleased: bool
+    has_notice: bool
+    released_review: Review | None
+    """Of the night that made the released version."""
 
 
 class Progress(Struct):
@@ -165,10 +167,10 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
             merges = trend.merges.get(name, [])
             loss, unmerged = merges[-1].loss if merges else None, len(cluster.pending)
             morning = state.title(name), cluster.released.number or None, next(reversed(cluster.reviews), None)
-            waits = cluster.is_unreleased and not cluster.ended
+            waits = cluster.has_notice and not cluster.ended, cluster.review_of(cluster.released)
             views.append(
                 ClusterView(
-                    name, sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner, *morning, waits
+                    name, sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner, *morning, *waits
                 )
             )
     return views
