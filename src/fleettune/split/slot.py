@@ -17,7 +17,7 @@ from fleettune.model.codec import Codec
 from fleettune.model.server_half import Pass
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
-from fleettune.wire.steps import LegProgress
+from fleettune.wire.steps import LegProgress, Step
 from fleettune.wire.tensors import check_stamp, trains_own_layers
 
 T = TypeVar("T")
@@ -56,7 +56,7 @@ class Slot:
         """For each number of steps so far."""
         self._turnarounds_s: deque[float] = deque(maxlen=3)
         self._in_flight: Exchange | None = None
-        self._was_late = False
+        self._was_late = self._is_slow = False
         self._request: Message | None = None
         self._reply: asyncio.Task[Any] | None = None
 
@@ -101,6 +101,8 @@ class Slot:
         check_stamp(request.stamp, self.stamp)
         if self._in_flight and not self._was_late:
             raise Refused(Reason.STALE_STAMP, f"step {self.steps} has gone forward with other activations")
+        if self.steps and self._is_slow and ticket.codec == Codec.INT8:
+            raise Refused(Reason.OVER_TICKET, "this device has proved slow: it may close, and ask for the light plan")
         if len(request.lengths) > min(ticket.batch, ticket.max_examples - self._receipts[-1].examples):
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
         if not request.lengths or len(request.lengths) != len(request.answers):
@@ -141,10 +143,10 @@ class Slot:
                 break
         return self.receipt
 
-    def hear(self, progress: LegProgress, stirred: asyncio.Event, step_s: float) -> None:
-        """A step has named this leg, and may last so long."""
-        self._progress, self.stirred = progress, stirred
-        self._listed_until = time.monotonic() + step_s + UNLISTED_S
+    def hear(self, step: Step, progress: LegProgress, stirred: asyncio.Event) -> None:
+        """A step has named this leg."""
+        self._progress, self.stirred, self._is_slow = progress, stirred, step.lane > 0
+        self._listed_until = time.monotonic() + step.window_s + step.patience_s + UNLISTED_S
         self._listed.set()
 
     def take_waiting(self) -> Exchange | None:

@@ -65,7 +65,7 @@ class WorkerStep:
         step, slots = self._step, []
         for progress in step.workers[0].legs:
             if slot := self._pool.by_leg.get(progress.leg):
-                slot.hear(progress, self._stirred, step.window_s + step.patience_s)
+                slot.hear(step, progress, self._stirred)
                 slots.append(slot)
         return slots
 

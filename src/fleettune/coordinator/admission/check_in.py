@@ -15,6 +15,7 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.state import Device
 from fleettune.model.recipe import pass_examples
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S
@@ -93,7 +94,7 @@ class CheckInService:
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
         try:
-            waiting = self._waiting(name, cluster, device.is_slow, request)
+            waiting = self._waiting(name, device, cluster, request)
         except Refused as refusal:
             if device.excuse != refusal.reason:
                 await self._reporter.record(name, request, None, refusal.reason)
@@ -109,12 +110,14 @@ class CheckInService:
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return await self._hold(waiting)
 
-    def _waiting(self, name: str, cluster: str | None, is_slow: bool, request: pb.CheckInRequest) -> WaitingDevice:
+    def _waiting(self, name: str, device: Device, cluster: str | None, request: pb.CheckInRequest) -> WaitingDevice:
+        """Its passes are sized by its whole night's examples, so that they do not dwindle as the night goes on."""
         census, backlog = self._view.census, request.backlog
-        left, cluster_left = backlog.total - backlog.position, census.examples.get(cluster or "", 0)
-        examples = pass_examples(left, max(round(cluster_left), left), census.sizes[cluster], self._planner.recipe)
-        plan = self._planner.plan(request.memory_bytes, backlog, examples, is_slow)
-        return WaitingDevice(name, cluster, plan, urgency(left, is_slow), request)
+        left = backlog.total - backlog.position
+        own, all_told = left + round(device.pull), round(census.examples.get(cluster or "", 0))
+        examples = pass_examples(own, max(all_told, own), census.sizes[cluster], self._planner.recipe)
+        plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
+        return WaitingDevice(name, cluster, plan, urgency(left, device.is_slow), request)
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
         self._queue.enter(waiting)

@@ -6,18 +6,19 @@ import random
 from fleettune.coordinator.admission.planning import SLOW_BATCHES
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
+PASSES_A_SERVER = 0.15
 ALLOWANCE_TIMES = 4
 """However much it trains, a device pulls on a replica in one night as this many usual devices' examples at most."""
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
 
 
-def leg_examples(left: int, batch: int, is_first: bool) -> int:
+def leg_examples(left: int, batch: int, servers: int) -> int:
     """Half of what is left, within limits, so that a cluster's devices take turns and its last legs are short.
 
-    A device's very first leg is short too, since it may turn out to be slow.
+    Each leg costs two records and an update. So with very many split servers, legs lengthen to keep those few.
     """
-    passes = SHORTEST_PASSES if is_first else min(max(left / batch / 2, SHORTEST_PASSES), LONGEST_PASSES)
+    passes = max(min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, servers * PASSES_A_SERVER)
     examples = batch * round(passes * random.uniform(0.8, 1.2))  # or legs that began together would end together
     return left if left < 1.5 * examples else examples
 

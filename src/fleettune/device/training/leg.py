@@ -112,7 +112,7 @@ class Leg:
             except Refused as refusal:
                 if refusal.reason != Reason.OVER_TICKET or not self.steps:
                     raise
-                break  # the server is stopping
+                break  # the server is stopping, or a lighter plan would suit this device
 
     def _exchange(self, half: DeviceHalf, request: pb.ForwardRequest, batch: Batch, trains: bool) -> None:
         """A step's two trips."""

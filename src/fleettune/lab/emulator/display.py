@@ -13,7 +13,7 @@ from rich.table import Table
 
 from fleettune.lab.emulator.machine_group import MachineGroup
 from fleettune.lab.workloads.spec import Fault, Workload
-from fleettune.ledger.state import Saved, State
+from fleettune.ledger.state import State
 from fleettune.store.follower import Ledger
 
 _LOOK_S = 0.1
@@ -55,7 +55,7 @@ class Display:
     def _note_losses(self, state: State) -> None:
         for name, cluster in state.clusters.items():
             latest = itertools.islice(reversed(cluster.pending.values()), _RECENT_UPDATES)
-            recent = [saved.update for saved in latest if isinstance(saved, Saved)]
+            recent = [saved.update for saved in latest]
             if tokens := sum(update.work.answer_tokens for update in recent):
                 self._losses[name] = sum(update.loss * update.work.answer_tokens for update in recent) / tokens
 

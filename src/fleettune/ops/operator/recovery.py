@@ -10,7 +10,7 @@ from pathlib import Path
 from fleettune.errors import UserError
 from fleettune.ledger import records, rules
 from fleettune.ledger.recovery import lost_updates, needed_blobs
-from fleettune.ledger.state import Saved, State
+from fleettune.ledger.state import State
 from fleettune.ledger.versioning import RULES, version_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.fleet import ever_revoked
@@ -107,6 +107,6 @@ def _contents(state: State, taken: backup.Backup) -> Contents:
         round=state.round.number,
         devices=len(state.devices),
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
-        lost_updates={saved.leg.update_id: saved.leg.assignment.device for saved in lost if isinstance(saved, Saved)},
+        lost_updates={saved.leg.update_id: saved.leg.assignment.device for saved in lost},
         lost_versions=sorted({version.number for version in versions if version.weights in missing}),
     )

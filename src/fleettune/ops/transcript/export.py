@@ -11,7 +11,7 @@ import msgspec
 
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Leg, Saved, State, Version
+from fleettune.ledger.state import Leg, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
 from fleettune.store.snapshots import oldest_first, starting_state
@@ -129,7 +129,7 @@ def _saved(
     state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
 ) -> Iterator[lines.Update]:
     for name, cluster in state.clusters.items():
-        if isinstance(saved := cluster.pending.get(record.leg), Saved) and saved.update is record:
+        if (saved := cluster.pending.get(record.leg)) and saved.update is record:
             assignment, work = saved.leg.assignment, saved.update.work
             yield lines.Update(
                 update=saved.leg.update_id,
