@@ -9,6 +9,7 @@ import gzip
 import re
 import subprocess
 import sysconfig
+from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import cache
 from pathlib import Path
@@ -164,3 +165,9 @@ def load(name: str, seed: int, depots: int) -> Task:
     if name in kestrel.TASKS:
         return kestrel.load(name, seed, depots)
     return StyledTask(CorpusTask(_corpus(name), seed, depots, LOCAL_SHARE), seed, depots)
+
+
+def by_label(count: int) -> list[list[Example]]:
+    """The definitions in each of WordNet's largest categories, with no depot's style."""
+    labels = Counter(label for label, _ in _corpus("category")).most_common(count)
+    return [[example for own, example in _corpus("category") if own == label] for label, _ in labels]

@@ -1,116 +1,85 @@
-"""What fingerprints alone make of a fleet, with no servers and so no unions; and how fast 40,000 are clustered.
+"""What the clustering makes of whole fleets, night after night. The product's code decides, with no servers.
 
-    python -m benchmarks.clusters.fleets [--seeds 3] [--first-seed N]
+    python -m benchmarks.clusters.fleets [--devices 200] [--seeds 3] [--first-seed N] [--only WORD] [--tuning]
 
-A device is *pure* if the centre that it chooses is mostly of its task: the most that unions could then get right.
+*Together* is the share of devices in their task's largest cluster, on the worst night. *Misplaced* is the share of
+examples that were trained in a cluster which is mostly another task's, on the worst night.
 """
 
 import random
-import time
-from collections import Counter
+import re
 from dataclasses import replace
 from multiprocessing import Pool
 
 import click
-import numpy as np
 
 from benchmarks.clusters import corpora
-from benchmarks.clusters.nights import JUDGED, paired
-from fleettune.coordinator.clusters.clustering import cluster_for, regroup
-from fleettune.device.examples.encoding import Examples
-from fleettune.device.training.fingerprint import WINDOW, choose, fingerprint
-from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.workloads import kestrel
-from fleettune.lab.workloads.fleet import Member, Scenario
-from fleettune.lab.workloads.writer import gathered
-from fleettune.model.base import SMALL_MODEL, BaseModel
-from fleettune.model.tokens import Encoder
-from fleettune.wire import fingerprint as wire
-from fleettune.wire import fleet_pb2 as pb
+from fleettune.lab.workloads.fleet import Scenario
+from tests.support.fleets import Day, Fleet, days_of
 
-SKETCHER, ENCODER = Sketcher(BaseModel(SMALL_MODEL)), Encoder(SMALL_MODEL)
 SHARES = (0.4, 0.3, 0.2, 0.1)
 
 
-def scenarios(seed: int) -> dict[str, Scenario]:
-    names = random.Random(seed).sample([name for name in corpora.FRESH if "twin" not in name], 5)
-    easy = Scenario(devices=200, examples=200, seed=seed, tasks=kestrel.SHARES)
+def scenarios(easy: Scenario, sources: list[str]) -> dict[str, Scenario]:
+    names = random.Random(easy.seed).sample([name for name in sources if "twin" not in name], 5)
     real = replace(easy, tasks=dict(zip(names, SHARES, strict=False)))
     return {
-        "Kestrel, easy": easy,
+        "Kestrel": easy,
         "Kestrel, 25 examples each": replace(easy, examples=25),
-        "Kestrel, a twin of equal size": replace(easy, tasks={**kestrel.SHARES, "damage-twin": 0.5}),
-        "Kestrel, a twin on 13%": replace(easy, tasks={**kestrel.SHARES, "damage-twin": 0.15}),
-        "real text, four tasks": real,
+        "Kestrel, with a twin": replace(easy, tasks={**kestrel.SHARES, "damage-twin": 0.5}),
+        "Kestrel, a new task on 3%": replace(easy, drift=0.03, drift_to="repair", drift_night=2),
+        "one label favoured": replace(easy, tasks={"favoured": 1}),
+        "real text": real,
         "real text, 60 examples each": replace(real, examples=60),
-        "real text, 25 examples each": replace(real, examples=25),
-        "real text, a fifth task on 3%": replace(real, tasks={**real.tasks, names[4]: 0.031}),
-        "real text, 30% drift": replace(real, drift=0.3),
-        "real text, same prompts, other answers": replace(real, tasks={"character_class": 1, "code_point": 1}),
-        "real text, same prompts, labels exchanged": replace(real, tasks={"field": 1, "field-twin": 1}),
+        "real text, a new task on 3%": replace(real, drift=0.03, drift_to=names[4], drift_night=2),
+        "real text, every device drifts": replace(real, drift=1),
     }
 
 
-def days(scenario: Scenario) -> list[tuple[str, list]]:
-    """Each device's last task, and its examples."""
-    tasks = {name: corpora.load(name, scenario.seed, scenario.depots) for name in scenario.task_names}
-    members = [Member(scenario, row) for row in range(scenario.devices)]
-    held = [(member.day(1).last_task, Examples.of(gathered(member, 1, tasks), ENCODER)) for member in members]
-    return [(task, [examples[index] for index in range(len(examples))]) for task, examples in held if len(examples)]
+def favouring(scenario: Scenario, night: int) -> dict[str, Day]:
+    """Seven labels. Nine in ten of a device's examples are drawn from one of them."""
+    rng, labels = random.Random(f"{scenario.seed} {night}"), corpora.by_label(7)
+
+    def draw(row: int) -> tuple[str, object]:
+        return "favoured", rng.choice(labels[row % 7] if rng.random() < 0.9 else rng.choice(labels))
+
+    return {f"k{row}": [draw(row) for _ in range(scenario.examples // 2)] for row in range(scenario.devices)}
 
 
-def play(scenario: Scenario) -> tuple[int, float, float, float]:
-    """The centres, the share of devices that are right and that are pure, and that share in the smallest task."""
-    fleet = days(scenario)
-    change = regroup([fingerprint(SKETCHER, day[: wire.MOST_EXAMPLES]) for _, day in fleet], {})
-    centres = pb.Centres(centres=[new.centre for new in change.founded], clusters=map(str, range(len(change.founded))))
-    tasks = {str(row): task for row, (task, day) in enumerate(fleet) if len(day) >= JUDGED}
-    homes = {row: choose(SKETCHER, fleet[int(row)][1][-WINDOW:], centres) for row in tasks}
-    most = {
-        home: Counter(tasks[row] for row in tasks if homes[row] == home).most_common(1)[0][0] for home in homes.values()
-    }
-    pairs, smallest = paired(tasks, homes), min(scenario.tasks, key=scenario.tasks.__getitem__)
-    return (
-        len(change.founded),
-        np.mean([pairs.get(task) == homes[row] for row, task in tasks.items()]),
-        np.mean([most[homes[row]] == task for row, task in tasks.items()]),
-        np.mean([most[homes[row]] == task for row, task in tasks.items() if task == smallest]),
-    )
-
-
-def at_scale(seed: int) -> None:
-    """Each of 400 devices' examples stand for a hundred devices, with noise of their own."""
-    fleet, rng = days(replace(scenarios(seed)["real text, four tasks"], devices=400)), np.random.default_rng(seed)
-    started = time.process_time()
-    sums = [(SKETCHER.mean(day) * len(day), len(day)) for day in (day[: wire.MOST_EXAMPLES] for _, day in fleet)]
-    each_s = (time.process_time() - started) / sum(count for _, count in sums)
-    drawn = (sums[index % len(sums)] for index in range(40_000))
-    fingerprints = [wire.encode(rng.normal(sum_D, wire.noise(count)), count) for sum_D, count in drawn]
-    started = time.process_time()
-    centres = {str(index): [new.centre] for index, new in enumerate(regroup(fingerprints, {}).founded)}
-    found = time.process_time()
-    for each in fingerprints:
-        cluster_for(pb.CheckInRequest(fingerprint=each), centres, {}, None)
-    click.echo(
-        f"\nIn CPU time, a sketch takes {1e6 * each_s:.0f} us an example. For 40,000 devices, {len(centres)} centres "
-        f"are found in {found - started:.1f} s. Were none to choose for itself, all are placed in "
-        f"{time.process_time() - found:.1f} s more."
-    )
+def play(scenario: Scenario) -> list[str]:
+    names = [name for name in scenario.task_names if name != "favoured"]
+    fleet, tasks = Fleet(), {name: corpora.load(name, scenario.seed, scenario.depots) for name in names}
+    numbers = range(1, scenario.nights + 1)
+    nights = [fleet.night(days_of(scenario, tasks, n) if tasks else favouring(scenario, n)) for n in numbers]
+    homes = {task: nights[-1].largest(task) for task in {task for task, _ in nights[-1].homes.values()}}
+    sharing = [sorted(task for task in homes if homes[task] == home) for home in sorted(set(homes.values()))]
+    return [
+        str(len(fleet.state.centres)),
+        f"{100 * min(night.together for night in nights):.0f}",
+        f"{100 * max(night.misplaced for night in nights):.1f}",
+        " and ".join("+".join(each) for each in sharing if len(each) > 1) or "-",
+    ]
 
 
 @click.command()
+@click.option("--devices", default=200, show_default=True)
+@click.option("--nights", default=3, show_default=True)
 @click.option("--seeds", default=3, show_default=True)
 @click.option("--first-seed", default=lambda: random.randrange(10**6), type=int, help="By default, a fresh one.")
-def main(seeds: int, first_seed: int) -> None:
-    click.echo(f"Seeds {first_seed} to {first_seed + seeds - 1}, each in turn.\n")
-    click.echo("| fleet of 200 | tasks | centres | right, % | pure, % | smallest task pure, % |\n" + "| --- " * 6 + "|")
-    by_seed = [scenarios(seed) for seed in range(first_seed, first_seed + seeds)]
-    with Pool(2) as pool:
-        for name, scenario in by_seed[0].items():
-            counts, *shares = zip(*pool.map(play, [each[name] for each in by_seed]), strict=True)
-            cells = [" ".join(f"{100 * share:.0f}" for share in column) for column in shares]
-            click.echo(f"| {' | '.join([name, str(len(scenario.tasks)), ' '.join(map(str, counts)), *cells])} |")
-    at_scale(first_seed)
+@click.option("--only", default="", help="Only the fleets whose names match this pattern.")
+@click.option("--tuning", is_flag=True, help="Use the text on which the constants were chosen.")
+def main(devices: int, nights: int, seeds: int, first_seed: int, only: str, tuning: bool) -> None:
+    click.echo(f"Seeds {first_seed} to {first_seed + seeds - 1}, each in turn. Nights: {nights}.\n")
+    click.echo(f"| fleet of {devices} | tasks | clusters | together, % | misplaced, % | tasks that share a cluster |")
+    click.echo("| --- " * 6 + "|")
+    easy = Scenario(devices=devices, examples=200, nights=nights, tasks=kestrel.SHARES)
+    sources = list(corpora.TUNING if tuning else corpora.FRESH)
+    by_seed = [scenarios(replace(easy, seed=seed), sources) for seed in range(first_seed, first_seed + seeds)]
+    with Pool(min(seeds, 3)) as pool:
+        for name in (name for name in by_seed[0] if re.search(only, name)):
+            cells = map(", ".join, zip(*pool.map(play, [each[name] for each in by_seed]), strict=True))
+            click.echo(f"| {' | '.join([name, str(len(by_seed[0][name].task_names)), *cells])} |")
 
 
 if __name__ == "__main__":

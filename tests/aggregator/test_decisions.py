@@ -87,6 +87,4 @@ def test_only_what_the_ledger_has_finished_with_is_garbage():
         "version-c1.1.rival",
         "version-c1.2.rival",
     ]
-    assert sorted(garbage(script.state, live + dead)) == sorted(key for key in dead if "version" not in key)
-    script.write(CloseRound(1, "recent versions are tried no more"))
     assert sorted(garbage(script.state, live + dead)) == sorted(dead)

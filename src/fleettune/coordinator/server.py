@@ -70,7 +70,7 @@ async def run(context: Context, settings: Settings) -> None:
             serving(context.listen, context.credentials, handlers, LIMITS, reach.admit),
             running(reach.watch()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
-            running(view.fingerprints.share(store.bus), keep_clusters(view, leader.leads)),
+            running(view.fingerprints.share(store.bus), keep_clusters(view, settings.discover_tasks, leader.leads)),
             running(review_nights(ledger, settings, leader.leads)),
         ):
             await context.stopping.wait()

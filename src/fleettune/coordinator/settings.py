@@ -25,6 +25,8 @@ class Settings:
     """The longest that a round stays open."""
     idle_call_s: float = 10.0
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
+    discover_tasks: bool = True
+    """Found a cluster for devices whose work is like no cluster's. Without it, they join the nearest."""
     held_back: int = 8
     """The most of a night's examples that a device keeps back to measure with. With 0, every version is released."""
     changed_after_nights: int = 4

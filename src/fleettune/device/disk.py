@@ -23,6 +23,8 @@ HISTORY_BYTES = 4 << 20
 class Notes:
     highest_version: int = 0
     epoch: int = 0
+    clusters: dict[str, int] = field(default_factory=dict)
+    """Each that it has trained in, with the latest round in which it did."""
     pace: dict[str, float] = field(default_factory=dict)
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""

@@ -15,6 +15,7 @@ from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.servers import Servers
+from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.device.training.leg import Leg
@@ -35,6 +36,7 @@ STEPS_TO_KNOW_PACE = 4
 
 class Device:
     _base: BaseModel
+    _chooser: Chooser
 
     def __init__(
         self,
@@ -70,6 +72,7 @@ class Device:
         self._night = self._token_limit = self._most_held_back = 0
         self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
+        self._centres = pb.Centres()
         self.progress: dict[str, Progress] | None = None
         """Once it has been in an open round: how far each source that it read has got."""
 
@@ -154,6 +157,7 @@ class Device:
         backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most)
         held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
         self._disk.save_inventory()
+        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
@@ -161,7 +165,7 @@ class Device:
 
     def _train(self) -> str:
         """Returns why there is no more to do."""
-        self.progress, self._saved, self._missing = {}, 0, 0
+        self.progress, self._saved, self._missing, self._centres = {}, 0, 0, pb.Centres()
         backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
             self.progress = backlog.progress()
@@ -175,6 +179,7 @@ class Device:
             reply = self._check_in(self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
+                del self._chooser  # it holds the examples
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
@@ -184,13 +189,16 @@ class Device:
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
             elif reply.HasField("centres"):
-                fingerprints.centres = reply.centres
+                self._centres = reply.centres
+            elif reply.HasField("stray_wait_s"):
+                self._chooser.has_waited(self._inventory.position - backlog.first)
+                self._servers.rest(reply.stray_wait_s)
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._run_leg(reply, backlog, time.monotonic() - started)
             if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
-                del backlog  # two at once may not fit
+                del backlog, self._chooser  # two at once may not fit
                 backlog = self._read()
 
     def _report(self, backlog: Backlog, why: str) -> None:
@@ -207,7 +215,7 @@ class Device:
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
     def _describe(self, backlog: Backlog, fingerprints: Fingerprints) -> pb.CheckInRequest:
-        examples, position = backlog.examples, self._inventory.position
+        examples, first = backlog.examples, self._inventory.position - backlog.first
         request = pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
@@ -222,7 +230,8 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
         if len(examples):
-            fingerprints.describe(request, examples, position - backlog.first)
+            request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop)
+            self._chooser.describe(request, self._centres, first)
         return request
 
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
@@ -235,7 +244,8 @@ class Device:
         ticket = leg.ticket
         self._servers.leave_for(ticket.seconds)
         first = position - backlog.first
-        batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
+        stop = min(first + ticket.max_examples, self._chooser.leg_stop(self._centres, first, ticket.cluster))
+        batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(next(batches), batches, ticket)
         try:
             self._accept(ticket, reply.why, waited_s)
@@ -277,7 +287,7 @@ class Device:
         self._disk.record(self._night, "handed", **handed, **plan, check_in_ms=round(1000 * waited_s, 1))
         if ticket.version < self._notes.highest_version:
             raise Refused(Reason.OLDER_VERSION, f"this device has trained on version {self._notes.highest_version}")
-        self._notes.highest_version = ticket.version
+        self._notes.highest_version, self._notes.clusters[ticket.cluster] = ticket.version, self._night
         self._save_notes()
 
     def _record_steps(self, leg: Leg) -> None:

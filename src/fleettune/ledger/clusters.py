@@ -1,8 +1,8 @@
-"""The rules by which clusters are founded and retired. Each returns a reason to reject, or None."""
+"""The rules by which clusters are founded, declared and retired. Each returns a reason to reject, or None."""
 
 from msgspec.structs import replace
 
-from fleettune.ledger.records import Regroup, Retire
+from fleettune.ledger.records import Declare, Regroup, Retire
 from fleettune.ledger.state import Cluster, State, Version
 
 
@@ -10,23 +10,54 @@ def regroup(state: State, record: Regroup) -> str | None:
     named = {*record.kept, *(new.parent for new in record.founded if new.parent)}
     if record.grouping != state.grouping or not named <= state.centres.keys():
         return "the clusters have changed since"
-    state.grouping += 1
+    state.grouping, state.proposed = state.grouping + 1, record.proposed
     for name, centres in record.kept.items():
         state.clusters[name].centres = centres
     for new in record.founded:
-        start = state.clusters[new.parent].head if new.parent else Version(0, 0)
-        head = replace(start, number=state.number, generation=0, lineage=0)
-        released = state.clusters[new.parent].released if new.parent else start
-        cluster = Cluster(head, [new.centre], new.parent, founded_from=start, released=released)
-        state.clusters[f"c{len(state.clusters) + 1}"] = cluster
+        parent = state.clusters[new.parent] if new.parent else Cluster(Version(0, 0))
+        cluster = _found(state, parent.head)
+        cluster.centres, cluster.parent = [new.centre, *new.more_centres], new.parent
+        cluster.founded_from, cluster.released = parent.head, parent.released
     return None
+
+
+def declare(state: State, record: Declare) -> str | None:
+    """Declared clusters lose the centres that were found for them, so that each group is given to the nearest again."""
+    namesakes = [name for name, cluster in state.clusters.items() if cluster.label == record.label]
+    if record.grouping != state.grouping or record.cluster not in (namesakes or [None, *state.clusters]):
+        return "the clusters have changed since"
+    if record.cluster:
+        cluster = state.clusters[record.cluster]
+    elif start := record.start:
+        cluster = _found(state, Version(0, 0, start.weights, start.rank))
+        cluster.released = cluster.head
+    else:
+        cluster = _found(state, Version(0, 0))
+    cluster.label, cluster.centres, cluster.is_declared, cluster.ended = record.label, [record.centre], True, False
+    for each in state.clusters.values():
+        each.centres = each.centres[:1] if each.is_declared else each.centres
+    state.grouping += 1
+    return None
+
+
+def next_name(state: State) -> str:
+    return f"c{len(state.clusters) + 1}"
+
+
+def _found(state: State, start: Version) -> Cluster:
+    head = replace(start, number=state.number, generation=0, lineage=0)
+    cluster = state.clusters[next_name(state)] = Cluster(head, used_in=state.round.number)
+    return cluster
 
 
 def retire(state: State, record: Retire) -> str | None:
     """Its acknowledged updates are still merged, and its versions are kept. Its legs in flight are trained again."""
-    if record.cluster not in state.centres:
+    if record.cluster not in state.centres or record.nearest not in {None, *state.centres} - {record.cluster}:
         return "there is no such cluster, or it has been retired"
-    state.clusters[record.cluster].ended = True
+    cluster = state.clusters[record.cluster]
+    cluster.ended = True
+    if record.nearest:
+        state.clusters[record.nearest].centres = state.clusters[record.nearest].centres + cluster.centres
     for device in state.devices.values():
         if device.cluster == record.cluster:
             device.cluster = None

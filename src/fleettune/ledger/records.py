@@ -101,6 +101,7 @@ class BacklogReport(Record, frozen=True):
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):
     centre: bytes
     parent: str | None
+    more_centres: list[bytes] = []
 
 
 class Regroup(Record, frozen=True):
@@ -110,6 +111,27 @@ class Regroup(Record, frozen=True):
     """The centres of the clusters that go on."""
     founded: list[NewCluster]
     why: str
+    proposed: list[bytes] = []
+    """The centres that belong to no cluster yet."""
+
+
+class Start(msgspec.Struct, frozen=True, array_like=True):
+    """An adapter from elsewhere, as a cluster's first version."""
+
+    weights: str
+    rank: int
+    probe: list[float]
+
+
+class Declare(Record, frozen=True):
+    """The operator's word that a task has this name, and that its examples have this centre."""
+
+    grouping: int
+    label: str
+    centre: bytes
+    cluster: str | None
+    """The one that does the task already, though it may have been retired. None founds one."""
+    start: Start | None = None
 
 
 class Retire(Record, frozen=True):
@@ -117,6 +139,8 @@ class Retire(Record, frozen=True):
 
     cluster: str
     why: str
+    nearest: str | None = None
+    """Takes its centres, so that its devices do not found it again."""
 
 
 class Plan(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -339,7 +363,7 @@ class Restored(Record, frozen=True):
 
 
 AnyRecord = (
-    Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Retire | Assignment
+    Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
     | Update | ReplicaUpdate | Refusal | Takeover | Publish | Republish | Rollback | Restored
     | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
 )  # fmt: skip

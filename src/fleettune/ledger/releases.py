@@ -90,6 +90,7 @@ def name_cluster(state: State, record: NameCluster) -> str | None:
                 return f"{name} is called {record.label}"
             other.label = ""
     cluster.label = record.label
+    state.grouping += 1
     return None
 
 

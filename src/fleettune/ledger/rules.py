@@ -61,6 +61,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _report_backlog(state, record)
         case r.Regroup():
             return _rejected_if(clusters.regroup(state, record))
+        case r.Declare():
+            return _rejected_if(clusters.declare(state, record))
         case r.Retire():
             return _rejected_if(clusters.retire(state, record))
         case r.Assignment():
@@ -154,8 +156,8 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     device.backlog_report = record
     if device.excuse in (None, *OWN_LIMITS):
         device.excuse = record.excuse
-    if record.cluster in state.clusters:
-        device.cluster = record.cluster
+    if record.cluster in state.clusters and not state.clusters[record.cluster].ended:
+        device.cluster, state.clusters[record.cluster].used_in = record.cluster, record.round
     state.round.hear(record.device, state.time)
     return None
 

@@ -126,6 +126,10 @@ class Cluster(Struct):
     """The mean fingerprints of its groups of devices."""
     parent: str | None = None
     ended: bool = False
+    is_declared: bool = False
+    """If so, its first centre is the operator's."""
+    used_in: int = 0
+    """The latest round in which it was founded, or in which a device chose it."""
     owner: str | None = None
     term: int = 0
     pending: dict[int, Saved] = {}
@@ -240,6 +244,9 @@ class State(Struct):
     devices: dict[str, Device] = {}
     clusters: dict[str, Cluster] = {}
     grouping: int = 0
+    """Rises whenever the centres or the clusters' names change."""
+    proposed: list[bytes] = []
+    """Centres that belong to no cluster yet."""
     legs: dict[int, Leg] = {}
     """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)
@@ -256,6 +263,11 @@ class State(Struct):
     @property
     def centres(self) -> dict[str, list[bytes]]:
         return {name: cluster.centres for name, cluster in self.clusters.items() if not cluster.ended}
+
+    @property
+    def all_centres(self) -> list[tuple[str, bytes]]:
+        """Each with its cluster, which is empty for a proposed one. Devices name a centre by its index here."""
+        return [(name, centre) for name, own in (self.centres | {"": self.proposed}).items() for centre in own]
 
     def mergeable(self, cluster: Cluster) -> list[Saved]:
         """Its pending updates, less those that are carried into a round which has not opened."""

@@ -12,6 +12,7 @@ from fleettune.coordinator.admission.validation import validate_check_in
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.clusters import clustering
+from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
@@ -76,9 +77,11 @@ class CheckInService:
         if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "its updates were refused too often tonight")
         if request.fingerprint:
-            self._view.fingerprints.note(name, request.fingerprint)
+            self._view.fingerprints.note(name, Report.of(request))
         if first := clustering.centres_for(request, state):
             return first
+        if wait := clustering.wait_for_founding(request, state, self._settings.discover_tasks):
+            return wait
         if backlog.total == backlog.position:
             cluster = self._forecaster.cluster_of(name, request) or device.cluster
             has_changed = (

@@ -1,37 +1,50 @@
-"""Each device's latest fingerprint, in the coordinators' memory and nowhere else.
+"""Each device's latest fingerprint and sighting, in the coordinators' memory and nowhere else.
 
-A device sends it with every check-in, so what a restart or a lost message forgets comes back by itself.
+A device sends them with every check-in, so what a restart or a lost message forgets comes back by itself.
 """
 
 import asyncio
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 import msgspec
 
+from fleettune.coordinator.clusters.founding import Sighting
+from fleettune.wire import fleet_pb2 as pb
 from fleettune.ledger.state import State
 from fleettune.store.bus import Bus
 
 SUBJECT = "fingerprints"
 SHARE_EVERY_S = 0.05
 
-_decode = msgspec.msgpack.Decoder(dict[str, bytes]).decode
+
+class Report(NamedTuple):
+    fingerprint: bytes
+    sighting: Sighting | None = None
+
+    @classmethod
+    def of(cls, request: pb.CheckInRequest) -> "Report":
+        sighting = Sighting(request.grouping, request.sighting.nearest, sorted(set(request.sighting.overlaps)))
+        return cls(request.fingerprint, sighting if request.HasField("sighting") else None)
+
+
+_decode = msgspec.msgpack.Decoder(dict[str, Report]).decode
 
 
 class FingerprintCache:
     def __init__(self) -> None:
         self.changes = 0
-        self._latest: dict[str, bytes] = {}
-        self._unshared: dict[str, bytes] = {}
+        self._latest: dict[str, Report] = {}
+        self._unshared: dict[str, Report] = {}
 
-    def note(self, device: str, fingerprint: bytes) -> None:
-        self._keep({device: fingerprint})
-        self._unshared[device] = fingerprint
+    def note(self, device: str, report: Report) -> None:
+        self._keep({device: report})
+        self._unshared[device] = report
 
-    def of_enrolled(self, state: State) -> dict[str, bytes]:
-        """The fingerprints of enrolled devices. Any others are dropped."""
+    def of_enrolled(self, state: State) -> dict[str, Report]:
+        """The reports of enrolled devices. Any others are dropped."""
         self._latest = {
-            name: fingerprint
-            for name, fingerprint in self._latest.items()
+            name: report
+            for name, report in self._latest.items()
             if (device := state.devices.get(name)) and not device.revoked
         }
         return dict(self._latest)
@@ -45,6 +58,6 @@ class FingerprintCache:
                 news, self._unshared = self._unshared, {}
                 await bus.publish(SUBJECT, msgspec.msgpack.encode(news))
 
-    def _keep(self, news: dict[str, bytes]) -> None:
-        self.changes += any(self._latest.get(device) != fingerprint for device, fingerprint in news.items())
+    def _keep(self, news: dict[str, Report]) -> None:
+        self.changes += any(self._latest.get(device) != report for device, report in news.items())
         self._latest |= news

@@ -1,47 +1,80 @@
-"""The leading coordinator's loop that keeps the ledger's clusters in step with the fleet's fingerprints."""
+"""The leading coordinator's loop that proposes centres, founds clusters and retires empty ones."""
 
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Mapping
 from contextlib import suppress
+from copy import copy
 from typing import NoReturn
 
-from fleettune.coordinator.clusters import clustering
+from msgspec.structs import replace
+
+from fleettune.coordinator.clusters import founding, proposing
+from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
-from fleettune.ledger.records import Regroup
+from fleettune.ledger.records import Regroup, Retire
 from fleettune.ledger.state import State
 from fleettune.store.errors import StoreUnavailable
 
 log = logging.getLogger(__name__)
 
-REGROUP_EVERY_S = 2.0
+REGROUP_EVERY_S = 1.0
+"""Also the time that devices have to see new centres, before those are judged."""
+MOST_FOUNDINGS = 3
+"""The clusters that one device's word counts towards in a night, so that a few liars cannot use up the centres."""
+EMPTY_ROUNDS = 3
 
 
-async def keep_clusters(view: FleetView, leads: Callable[[], bool]) -> NoReturn:
-    ledger, state, seen = view.ledger, view.ledger.state, 0
+class Regrouper:
+    """Chooses the next change to the clusters. It remembers only who has founded one tonight."""
+
+    def __init__(self, discovers: bool = True) -> None:
+        self._discovers = discovers
+        self._night, self._foundings = 0, Counter[str]()
+
+    def next_record(self, state: State, reports: Mapping[str, Report]) -> Regroup | Retire | None:
+        if state.round.number != self._night:
+            self._night, self._foundings = state.round.number, Counter()
+        members = Counter(each.cluster for each in state.devices.values() if each.cluster and not each.revoked)
+        for name in state.centres.keys() - members.keys():
+            if not (cluster := state.clusters[name]).label and self._night - cluster.used_in > EMPTY_ROUNDS:
+                return Retire(name, f"it has had no devices for {EMPTY_ROUNDS} rounds")
+        fleet_size = max(len(reports), members.total())
+        if self._discovers and state.proposed and state.centres:
+            heard = {name: each.sighting for name, each in reports.items() if each.sighting}
+            trusted = {name: each for name, each in heard.items() if self._foundings[name] < MOST_FOUNDINGS}
+            if verdict := founding.judge(state, trusted, proposing.quorum(fleet_size)):
+                self._foundings.update(verdict.founders)
+                return verdict.record
+        fingerprints = [each.fingerprint for each in reports.values()]
+        return proposing.propose(state, fingerprints, fleet_size, self._discovers) if reports else None
+
+
+async def keep_clusters(view: FleetView, discovers: bool, leads: Callable[[], bool]) -> NoReturn:
+    ledger, state, regrouper, seen = view.ledger, view.ledger.state, Regrouper(discovers), None
     while True:
         await asyncio.sleep(0.05)
-        if view.fingerprints.changes == seen or not state.round.open or not leads():
+        seeing = view.fingerprints.changes, state.grouping, state.round.number
+        if seeing == seen or not state.round.open or not leads():
             continue
         if timing.may_regroup(state, view.census, ledger.now()):
-            started, seeing = time.monotonic(), view.fingerprints.changes
-            with suppress(StoreUnavailable):
-                if record := await _regrouping(state, view.fingerprints.of_enrolled(state)):
-                    log.info("regrouping: %s", record.why)
+            started, reports = time.monotonic(), view.fingerprints.of_enrolled(state)
+            record = await asyncio.to_thread(regrouper.next_record, _steady_copy(state), reports)
+            pause_s = max(REGROUP_EVERY_S, 5 * (time.monotonic() - started))
+            if record:
+                log.info("regrouping: %s", record.why)
+                with suppress(StoreUnavailable):
                     await ledger.propose(record)
-                else:
-                    seen = seeing
+            else:
+                seen = seeing
             if state.centres:
-                await asyncio.sleep(max(REGROUP_EVERY_S, 5 * (time.monotonic() - started)))
+                await asyncio.sleep(pause_s)
 
 
-async def _regrouping(state: State, fingerprints: dict[str, bytes]) -> Regroup | None:
-    grouping, centres = state.grouping, {name: own for name, own in state.centres.items() if own}
-    if not fingerprints or not (
-        change := await asyncio.to_thread(clustering.regroup, [*fingerprints.values()], centres)
-    ):
-        return None
-    why = "some devices' fingerprints are far from every centre" if change.founded else "the centres have moved"
-    return Regroup(grouping, change.kept, change.founded, why)
+def _steady_copy(state: State) -> State:
+    """For another thread, while the ledger goes on. The rules replace a list of centres, and never change one."""
+    clusters = {name: copy(cluster) for name, cluster in state.clusters.items()}
+    return replace(state, clusters=clusters, devices=dict(state.devices))

@@ -48,6 +48,8 @@ class Backlog:
         self.first = self.total = inventory.position
         """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
         self.examples, self.held_back = Examples(), Examples()
+        self.tasks: list[str] = []
+        """For each of `examples`, its source's."""
         scans = [scan for source in sources if (scan := _scan(source))]
         self._names = [scan.source.name for scan in scans]
         self.counts = Counter(repeated=inventory.reread([scan.lines for scan in scans]), broken=0, skipped=0, trimmed=0)
@@ -100,6 +102,7 @@ class Backlog:
             self.counts["trimmed"] += encoded.trimmed
             if self.examples.tokens < HELD_TOKENS:
                 self.examples.add(encoded)
+                self.tasks.append(scan.source.task)
         for index, (before, why) in enumerate(zip(scan.broken, scan.reasons, strict=True)):
             if before >= passed:
                 broken.add(why, scan.source.name, 1 + before + index)

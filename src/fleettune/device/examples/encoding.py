@@ -49,6 +49,9 @@ class Examples:
         ignored = self._ignored[self._ignored_ends[index] : self._ignored_ends[index + 1]]
         return np.asarray(self._tokens[self._ends[index] : self._ends[index + 1]]), self._answers[index], ignored
 
+    def some(self, first: int, stop: int) -> list[Tokens]:
+        return [self[index] for index in range(first, min(stop, len(self)))]
+
     @property
     def longest(self) -> int:
         return int(np.diff(self._ends).max(initial=0))

@@ -6,9 +6,10 @@ import logging
 import os
 import re
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from fnmatch import fnmatch
 from io import BufferedIOBase
 from pathlib import Path
 
@@ -32,6 +33,8 @@ class Source:
     """For messages. Examples are known by their content, never by this."""
     read: Callable[[], Iterable[object]]
     """Yields the records, oldest first, or raises `OSError`. It is called more than once."""
+    task: str = ""
+    """The operator's name for the task of its examples, if the application knows it."""
 
 
 def jsonl_source(path: Path, name: str = "") -> Source:
@@ -44,6 +47,14 @@ def folder_sources(folder: Path) -> list[Source]:
     if not paths:
         log.warning("%s has no .jsonl or .json file to train on.", folder)
     return [jsonl_source(path, str(path.relative_to(folder))) for path in paths]
+
+
+def with_tasks(sources: Iterable[Source], tasks: Mapping[str, str]) -> list[Source]:
+    """`tasks` maps patterns such as chat-*.jsonl to names. The first that matches a source's name counts."""
+    return [
+        replace(source, task=next((task for pattern, task in tasks.items() if fnmatch(source.name, pattern)), ""))
+        for source in sources
+    ]
 
 
 def files_in(folder: Path) -> list[Path]:

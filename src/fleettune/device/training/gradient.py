@@ -37,8 +37,8 @@ class Sketcher:
             total_D[part] += wire.NORMS_D[part] * _unit(rows).sum(axis=0)
             return total_D[part] / wire.NORMS_D[part] / len(examples)
 
-        add(wire.ANSWER_LENGTH, _bumps(answers, _width(wire.ANSWER_LENGTH), shortest=1, per_octave=1.5))
-        add(wire.PROMPT_LENGTH, _bumps(prompts, _width(wire.PROMPT_LENGTH), shortest=4, per_octave=0.9))
+        for part, rows in zip((wire.ANSWER_LENGTH, wire.PROMPT_LENGTH), _lengths(answers, prompts), strict=True):
+            add(part, rows)
         # Centring takes out what the device always writes. The means are the noised ones: a true mean would let one
         # example move every other's vector.
         answer_EA -= add(wire.ANSWERS, answer_EA)
@@ -51,10 +51,19 @@ class Sketcher:
         """Without noise, so it must never leave the device."""
         return self.total(examples, np.zeros(wire.WIDTH)) / len(examples)
 
+    def forms(self, examples: Sequence[Tokens]) -> np.ndarray:
+        """E x F: the `wire.FORM` of each one's vector. It has no noise either."""
+        prompts, answers = zip(*map(_prompt_and_answer, examples), strict=True)
+        parts = np.stack(list(map(self._answer, answers, prompts))), *_lengths(answers, prompts)
+        return np.hstack(list(map(_unit, parts))) * wire.NORMS_D[wire.FORM]
+
     def _sketch(self, answer_T: np.ndarray, prompt_T: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        return self._answer(answer_T, prompt_T), _unit(self._prompts.of(prompt_T[-TOKENS:]).sum(axis=0))
+
+    def _answer(self, answer_T: np.ndarray, prompt_T: np.ndarray) -> np.ndarray:
         answer_T, prompt_T = answer_T[:TOKENS], prompt_T[-TOKENS:]
         weights_T = np.where((answer_T[:, None] == prompt_T).any(axis=1), COPIED, 1.0)
-        return _unit(weights_T @ self._answers.of(answer_T)), _unit(self._prompts.of(prompt_T).sum(axis=0))
+        return _unit(weights_T @ self._answers.of(answer_T))
 
 
 class _Rows:
@@ -77,6 +86,13 @@ def _prompt_and_answer(example: Tokens) -> tuple[np.ndarray, np.ndarray]:
     ids, answer = example[:2]
     scored = np.delete(ids[-answer:], example[2]) if len(example) > 2 and example[2] else ids[-answer:]
     return ids[:-answer], scored[: max(len(scored) - 1, 1)]
+
+
+def _lengths(answers: Sequence[np.ndarray], prompts: Sequence[np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
+    return (
+        _bumps(answers, _width(wire.ANSWER_LENGTH), shortest=1, per_octave=1.5),
+        _bumps(prompts, _width(wire.PROMPT_LENGTH), shortest=4, per_octave=0.9),
+    )
 
 
 def _bumps(texts: Sequence[np.ndarray], width: int, shortest: int, per_octave: float) -> np.ndarray:

@@ -66,8 +66,7 @@ def _sent(sketcher: Sketcher, examples: list[Example]) -> set[bytes]:
         held.add(Encoded(ids.tolist(), answer, trimmed=False))
     with tempfile.TemporaryDirectory() as folder:
         for _ in range(NIGHTS):
-            Fingerprints(sketcher, Path(folder) / "fingerprint").describe(request := pb.CheckInRequest(), held, 0)
-            sent.add(request.fingerprint)
+            sent.add(Fingerprints(sketcher, Path(folder) / "fingerprint").latest(held, 0, len(held)))
     return sent
 
 

@@ -10,7 +10,7 @@ from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.coordinator.releases.judging import is_worse
 from fleettune.device.examples.encoding import Examples, encoder
 from fleettune.device.examples.sources import jsonl_source
-from fleettune.device.training.fingerprint import choose
+from fleettune.device.training.choosing import choose
 from fleettune.device.training.gradient import Sketcher
 from fleettune.errors import UserError
 from fleettune.ledger.state import State, Version

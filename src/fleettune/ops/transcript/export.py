@@ -29,6 +29,7 @@ _Origin = tuple[str, int] | None
 
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
+    records.Declare: "start",
     records.Publish: "merge",
     records.Republish: "republish",
     records.Rollback: "rollback",
@@ -165,6 +166,10 @@ def _happenings(
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)
+        case records.Declare(label=label, cluster=cluster):
+            founded = [name for name in state.clusters if name not in heads]
+            yield lines.Regrouped(founded, [], f"the operator declared the task {label}", state.centres, **place)
+            yield lines.Named(cluster or founded[0], label, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):

@@ -1,0 +1,108 @@
+"""Finds the groups of fingerprints that no centre accounts for, and proposes a centre for each. Pure functions.
+
+A centre is a group's mean fingerprint. It stays where it was put, so a group that moves gets another.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fleettune.coordinator.clusters.bisection import divide, mean_of, twins
+from fleettune.ledger.records import NewCluster, Regroup
+from fleettune.ledger.state import State
+from fleettune.wire import fingerprint as wire
+from fleettune.wire.fingerprint import FORM, PAIRING, SAME_FORM, Points
+
+MOST_CENTRES = 48
+SAMPLE = 5000
+"""Devices that one regrouping looks at."""
+LEAST_SHARE = 0.015
+"""Of the fleet, for a centre or a cluster. A new task on 3% of the devices passes, and 1% that collude do not."""
+
+
+def quorum(fleet_size: float) -> int:
+    return max(2, int(LEAST_SHARE * fleet_size) + 1)
+
+
+@dataclass(eq=False)
+class _Centre:
+    mean_D: np.ndarray
+    cluster: str = ""
+    """Empty for a proposed one."""
+
+
+def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discovers: bool = True) -> Regroup | None:
+    """From each device's latest fingerprint, of which there is at least one. None leaves things as they are.
+
+    A fleet that has no cluster gets one at once, from its largest group.
+    """
+    # Equal fingerprints share their noise, as those of cloned devices do, and so are one piece of evidence.
+    distinct = list(dict.fromkeys(fingerprints))
+    everyone = wire.decode([distinct[index] for index in np.random.default_rng(0).permutation(len(distinct))[:SAMPLE]])
+    found = [_Centre(wire.decode_centres([centre])[0], name) for name, centre in state.all_centres]
+    found = found or [_Centre(mean_of(everyone))]
+    if discovers:
+        fewest = quorum(fleet_size * len(everyone) / len(distinct))
+        found = _with_new_groups(found, everyone[everyone.examples_N >= wire.TELLING], fewest)
+
+    def centres_of(name: str) -> list[bytes]:
+        return [wire.encode_centre(centre.mean_D) for centre in found if centre.cluster == name]
+
+    kept = {name: centres_of(name) for name in state.centres}
+    proposed = centres_of("") if discovers or not kept else []
+    if not kept:
+        sizes = [len(members) for _, members in _members(found, everyone)]
+        first = NewCluster(proposed.pop(int(np.argmax(sizes))), None)
+        return Regroup(state.grouping, {}, [first], "the first devices have called", proposed)
+    if kept == state.centres and proposed == state.proposed:
+        return None
+    why = "some devices' fingerprints are far from every centre"
+    return Regroup(state.grouping, kept, [], why, proposed)
+
+
+def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list[_Centre]:
+    if len(centres) >= MOST_CENTRES:
+        centres = _without_spares(centres, fleet, fewest)
+    if len(centres) == 1 and not centres[0].cluster and len(fleet) >= fewest:  # the whole fleet's mean is no group's
+        centres = [_Centre(mean_of(divide(fleet, fewest, MOST_CENTRES)[0]))]
+    room = max(MOST_CENTRES, len(centres))
+    for _ in range(2):  # the second mends the first, whose cuts may go through a task
+        for _, members in _members(centres, fleet):
+            for group in divide(members, fewest, MOST_CENTRES) if len(members) >= fewest else ():
+                if _is_apart(group, centres):
+                    centres.append(_Centre(mean_of(group)))
+    for centre, members in _members(centres, fleet):
+        if len(centres) < room:
+            centres += _part_twins(centre, members, fewest)
+    return centres[:room]
+
+
+def _members(centres: list[_Centre], fleet: Points) -> list[tuple[_Centre, Points]]:
+    homes_N = wire.nearest(fleet.means_ND, np.stack([centre.mean_D for centre in centres]))
+    return [(centre, fleet[homes_N == index]) for index, centre in enumerate(centres)]
+
+
+def _is_apart(group: Points, centres: list[_Centre]) -> bool:
+    """Whether its mean is further from every centre than its noise explains."""
+    noise = 1 / np.sum(1 / np.sum(group.noise_ND[:, FORM] ** 2, axis=1))
+    return min(_apart(mean_of(group), centre.mean_D, FORM) for centre in centres) ** 2 > SAME_FORM**2 + 2 * noise
+
+
+def _part_twins(centre: _Centre, members: Points, fewest: int) -> list[_Centre]:
+    """Splits by pairing. Both sides keep the same form."""
+    if len(sides := twins(members)) == 1 or min(map(len, sides)) < fewest:
+        return []
+    means = (np.hstack([centre.mean_D[: PAIRING.start], mean_of(side, PAIRING)]) for side in sides)
+    centre.mean_D, other_D = sorted(means, key=lambda mean_D: _apart(mean_D, centre.mean_D, PAIRING))
+    return [_Centre(other_D)]
+
+
+def _without_spares(centres: list[_Centre], fleet: Points, fewest: int) -> list[_Centre]:
+    """Makes room: a centre that too few devices are near goes, unless it is its cluster's first."""
+    firsts = {centre.cluster: centre for centre in reversed(centres) if centre.cluster}
+    return [each for each, own in _members(centres, fleet) if len(own) >= fewest or firsts.get(each.cluster) is each]
+
+
+def _apart(one_D: np.ndarray, other_D: np.ndarray, part: slice) -> float:
+    return float(np.linalg.norm((one_D - other_D)[part]))

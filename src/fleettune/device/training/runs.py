@@ -1,0 +1,61 @@
+"""Splits a device's queue of examples into *runs* of one task each, at the places where their sketches change."""
+
+from collections.abc import Sequence
+from itertools import groupby, pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.wire.fingerprint import SAME_FORM
+
+SHORTEST = 8
+CERTAINTY = 20
+"""How many variances a change must exceed. The best of a thousand cuts through one task reaches about 12."""
+
+
+class Run(NamedTuple):
+    start: int
+    stop: int
+    task: str
+    """The name that the application gave it, or empty."""
+
+
+def runs_of(forms_EF: np.ndarray, tasks: Sequence[str]) -> list[Run]:
+    """`tasks` has each example's name, or an empty one. Examples with a name are taken at the application's word."""
+    runs, start = [], 0
+    for task, alike in groupby(tasks):
+        stop = start + sum(1 for _ in alike)
+        edges = [start, *([] if task else _changes(forms_EF, start, stop)), stop]
+        runs += [Run(*ends, task) for ends in pairwise(edges)]
+        start = stop
+    return runs
+
+
+def _changes(forms_EF: np.ndarray, start: int, stop: int) -> list[int]:
+    """Binary segmentation: cuts where the means of the two sides differ most surely, and again within each side."""
+    cuts, todo = [], [(start, stop)]
+    while todo:
+        start, stop = todo.pop()
+        if before := _change_in(forms_EF[start:stop].astype(np.float32)):
+            cuts.append(start + before)
+            todo += [(start, start + before), (start + before, stop)]
+    return sorted(cuts)
+
+
+def _change_in(forms_EF: np.ndarray) -> int:
+    """How many examples come before the surest change, or 0 if there is none."""
+    if (count := len(forms_EF)) < 2 * SHORTEST:
+        return 0
+    forms_EF -= forms_EF.mean(axis=0)
+    befores_K = np.arange(SHORTEST, count - SHORTEST + 1)
+    sums_KF = np.cumsum(forms_EF, axis=0)[SHORTEST - 1 : count - SHORTEST]
+    evidence_K = np.vecdot(sums_KF, sums_KF) * count / (befores_K * (count - befores_K))
+    before = int(befores_K[evidence_K.argmax()])
+    sides = forms_EF[:before], forms_EF[before:]
+    change_F = sides[0].mean(axis=0) - sides[1].mean(axis=0)
+    if (distance := np.linalg.norm(change_F)) < SAME_FORM:
+        return 0
+    for side_EF in sides:
+        side_EF -= side_EF.mean(axis=0)
+    luck = np.vecdot(forms_EF, forms_EF).mean() + CERTAINTY * np.mean((forms_EF @ change_F / distance) ** 2)
+    return before if evidence_K.max() > luck else 0
