@@ -111,7 +111,7 @@ class Fleet:
         devices = {name: _Device(day, zlib.crc32(f"{name} {number}".encode())) for name, day in days.items()}
         while devices := {name: each for name, each in devices.items() if each.first < len(each.tasks)}:
             centres = clustering.centres_message(state)
-            sizes = Counter(cluster for _, cluster in night.trained.elements())
+            sizes = Counter(cluster for _, cluster in night.homes.values())
             for name, device in devices.items():
                 self.reports[name] = Report.of(request := device.check_in(centres))
                 if request.is_stray:

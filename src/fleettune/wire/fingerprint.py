@@ -11,14 +11,15 @@ from itertools import accumulate, pairwise, starmap
 
 import numpy as np
 
-_WIDTHS = (40, 10, 6, 12, 120)
-_NORMS = (0.6, 0.5, 0.15, 0.35, 0.7)
+_WIDTHS = (40, 10, 6, 64, 12, 120)
+_NORMS = (0.6, 0.5, 0.15, 0.4, 0.35, 0.7)
 """What each part of one example's vector is clipped to."""
-_DIAMETERS = (2, 2**0.5, 2**0.5, 2, 2)
+_DIAMETERS = (2, 2**0.5, 2**0.5, 2, 2, 2)
 """How far apart two unit vectors of each part can be. The histograms of lengths are never negative."""
 
-ANSWERS, ANSWER_LENGTH, PROMPT_LENGTH, PROMPTS, PAIRING = starmap(slice, pairwise(accumulate(_WIDTHS, initial=0)))
-FORM = slice(0, PROMPTS.start)
+_PARTS = starmap(slice, pairwise(accumulate(_WIDTHS, initial=0)))
+ANSWERS, ANSWER_LENGTH, PROMPT_LENGTH, LABELS, PROMPTS, PAIRING = _PARTS
+FORM = slice(0, LABELS.start)
 """The first three parts together: what the work looks like. Depots differ in their prompts' words as much as tasks."""
 NORMS_D = np.repeat(_NORMS, _WIDTHS)
 WIDTH = sum(_WIDTHS)
@@ -56,12 +57,12 @@ class Points:
 def noise(examples: np.ndarray | float) -> np.ndarray:
     """The standard deviation for each value of a sum of so many examples, along a last axis.
 
-    Form and the rest share the square of `MU`. A few examples cannot show their pairing, so they spend it on form.
+    Form and labels share the square of `MU` with the rest. A few examples cannot show their pairing, so spare little.
     """
     share = np.clip(64 / np.asarray(examples, float)[..., None], 0.2, 0.9)
     moves = np.multiply(_NORMS, _DIAMETERS)
-    form, rest = math.hypot(*moves[:3]) / np.sqrt(share), math.hypot(*moves[3:]) / np.sqrt(1 - share)
-    return np.where(np.arange(WIDTH) < FORM.stop, form, rest) / MU
+    form, rest = math.hypot(*moves[:4]) / np.sqrt(share), math.hypot(*moves[4:]) / np.sqrt(1 - share)
+    return np.where(np.arange(WIDTH) < LABELS.stop, form, rest) / MU
 
 
 def encode(sum_D: np.ndarray, examples: int) -> bytes:

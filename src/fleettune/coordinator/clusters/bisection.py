@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.wire.fingerprint import FORM, PAIRING, PROMPTS, SAME_FORM, Points, principal_axes, squared_distances
+from fleettune.wire.fingerprint import FORM, LABELS, PAIRING, PROMPTS, SAME_FORM, Points, principal_axes, squared_distances
 
 FAR_FORM = 0.18
 """Large groups are split beyond `SAME_FORM`. Small ones may be depots of one task, so they must be this far apart."""
@@ -36,7 +36,7 @@ AXES, SEEDS, REFINEMENTS = 3, 4, 6
 
 def mean_of(group: Points, part: slice | None = None) -> np.ndarray:
     if part is None:
-        return np.hstack([mean_of(group, part) for part in (FORM, PROMPTS, PAIRING)])
+        return np.hstack([mean_of(group, part) for part in (FORM, LABELS, PROMPTS, PAIRING)])
     weights_N = _precisions(group, part)
     return weights_N @ group.means_ND[:, part] / weights_N.sum()
 

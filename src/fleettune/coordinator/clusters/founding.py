@@ -1,7 +1,8 @@
 """Decides whether a proposed centre is another task or only another depot, from what devices see. Pure functions.
 
-Depots of one task favour different answers, but each also has examples that are typical of the others. Tasks do not.
-So centres that *overlap* belong to one cluster, and only those that overlap with no cluster's found a new one.
+Depots of one task lie near one another, unless they favour different labels. Then they lie as far apart as tasks do,
+but each has a few examples with the others' favourite labels: they *overlap*. Centres that are near or that overlap
+belong to one cluster, and only those that are joined to no cluster's found a new one.
 """
 
 from collections.abc import Mapping, Sequence
@@ -12,12 +13,14 @@ import numpy as np
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
-from fleettune.wire.fingerprint import ANSWERS, FORM
+from fleettune.wire.fingerprint import FORM
 
 OVERLAPPING = 0.25
-"""The share of a centre's devices that must have examples typical of another."""
-ONE_ANSWER = 0.9
-"""The length of a mean of answers that are nearly all the same, as a share of one answer's."""
+"""The share of a centre's devices that must have one of another's favourite labels."""
+NEAR = 0.22
+"""In form. Measured: depots of free text are within 0.14 of another, and most tasks are 0.25 or more apart."""
+NEAR_DECLARED = 0.3
+"""For a centre that is the mean of only a few examples."""
 
 
 class Sighting(NamedTuple):
@@ -40,13 +43,19 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     centres_CD = wire.decode_centres(centres)
     current = {name: each for name, each in sightings.items() if each.grouping == state.grouping}
     witnesses = [[name for name, each in current.items() if each.nearest == index] for index in range(len(centres))]
-    apart_CC = wire.squared_distances(centres_CD[:, FORM], centres_CD[:, FORM])
-    owned = [index for index, owner in enumerate(owners) if owner]
+    forms_CF, owned = centres_CD[:, FORM], [index for index, owner in enumerate(owners) if owner]
+    apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
+    reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
+    is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
+    joined_CC = (apart_CC < NEAR) | _overlapping([[current[name] for name in names] for names in witnesses])
     kept = {name: list(own) for name, own in state.centres.items()}
     founded, founders, proposed = [], [], []
-    for group in _connected(_overlapping(centres_CD, [[current[name] for name in names] for names in witnesses])):
+    for group in _connected(joined_CC & ~is_twin_C & ~is_twin_C[:, None]):
         new, old = [index for index in group if not owners[index]], [index for index in group if owners[index]]
         heard = [name for index in new for name in witnesses[index]]
+        if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
+            middle_F = forms_CF[[current[name].nearest for name in heard]].mean(axis=0)
+            old = [index for index in owned if np.linalg.norm(forms_CF[index] - middle_F) < reaches_C[index]]
         if old:
             for index in new:
                 kept[owners[old[apart_CC[index, old].argmin()]]].append(centres[index])
@@ -62,18 +71,19 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     return Founding(Regroup(state.grouping, kept, founded, why, proposed), founders)
 
 
-def _overlapping(centres_CD: np.ndarray, sightings: Sequence[Sequence[Sighting]]) -> np.ndarray:
-    """C x C. Both sides must say so, unless one has no devices to speak for it."""
-    count = len(centres_CD)
+def _is_only_declared(state: State, name: str) -> bool:
+    return bool(name) and state.clusters[name].is_declared and len(state.clusters[name].centres) == 1
+
+
+def _overlapping(sightings: Sequence[Sequence[Sighting]]) -> np.ndarray:
+    """C x C, from the sightings of each centre's devices."""
+    count = len(sightings)
     seen_CC = np.zeros((count, count))
     for index, own in enumerate(sightings):
         for each in own:
-            seen_CC[index, [other for other in each.overlaps if other < count]] += 1 / len(own)
-    says_CC, is_silent_C = seen_CC >= OVERLAPPING, np.array([not own for own in sightings])
-    overlapping_CC = says_CC & (says_CC.T | is_silent_C)
-    # A group with only one answer has nothing to learn alone, and no other examples by which to show its task.
-    is_constant_C = np.linalg.norm(centres_CD[:, ANSWERS] / wire.NORMS_D[ANSWERS], axis=1) > ONE_ANSWER
-    return overlapping_CC | overlapping_CC.T | np.outer(is_constant_C, is_constant_C)
+            seen_CC[index, [other for other in each.overlaps if other < count]] += 1
+    says_CC = seen_CC >= np.maximum(OVERLAPPING * np.array(list(map(len, sightings))), 2)[:, None]
+    return says_CC | says_CC.T
 
 
 def _connected(joined_CC: np.ndarray) -> list[tuple[int, ...]]:

@@ -8,11 +8,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from fleettune.coordinator.clusters.bisection import divide, mean_of, twins
+from fleettune.coordinator.clusters.bisection import FAR_FORM, divide, mean_of, twins
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
-from fleettune.wire.fingerprint import FORM, PAIRING, SAME_FORM, Points
+from fleettune.wire.fingerprint import FORM, PAIRING, Points
 
 MOST_CENTRES = 48
 SAMPLE = 5000
@@ -86,7 +86,7 @@ def _members(centres: list[_Centre], fleet: Points) -> list[tuple[_Centre, Point
 def _is_apart(group: Points, centres: list[_Centre]) -> bool:
     """Whether its mean is further from every centre than its noise explains."""
     noise = 1 / np.sum(1 / np.sum(group.noise_ND[:, FORM] ** 2, axis=1))
-    return min(_apart(mean_of(group), centre.mean_D, FORM) for centre in centres) ** 2 > SAME_FORM**2 + 2 * noise
+    return min(_apart(mean_of(group), centre.mean_D, FORM) for centre in centres) ** 2 > FAR_FORM**2 + 2 * noise
 
 
 def _part_twins(centre: _Centre, members: Points, fewest: int) -> list[_Centre]:

@@ -7,8 +7,8 @@ from itertools import takewhile
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.training.gradient import Sketcher
-from fleettune.device.training.runs import Run, runs_of
+from fleettune.device.training.gradient import Sketcher, label_directions, labels_of
+from fleettune.device.training.runs import SHORTEST, Run, runs_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -18,10 +18,10 @@ log = logging.getLogger(__name__)
 SAMPLE = 64
 """The examples of a run by which twins are told apart."""
 AT_ONCE = 256
-TYPICAL = 0.9
-"""An example is typical of another centre if it lies this far along the way from its own centre to that one."""
-RARE = 0.005
-"""The share of a run's examples that must be typical of a centre, for the run to overlap with it."""
+FAVOURED = 1 / 8
+"""A run has favourite labels if its commonest answer is this share of it."""
+FAVOURITE = 0.48
+"""The cosine with a centre's labels that makes a label one of its favourites. Chance gives 0 ± 0.125."""
 FAR = 2 * wire.SAME_FORM
 MOST_WAITS = 12
 """How often a run that fits no cluster waits for one to be founded, before it trains in the nearest."""
@@ -37,11 +37,11 @@ def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) 
     return nearest_cluster(sketcher.mean(examples), centres)
 
 
-def overlaps(forms_EF: np.ndarray, centres_CF: np.ndarray, own: int) -> list[int]:
-    """The other centres of which some of these examples are typical. A twin has the same form, so it is never one."""
-    ways_CF = centres_CF - centres_CF[own]
-    is_typical_EC = (forms_EF - centres_CF[own]) @ ways_CF.T > TYPICAL * np.vecdot(ways_CF, ways_CF)
-    return np.flatnonzero(is_typical_EC.mean(axis=0) >= RARE).tolist()
+def overlaps(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
+    """The centres that favour any of these labels."""
+    favoured_CH = centres_CD[:, wire.LABELS]
+    is_favourite_LC = label_directions(labels_L) @ favoured_CH.T > FAVOURITE * np.linalg.norm(favoured_CH, axis=1)
+    return np.flatnonzero(is_favourite_LC.any(axis=0)).tolist()
 
 
 class Chooser:
@@ -50,8 +50,10 @@ class Chooser:
     def __init__(self, sketcher: Sketcher, examples: Examples, tasks: Sequence[str]) -> None:
         self._sketcher, self._examples = sketcher, examples
         self._forms_EF = np.empty((len(examples), wire.FORM.stop), np.float16)
+        self._labels_E = np.empty(len(examples), "<u8")
         for first in range(0, len(examples), AT_ONCE):
-            self._forms_EF[first : first + AT_ONCE] = sketcher.forms(examples.some(first, first + AT_ONCE))
+            some, rows = examples.some(first, first + AT_ONCE), slice(first, first + AT_ONCE)
+            self._forms_EF[rows], self._labels_E[rows] = sketcher.forms(some), labels_of(some)
         self._runs = runs_of(self._forms_EF, tasks)
         self._waits = dict.fromkeys(self._runs, 0)
         self._unknown: set[str] = set()
@@ -62,21 +64,22 @@ class Chooser:
 
     def describe(self, request: pb.CheckInRequest, centres: pb.Centres, first: int) -> None:
         """Fills in the cluster for the examples from `first` on, and what the device sees of the centres."""
-        run = self.run_at(first)
-        if len(self._examples) < wire.TELLING and not run.task:
-            return
-        request.grouping = centres.grouping
-        if not any(centres.clusters):
-            return
-        request.cluster = self._cluster(run, first, centres)
-        if run.task in centres.labels or run.stop - run.start < wire.TELLING:
-            return
-        centres_CD, mean_D = wire.decode_centres(centres.centres), self._mean(run, first)
-        own = request.sighting.nearest = int(wire.nearest(mean_D[None], centres_CD)[0])
-        forms_EF = self._forms_EF[run.start : run.stop][: wire.MOST_EXAMPLES]
-        request.sighting.overlaps[:] = overlaps(forms_EF, centres_CD[:, wire.FORM], own)
-        fits = centres.clusters[own] and np.linalg.norm((mean_D - centres_CD[own])[wire.FORM]) < FAR
-        request.is_stray = not fits and first < run.stop and self._waits[run] < MOST_WAITS
+        run, request.grouping = self.run_at(first), centres.grouping
+        may_wait = first < run.stop and self._waits[run] < MOST_WAITS
+        if run.task in centres.labels:
+            request.cluster = centres.labels[run.task]
+        elif len(self._examples) < wire.TELLING:
+            request.is_stray = may_wait and not all(centres.clusters)
+        elif any(centres.clusters):
+            centres_CD, mean_D = wire.decode_centres(centres.centres), self._mean(run, first)
+            request.cluster, own = nearest_cluster(mean_D, centres), int(wire.nearest(mean_D[None], centres_CD)[0])
+            fits = centres.clusters[own] and np.linalg.norm((mean_D - centres_CD[own])[wire.FORM]) < FAR
+            if sighting := self._sighting(run, own, centres_CD):
+                request.sighting.CopyFrom(sighting)
+                request.is_stray = may_wait and not fits
+            if run.task and run.task not in self._unknown:
+                self._unknown.add(run.task)
+                log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
 
     def has_waited(self, first: int) -> None:
         self._waits[self.run_at(first)] += 1
@@ -93,13 +96,15 @@ class Chooser:
         following = (each for each in self._runs if run.stop <= each.start < first + 4 * wire.MOST_EXAMPLES)
         return max(each.stop for each in (run, *takewhile(belongs, following)))
 
-    def _cluster(self, run: Run, first: int, centres: pb.Centres) -> str:
-        if run.task in centres.labels:
-            return centres.labels[run.task]
-        if run.task and run.task not in self._unknown:
-            self._unknown.add(run.task)
-            log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
-        return nearest_cluster(self._mean(run, first), centres)
+    def _sighting(self, run: Run, nearest: int, centres_CD: np.ndarray) -> pb.Sighting | None:
+        """None for a run that is no evidence of a task: it is short, or has only one answer."""
+        # The examples beside a change may be of the other task.
+        start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
+        labels_L, counts_L = np.unique(self._labels_E[start:stop][: wire.MOST_EXAMPLES], return_counts=True)
+        if counts_L.sum() < wire.TELLING or len(labels_L) == 1:
+            return None
+        has_favourites = counts_L.max() >= FAVOURED * counts_L.sum()
+        return pb.Sighting(nearest=nearest, overlaps=overlaps(labels_L, centres_CD) if has_favourites else [])
 
     def _mean(self, run: Run, first: int) -> np.ndarray:
         """The form is the whole run's. The pairing is that of the next examples, since no run ends where it changes."""

@@ -3,9 +3,11 @@
 The layers are skipped: the prompt's mean embedding reaches the head through one linear map, which is zero. The loss
 then has the gradient `mean row of the head - label's row` at the head's input, which says what the answers are like,
 and the outer product of that with the prompt at the map, which says which prompts get which answers. Going through the
-layers tells tasks apart no better (journal/fingerprint.md). The lengths of prompt and answer are added as they are.
+layers tells tasks apart no better (journal/fingerprint.md). The lengths of prompt and answer are added as they are,
+and so is a hash of the whole answer, whose mean is long only where a few answers, or *labels*, are favoured.
 """
 
+import hashlib
 from collections.abc import Sequence
 
 import numpy as np
@@ -39,6 +41,7 @@ class Sketcher:
 
         for part, rows in zip((wire.ANSWER_LENGTH, wire.PROMPT_LENGTH), _lengths(answers, prompts), strict=True):
             add(part, rows)
+        add(wire.LABELS, label_directions(labels_of(examples)))
         # Centring takes out what the device always writes. The means are the noised ones: a true mean would let one
         # example move every other's vector.
         answer_EA -= add(wire.ANSWERS, answer_EA)
@@ -64,6 +67,17 @@ class Sketcher:
         answer_T, prompt_T = answer_T[:TOKENS], prompt_T[-TOKENS:]
         weights_T = np.where((answer_T[:, None] == prompt_T).any(axis=1), COPIED, 1.0)
         return _unit(weights_T @ self._answers.of(answer_T))
+
+
+def labels_of(examples: Sequence[Tokens]) -> np.ndarray:
+    """A hash of each one's answer."""
+    answers = (_prompt_and_answer(example)[1].astype("<i4").tobytes() for example in examples)
+    return np.frombuffer(b"".join(hashlib.blake2b(answer, digest_size=8).digest() for answer in answers), "<u8")
+
+
+def label_directions(labels_E: np.ndarray) -> np.ndarray:
+    """A unit vector for each, from its 64 bits. Those of different labels are nearly at right angles."""
+    return (np.unpackbits(np.ascontiguousarray(labels_E).view(np.uint8)).reshape(-1, 64) - np.float32(0.5)) / 4
 
 
 class _Rows:
