@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import re
+import shutil
 import time
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -17,6 +18,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 
 HISTORY_BYTES = 4 << 20
+HELD_BACK_FILE = "held-back.json"
 
 
 @dataclass
@@ -25,9 +27,12 @@ class Notes:
     epoch: int = 0
     clusters: dict[str, int] = field(default_factory=dict)
     """Each that it has trained in, with the latest round in which it did."""
+    model: str = ""
     pace: dict[str, float] = field(default_factory=dict)
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
+    replacing: list[str] = field(default_factory=list)
+    """The kinds of secret that are replaced in all of the held-back examples."""
 
 
 @dataclass(frozen=True)
@@ -55,8 +60,9 @@ class Disk:
         except (FileNotFoundError, ValueError, TypeError):
             self.notes = Notes()
         self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
+        self.model = folder / "model"
         self.inventory = self._load_inventory()
-        self.held_back = HeldBack(folder / "held-back.json")
+        self.held_back = HeldBack(folder / HELD_BACK_FILE)
 
     def save_inventory(self) -> None:
         data = self.inventory.to_bytes()
@@ -79,6 +85,17 @@ class Disk:
         inventory = Inventory.from_bytes(stored[40:end])
         inventory.advance(max([inventory.position, *map(int, re.findall(rb"\n(\d+)\.", stored[end:]))]))
         return inventory
+
+    def use_model(self, identity: str) -> None:
+        """Drops all that was made with another base model: its layers, a fingerprint, tokens held back, and a pace."""
+        if self.notes.model not in ("", identity):
+            shutil.rmtree(self.model, ignore_errors=True)
+            self.fingerprint.unlink(missing_ok=True)
+            self.held_back.drop_unconfirmed(position=0)
+            self.notes.pace = {}
+        if self.notes.model != identity:
+            self.notes.model = identity
+            self.save_notes()
 
     def save_notes(self) -> None:
         replace_file(self._notes, json.dumps(asdict(self.notes)).encode())

@@ -63,7 +63,8 @@ class References:
             *sorted(base.folder.glob("*.safetensors")),
         ]
         heldout = [workload / "heldout" / f"{task}.jsonl" for task in self.truth.heldout]
-        files = [*model, workload / "truth.csv", *heldout, *map(self.truth.file, self.truth.days)]
+        data = [path for day in self.truth.days for path in self.truth.files(day)]
+        files = [*model, workload / "truth.csv", *heldout, *data]
         self._folder = cache / _digest(repr((method, token_limit)), files)
 
     @cached_property

@@ -123,12 +123,17 @@ class Workload:
         header, devices = _read_header(folder), _read_devices(folder)
         return cls(folder.resolve(), header.name, header.nights, header.window_s, header.faults, devices)
 
-    @property
-    def last_join_s(self) -> float:
-        return max((device.join_s for device in self.devices if device.join_s < self.window_s), default=0.0)
-
     def data_folder(self, device: DeviceSpec) -> Path:
         return self.folder / "data" / device.id
+
+    @property
+    def declared_tasks(self) -> list[Path]:
+        return sorted(self.folder.glob("tasks/*.jsonl"))
+
+
+def night_files(data_folder: Path, night: int) -> list[Path]:
+    """A device's files of one night, in the order that it trains them."""
+    return [*data_folder.glob(f"night-{night}.jsonl"), *sorted(data_folder.glob(f"night-{night}.*.jsonl"))]
 
 
 def _read_header(folder: Path) -> _Header:

@@ -211,6 +211,8 @@ def _versions(
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
             line.dropped = record.dropped
+        elif isinstance(record, records.Declare) and record.start:
+            line.imported = record.start.probe
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]

@@ -146,6 +146,8 @@ class Version(Line):
     dropped: float | None = None
     why: str = ""
     """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
+    imported: list[float] | None = None
+    """The probe of an adapter from elsewhere, with which the operator began the cluster."""
 
     @property
     def merged(self) -> list[str]:

@@ -36,6 +36,8 @@ def check_run(evidence: Evidence) -> Findings:
             after = np.array(sums.version, float)
             yield from _check_merge(evidence, line, sums, before, after, velocities.get(line.cluster, _NOTHING))
             velocities[line.cluster] = np.array(sums.velocity, float)
+        elif line.imported and line.cause == "start":
+            after = np.array(line.imported, float)
         else:
             after = before
             if line.why:

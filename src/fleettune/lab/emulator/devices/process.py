@@ -16,7 +16,7 @@ from fleettune.lab.emulator.messages import Phase
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.share import Share
 from fleettune.lab.workloads.poisons import POISONS
-from fleettune.lab.workloads.spec import DeviceSpec
+from fleettune.lab.workloads.spec import night_files, DeviceSpec
 from fleettune.model.base import BaseModel
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink, Link
@@ -45,21 +45,22 @@ class DeviceProcess:
     def live(self, index: int, credentials: Credentials) -> None:
         spec, row = self.share.devices[index], self.status_table.rows[index]
         memory_bytes = int(spec.memory_mb * self.bytes_per_mb)
-        files = self.share.workload.data_folder(spec).glob("*.jsonl")
-        example_bytes = _HELD_PER_BYTE * max((path.stat().st_size for path in files), default=0)
+        nights = (night_files(self.share.workload.data_folder(spec), n + 1) for n in range(self.share.workload.nights))
+        example_bytes = _HELD_PER_BYTE * max(sum(path.stat().st_size for path in files) for files in nights)
         cap = max(self.fixed_bytes + memory_bytes, status_bytes(os.getpid(), "VmData") + _LEAST_ROOM)
         resource.setrlimit(resource.RLIMIT_DATA, (cap + example_bytes,) * 2)
         if spec.clock_skew_s:
             true_time = time.time
             time.time = lambda: true_time() + spec.clock_skew_s
 
-        def data(night: int) -> Path:
-            return self.share.workload.data_folder(spec) / f"night-{night}.jsonl"
+        def data(night: int) -> list[Path]:
+            return night_files(self.share.workload.data_folder(spec), night)
 
         def sources(night: int) -> list[Source]:
-            return [_of_night(jsonl_source(data(night)), night)] if data(night).is_file() else []
+            return [_of_night(jsonl_source(path), night) for path in data(night)]
 
         setting = links.Setting(spec, self.share.device_folder(spec), self.status_table, row)
+        setting.window_s = self.share.workload.window_s
         setting.folder.mkdir(parents=True, exist_ok=True)
         (setting.folder / "history.jsonl").touch()
         restarted_on = int(row["ready"])
@@ -80,18 +81,19 @@ class DeviceProcess:
             if night == restarted_on or self._join(setting, data(night)):
                 device.night(after=night - 1)
                 link.hang_up()
-            row["finished"] = night
+            row["stopped"] = row["finished"] = night
         setting.wait_for(Phase.SETTLED)  # the meter cannot read a process that has gone
 
-    def _join(self, setting: links.Setting, data: Path) -> bool:
+    def _join(self, setting: links.Setting, data: list[Path]) -> bool:
         """Waits for the device's time to call. False if the round is over by then."""
         spec, row = setting.spec, setting.row
         setting.wait_for(Phase.PREPARING)
         if spec.restart_disk == "old":
             copy_disk(setting.folder, self.old_disk(spec))
-        row["examples"], row["trained"] = _count_lines(data), 0
+        row["examples"], row["trained"] = sum(map(_count_lines, data)), 0
         row["ready"] = setting.night
         setting.wait_for(Phase.OPEN)
+        setting.stop_for(spec.join_s)
         return not setting.wait_for(Phase.CLOSED, spec.join_s)
 
     def _link(self, link: Link, setting: links.Setting, restarted_on: int) -> Link:
@@ -125,7 +127,5 @@ def _of_night(source: Source, night: int) -> Source:
 
 
 def _count_lines(path: Path) -> int:
-    if not path.is_file():
-        return 0
     with path.open("rb") as file:
         return sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 16), b""))
