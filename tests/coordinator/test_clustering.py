@@ -1,67 +1,60 @@
 from collections import Counter
 from dataclasses import replace
-from functools import cache
 from random import Random
 
 import numpy as np
 import pytest
 
-from fleettune.coordinator.clusters.clustering import MOST_CENTRES, centres_for, cluster_for, regroup
-from fleettune.coordinator.clusters.fingerprints import FingerprintCache
+from fleettune.coordinator.clusters.clustering import centres_for, centres_message, cluster_for
+from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report
+from fleettune.coordinator.clusters.founding import Sighting
+from fleettune.coordinator.clusters.proposing import MOST_CENTRES
+from fleettune.coordinator.clusters.regrouping import EMPTY_ROUNDS, MOST_FOUNDINGS
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.training.fingerprint import WINDOW, choose
-from fleettune.device.training.gradient import Sketcher
+from fleettune.device.training.choosing import Chooser
 from fleettune.lab.workloads import kestrel
-from fleettune.lab.workloads.fleet import Member, Scenario
-from fleettune.lab.workloads.writer import gathered
+from fleettune.lab.workloads.fleet import Scenario
 from fleettune.ledger import records
-from fleettune.model.base import SMALL_MODEL, BaseModel
-from fleettune.model.tokens import Encoder
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, days_of, noised
 from tests.support.states import Script
 
-SKETCHER, ENCODER = Sketcher(BaseModel(SMALL_MODEL)), Encoder(SMALL_MODEL)
-CALM = Scenario(devices=60, examples=120, drift=0, broken=0, tasks=kestrel.SHARES)
+CALM = Scenario(devices=40, examples=100, drift=0, broken=0, tasks=kestrel.SHARES)
+LABELS = ["act", "animal", "thing", "food", "place", "person", "plant"]
 
 
-def tokens(pairs) -> list:
-    examples = Examples.of(pairs, ENCODER)
-    return [examples[index] for index in range(len(examples))]
+def days(night: int = 1, **changes) -> dict[str, Day]:
+    scenario = replace(CALM, **changes)
+    return days_of(scenario, {name: kestrel.load(name, 0, scenario.depots) for name in scenario.task_names}, night)
 
 
-def noised(examples: list, seed: int) -> bytes:
-    noise_D = np.random.default_rng(seed).normal(0, wire.noise(len(examples)))
-    return wire.encode(SKETCHER.total(examples, noise_D), len(examples))
+def tokens(day: Day) -> list:
+    return Examples.of([pair for _, pair in day], ENCODER).some(0, len(day))
 
 
-def fleet_of(scenario: Scenario) -> list[tuple[str, bytes, list]]:
-    """Each device's last task, its fingerprint and its last examples."""
-    tasks = {name: kestrel.load(name, scenario.seed, scenario.depots) for name in scenario.task_names}
-    members = [Member(scenario, row) for row in range(scenario.devices)]
-    days = [tokens(gathered(member, 1, tasks))[: wire.MOST_EXAMPLES] for member in members]
-    return [(m.day(1).last_task, noised(day, m.row), day[-WINDOW:]) for m, day in zip(members, days, strict=True)]
+def day_of(task: str, count: int, seed: int = 0) -> Day:
+    return [(task, pair) for pair in kestrel.load(task, 0, 1).examples(Random(seed), 0, count)]
 
 
-@cache
-def calm() -> list[tuple[str, bytes, list]]:
-    return fleet_of(CALM)
+def favouring(labels: list[str], devices: int, favour: float = 0.9) -> dict[str, Day]:
+    rng = Random(labels[0])
+
+    def day(own: str) -> Day:
+        answers = (own if rng.random() < favour else rng.choice(labels) for _ in range(100))
+        return [(labels[0], (f"Which kind is number {rng.randrange(10**6)}?", answer)) for answer in answers]
+
+    return {f"{labels[0]}{row}": day(labels[row % len(labels)]) for row in range(devices)}
 
 
-def regrouped(fleet: list, centres: dict | None = None) -> dict[str, list[bytes]]:
-    centres = centres or {}
-    if (change := regroup([fingerprint for _, fingerprint, _ in fleet], centres)) is None:
-        return centres
-    return change.kept | {f"c{len(centres) + index}": [new.centre] for index, new in enumerate(change.founded, 1)}
+def declare(fleet: Fleet, label: str, day: Day, cluster: str | None = None) -> None:
+    fleet.write(records.Declare(fleet.state.grouping, label, wire.encode_centre(SKETCHER.mean(tokens(day))), cluster))
 
 
-def homes(fleet: list, centres: dict) -> dict[str, Counter]:
-    """The tasks of the devices that choose each cluster."""
-    message = pb.Centres(centres=[own for (own,) in centres.values()], clusters=centres)
-    found: dict[str, Counter] = {}
-    for task, _, examples in fleet:
-        found.setdefault(choose(SKETCHER, examples, message), Counter())[task] += 1
-    return found
+def settled(**changes) -> Fleet:
+    (fleet := Fleet()).night(days(**changes))
+    assert len(fleet.state.centres) == 3
+    return fleet
 
 
 @pytest.mark.parametrize(
@@ -70,63 +63,169 @@ def homes(fleet: list, centres: dict) -> dict[str, Counter]:
         {},
         {"tasks": {"chat": 1}},
         {"devices": 12},
-        {"devices": 200, "examples": 25},
+        {"devices": 100, "examples": 50},
         {"devices": 100, "tasks": {**kestrel.SHARES, "repair": 0.03}},
-        {"examples": 300, "tasks": {"damage": 1, "damage-twin": 1}},
-        {"examples": 200, "drift": 0.3},
+        {"devices": 60, "examples": 300, "tasks": {"damage": 1, "damage-twin": 1}},
+        {"drift": 0.3},
+        {"drift": 1},
     ],
     ids=str,
 )
-def test_devices_choose_their_tasks_cluster(changes):
-    scenario = replace(CALM, **changes)
-    fleet = fleet_of(scenario)
-    found = homes(fleet, regrouped(fleet))
-    assert {tasks.most_common(1)[0][0] for tasks in found.values()} == set(scenario.tasks)
-    assert len(found) <= len(scenario.tasks) + 1
-    assert sum(max(tasks.values()) for tasks in found.values()) >= 0.95 * len(fleet)
+def test_each_task_gets_one_cluster_and_its_examples_train_there_on_the_first_night(changes):
+    fleet, tasks = Fleet(), changes.get("tasks", CALM.tasks)
+    night = fleet.night(days(**changes))
+    assert len({night.largest(task) for task in tasks}) == len(fleet.state.centres) == len(tasks)
+    assert night.together >= 0.95 and night.misplaced < 0.03
 
 
-def test_a_new_task_parts_from_the_cluster_that_had_its_devices_and_the_rest_hold_still():
-    centres = regrouped(calm())
-    assert len(centres) == 3 and regroup([fingerprint for _, fingerprint, _ in calm()], centres) is None
-    newcomers = fleet_of(replace(CALM, devices=6, tasks={"booking": 1}))
-    change = regroup([fingerprint for _, fingerprint, _ in calm() + newcomers], centres)
-    assert change.kept.keys() == centres.keys()
-    assert [new.parent in homes(newcomers, centres) for new in change.founded] == [True]
+@pytest.mark.parametrize(("devices", "favour"), [(12, 0.9), (60, 0.9), (60, 0.5), (28, 1.0)])
+def test_devices_that_favour_different_labels_are_one_task(devices, favour):
+    (fleet := Fleet()).night(favouring(LABELS, devices, favour))
+    assert len(fleet.state.centres) == 1
 
 
-def test_a_cluster_whose_devices_are_away_keeps_its_centre():
-    centres = regrouped(calm())
-    after = regrouped([device for device in calm() if device[0] == "chat"], centres)
-    assert after.keys() == centres.keys() and homes(calm(), after) == homes(calm(), centres)
+def test_two_labelling_tasks_stay_apart_though_their_devices_favour_labels():
+    night = Fleet().night(favouring(LABELS, 28) | favouring(["red", "green", "blue", "black"], 16))
+    assert night.together == 1 and night.misplaced == 0
+
+
+def test_a_new_task_begins_from_the_nearest_adapter_and_keeps_its_cluster():
+    fleet, drift = settled(devices=100), {"devices": 100, "drift": 0.035, "drift_to": "booking", "drift_night": 2}
+    before = fleet.state.centres
+    second, third = (fleet.night(days(night, **drift)) for night in (2, 3))
+    assert second.largest("booking") == third.largest("booking") == "c4" and second.misplaced < 0.001
+    assert fleet.state.centres.keys() == {*before, "c4"} and fleet.state.clusters["c4"].parent in before
+
+
+def test_a_cluster_outlasts_its_devices_absence_and_retires_once_it_has_none():
+    fleet = settled()
+    chat = {name: day for name, day in days().items() if day[0][0] == "chat"}
+    for _ in range(EMPTY_ROUNDS + 1):
+        fleet.night(chat)
+    assert len(fleet.state.centres) == 3
+    named, unnamed = {"c1", "c2", "c3"} - {fleet.state.devices[min(chat)].cluster}
+    fleet.write(records.NameCluster(named, "kept"))
+    for name in fleet.state.devices.keys() - chat.keys():
+        fleet.write(records.Revoke(name))
+    fleet.night(chat)
+    assert named in fleet.state.centres and unnamed not in fleet.state.centres
+
+
+def test_devices_join_the_tasks_that_were_declared_from_a_few_examples():
+    fleet, labelling = Fleet(), favouring(LABELS, 28)
+    for task in ("damage", "chat"):
+        declare(fleet, task, day_of(task, 8))
+    declare(fleet, "act", [day[0] for day in labelling.values()])
+    night = fleet.night(days() | labelling)
+    assert [fleet.state.title(night.largest(task)) for task in ("damage", "chat", "act", "route")] == [
+        "damage",
+        "chat",
+        "act",
+        "c4",
+    ]
+    assert night.together == 1 and len(fleet.state.centres) == 4
+
+
+def test_without_discovery_no_cluster_is_founded_but_the_first():
+    (fleet := Fleet(discovers=False)).night(days())
+    assert len(fleet.state.all_centres) == 1
+
+
+def test_a_retired_cluster_is_not_founded_again_until_it_is_declared():
+    fleet = Fleet()
+    chat, route = map(fleet.night(days()).largest, ("chat", "route"))
+    fleet.write(records.Retire(chat, "by hand", route))
+    assert fleet.night(days(2)).largest("chat") == route and len(fleet.state.clusters) == 3
+    declare(fleet, "chat", day_of("chat", 20), chat)
+    night = fleet.night(days(3))
+    assert night.largest("chat") == chat and night.together == 1 and len(fleet.state.clusters) == 3
+
+
+def test_a_named_run_goes_to_that_task_whatever_it_looks_like():
+    declare(fleet := Fleet(), "chat", day_of("chat", 20))
+    declare(fleet, "route", day_of("route", 20))
+    examples, centres = Examples.of([pair for _, pair in day_of("chat", 63)], ENCODER), centres_message(fleet.state)
+    chooser, legs, first = Chooser(SKETCHER, examples, ["route"] * 3 + ["unknown"] * 30 + [""] * 30), [], 0
+    while first < len(examples):
+        chooser.describe(request := pb.CheckInRequest(), centres, first)
+        legs.append((request.cluster, first := chooser.leg_stop(centres, first, request.cluster)))
+    assert legs == [("c2", 3), ("c1", 63)]
 
 
 def test_devices_with_too_little_to_tell_found_nothing_and_go_to_the_likeliest_cluster():
-    centres, booking = regrouped(calm()), kestrel.load("booking", 0, 1)
-    few = [("", noised(tokens(booking.examples(Random(seed), 0, wire.TELLING - 1)), seed), []) for seed in range(200)]
-    assert regrouped(calm() + few, centres).keys() == centres.keys()
+    fleet = Fleet()
+    chat = fleet.night(days()).largest("chat")
+    fleet.night({f"few{seed}": day_of("booking", wire.TELLING - 1, seed) for seed in range(100)})
+    centres, chats = fleet.state.centres, [tokens(day_of("chat", 40, seed)) for seed in range(10)]
+    assert len(centres) == 3 and not fleet.state.proposed
 
     def places(examples: int, sizes: dict, last: str | None = None) -> Counter:
-        requests = (pb.CheckInRequest(fingerprint=noised(day[:examples], 7)) for t, _, day in calm() if t == "chat")
+        requests = (pb.CheckInRequest(fingerprint=noised(day[:examples], 7)) for day in chats)
         return Counter(cluster_for(request, centres, sizes, last) for request in requests)
 
-    (chat,) = homes([device for device in calm() if device[0] == "chat"], centres)
     other = min(centres.keys() - {chat})
     assert places(1, {other: 9}).keys() == places(1, {}, last=other).keys() == {other}
     assert places(40, {other: 9}, last=other).keys() == {chat}
 
 
 def test_copies_of_a_fingerprint_are_no_task_of_their_own():
-    centres = regrouped(calm())
-    assert len(regrouped(Random(0).choices(calm(), k=1000), centres)) == len(centres)
+    fleet = settled()
+    fleet.reports = dict(enumerate(Random(0).choices(list(fleet.reports.values()), k=100)))
+    assert not fleet.regroup()
+
+
+@pytest.mark.filterwarnings("error")
+def test_made_up_fingerprints_found_no_cluster_and_move_no_centre():
+    fleet, rng = settled(), Random(0)
+    before, honest = fleet.state.all_centres, fleet.reports
+    made_up = [rng.randbytes(wire.SIZE) for _ in range(40)] + [bytes(wire.SIZE), b"\x80" * wire.SIZE]
+    hostile = {f"eve{index}": Report(each) for index, each in enumerate(made_up)}
+    for fleet.reports in (honest | hostile, hostile, honest):
+        assert not fleet.regroup() and fleet.state.all_centres == before
+    for each in made_up:
+        assert cluster_for(pb.CheckInRequest(fingerprint=each), fleet.state.centres, {}, None) in fleet.state.centres
+    assert not wire.is_valid(b"") and not wire.is_valid(b"x" * 5000)
+
+
+def conspire(fleet: Fleet, liars: int, turns: int) -> None:
+    """Again and again they agree on a new and likely fingerprint, and then speak for its centre."""
+    rng = np.random.default_rng(0)
+    for _ in range(turns):
+        mean_D = np.zeros(wire.WIDTH)
+        mean_D[wire.ANSWERS] = rng.normal(0, 0.09, 40)
+        for liar in range(liars):
+            fleet.reports[f"eve{liar}"] = Report(wire.encode(rng.normal(512 * mean_D), 512))
+        fleet.regroup()
+        sighting = Sighting(fleet.state.grouping, len(fleet.state.all_centres) - 1, [])
+        for liar in range(liars):
+            fleet.reports[f"eve{liar}"] = fleet.reports[f"eve{liar}"]._replace(sighting=sighting)
+        fleet.regroup()
+        assert len(fleet.state.all_centres) <= MOST_CENTRES
+
+
+def test_one_device_in_a_hundred_cannot_found_a_cluster_by_colluding():
+    fleet = settled(devices=300, examples=40)
+    conspire(fleet, liars=3, turns=5)
+    assert len(fleet.state.centres) == 3
+
+
+def test_devices_that_conspire_cannot_found_clusters_without_end_or_keep_a_new_task_from_its_own():
+    fleet = settled()
+    conspire(fleet, liars=3, turns=2 * MOST_CENTRES)
+    assert len(fleet.state.centres) == 3 + MOST_FOUNDINGS
+    for night in range(2, 3 + EMPTY_ROUNDS):
+        last = fleet.night(days(night, tasks={**kestrel.SHARES, "booking": 0.2}))
+        assert last.misplaced == 0
+    assert len(fleet.state.centres) == 4
 
 
 def test_no_fleet_gets_more_centres_than_the_most():
-    rng = np.random.default_rng(0)
-    means = wire.NORMS_D * rng.normal(0, 0.07, (3 * MOST_CENTRES, wire.WIDTH))
+    rng, fleet = np.random.default_rng(0), Fleet()
+    means = wire.NORMS_D * rng.normal(0, 0.07, (MOST_CENTRES + 12, wire.WIDTH))
     sums = [500 * mean_D + rng.normal(0, wire.noise(500)) for mean_D in means for _ in range(4)]
-    centres = regrouped([("", wire.encode(sum_D, 500), []) for sum_D in sums])
-    assert MOST_CENTRES / 2 < len(centres) <= MOST_CENTRES
+    fleet.reports = {str(index): Report(wire.encode(sum_D, 500)) for index, sum_D in enumerate(sums)}
+    fleet.regroup(), fleet.regroup()
+    assert MOST_CENTRES / 2 < len(fleet.state.all_centres) <= MOST_CENTRES
 
 
 def test_a_device_that_chooses_is_given_the_centres_until_it_has_the_latest():
@@ -139,7 +238,7 @@ def test_a_device_that_chooses_is_given_the_centres_until_it_has_the_latest():
 
 def test_only_the_latest_fingerprint_of_an_enrolled_device_is_held_and_no_record_has_room_for_one():
     script, held = Script("a", "b"), FingerprintCache()
-    held.note("a", b"old"), held.note("a", b"new"), held.note("b", b"any")
+    held.note("a", Report(b"old")), held.note("a", Report(b"new")), held.note("b", Report(b"any"))
     script.write(records.Revoke("b"))
-    assert held.of_enrolled(script.state) == {"a": b"new"}
+    assert held.of_enrolled(script.state) == {"a": Report(b"new")}
     assert "fingerprint" not in records.BacklogReport.__struct_fields__ + script.state.devices["a"].__struct_fields__

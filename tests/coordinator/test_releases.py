@@ -168,7 +168,7 @@ def test_each_device_is_heard_once_and_only_about_the_last_version():
     assert isinstance(fleet.propose(r.Reviewed(review))[0], lines.Rejected)
 
 
-def test_a_few_liars_decide_nothing_and_a_few_examples_can():
+def test_a_few_wild_losses_among_thousands_decide_nothing_and_a_few_examples_can():
     rng = np.random.default_rng(0)
     old_E = rng.gamma(2, 0.5, 8000)
     same_E, worse_E = old_E + rng.normal(0, 0.2, 8000), old_E + rng.normal(0.05, 0.2, 8000)

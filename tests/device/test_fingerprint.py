@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints, fingerprint
 from fleettune.device.training.gradient import Sketcher
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -28,13 +29,12 @@ def held(examples: list[tuple[np.ndarray, int]]) -> Examples:
     return store
 
 
-def sent(path, examples: list[tuple[np.ndarray, int]], first: int = 0) -> pb.CheckInRequest:
-    Fingerprints(SKETCHER, path / "fingerprint").describe(request := pb.CheckInRequest(), held(examples), first)
-    return request
+def sent(path, examples: list[tuple[np.ndarray, int]], first: int = 0) -> bytes:
+    return Fingerprints(SKETCHER, path / "fingerprint").latest(held(examples), first, len(examples))
 
 
-def counted(request: pb.CheckInRequest) -> int:
-    return int(wire.decode([request.fingerprint]).examples_N[0])
+def counted(fingerprint: bytes) -> int:
+    return int(wire.decode([fingerprint]).examples_N[0])
 
 
 @pytest.mark.parametrize("count", [1, 2, 20, 100, 512])
@@ -70,13 +70,16 @@ def test_an_example_enters_one_fingerprint_through_restarts_new_examples_and_a_n
     assert sent(tmp_path, old[::-1]) == sent(tmp_path, new, first=30) == last
 
 
-def test_a_device_with_few_examples_says_nothing_without_noise(tmp_path):
-    fingerprints, request = Fingerprints(SKETCHER, tmp_path / "fingerprint"), pb.CheckInRequest()
-    fingerprints.centres = pb.Centres(grouping=1, centres=[wire.encode_centre(np.zeros(wire.WIDTH))], clusters=["c1"])
-    fingerprints.describe(request, held(made_up(Random(4), wire.TELLING - 1)), 0)
-    assert not request.cluster and not request.HasField("grouping")
-    fingerprints.describe(request, held(made_up(Random(4), wire.TELLING)), 0)
-    assert request.cluster == "c1"
+def test_a_device_with_few_examples_says_nothing_without_noise():
+    centres = pb.Centres(grouping=1, centres=[wire.encode_centre(np.zeros(wire.WIDTH))], clusters=["c1"])
+
+    def said(count: int) -> pb.CheckInRequest:
+        chooser = Chooser(SKETCHER, held(made_up(Random(4), count)), [""] * count)
+        chooser.describe(request := pb.CheckInRequest(), centres, 0)
+        return request
+
+    assert said(wire.TELLING - 1) == pb.CheckInRequest(grouping=1)
+    assert said(wire.TELLING).cluster == "c1" and said(wire.TELLING).HasField("sighting")
 
 
 def test_the_sketch_is_of_the_models_own_weights(tmp_path):

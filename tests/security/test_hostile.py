@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator.clusters import clustering
+from fleettune.coordinator.clusters.fingerprints import Report
+from tests.support.fleets import Fleet
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, unpack
@@ -65,7 +67,7 @@ async def test_a_device_cannot_use_what_is_anothers(rig):
 
 
 @with_rig
-async def test_a_device_cannot_choose_its_cluster_or_claim_work(rig):
+async def test_a_device_cannot_alter_its_ticket_or_claim_work(rig):
     leg = await rig.light("eve").get_ticket(check_in(total=20))
     ticket = pb.Ticket.FromString(leg.opening.ticket.body)
     ticket.cluster = "c2"
@@ -85,6 +87,19 @@ async def test_a_device_cannot_choose_its_cluster_or_claim_work(rig):
         await leg.hand_in(leg.update(sealed))
     await rig.ledger.propose(records.Tick())
     assert rig.ledger.state.clusters["c1"].trained == 14
+
+
+@with_rig
+async def test_a_device_may_choose_any_live_cluster_and_no_other(rig):
+    """Its choice cannot be checked, so what it may do there is bounded in other ways."""
+    (centre,) = rig.ledger.state.centres["c1"]
+    other = records.NewCluster(fingerprint.encode_centre(-fingerprint.decode_centres([centre])[0]), None)
+    await rig.ledger.propose(records.Regroup(rig.ledger.state.grouping, {}, [other] * 2, "by hand"))
+    await rig.ledger.propose(records.Retire("c3", "by hand"))
+    await rig.light("ann").get_ticket(check_in())  # by when the coordinator has read those
+    for name, (wanted, given) in zip(NAMES[-3:], (("c2", "c2"), ("c3", "c1"), ("c9", "c1")), strict=True):
+        leg = await rig.light(name).get_ticket(check_in(cluster=wanted))
+        assert pb.Ticket.FromString(leg.opening.ticket.body).cluster == given
 
 
 @with_rig
@@ -295,10 +310,15 @@ async def test_no_fingerprints_break_the_clustering():
     """They come with every check-in, so a failure here would end every coordinator again and again."""
     dice = random.Random(0)
     for _ in range(150):
-        kinds, centres = [odd_fingerprint(dice) for _ in range(dice.choice((1, 2, 3, 30)))], {}
-        for night in range(3):
-            fleet = dice.choices(kinds, k=dice.choice((1, 2, 3, 7, 60)))
-            if change := clustering.regroup(fleet, centres):
-                centres = change.kept | {f"c{night}.{index}": [new.centre] for index, new in enumerate(change.founded)}
+        kinds, fleet = [odd_fingerprint(dice) for _ in range(dice.choice((1, 2, 3, 30)))], Fleet()
+        for _ in range(3):
+            fleet.reports.clear()
+            for index, kind in enumerate(dice.choices(kinds, k=dice.choice((1, 2, 3, 7, 60)))):
+                nearest, *overlaps = dice.choices((0, 1, 2, 3, 47, 2**32 - 1), k=dice.randrange(1, 4))
+                sighting = pb.Sighting(nearest=nearest, overlaps=overlaps)
+                request = pb.CheckInRequest(fingerprint=kind, grouping=fleet.state.grouping, sighting=sighting)
+                fleet.reports[str(index)] = Report.of(request)
+            fleet.regroup()
+            centres = fleet.state.centres
             assert all(own and np.isfinite(fingerprint.decode_centres(own)).all() for own in centres.values())
             assert clustering.cluster_for(check_in(fingerprint=odd_fingerprint(dice)), centres, {}, None) in centres

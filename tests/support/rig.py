@@ -11,7 +11,8 @@ from pathlib import Path
 
 import psutil
 
-from fleettune.coordinator.clusters.clustering import regroup
+from fleettune.coordinator.clusters.bisection import mean_of
+from fleettune.wire.fingerprint import decode, encode_centre
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.ledger import records
 from fleettune.model.codec import Codec
@@ -52,8 +53,8 @@ class Rig:
 
     async def create_cluster(self) -> None:
         """Its name is c1."""
-        change = regroup([fingerprint_of(seed) for seed in range(64)], {})
-        await self.ledger.propose(records.Regroup(0, {}, change.founded[:1], "by hand"))
+        centre = encode_centre(mean_of(decode([fingerprint_of(seed) for seed in range(64)])))
+        await self.ledger.propose(records.Regroup(0, {}, [records.NewCluster(centre, None)], "by hand"))
 
     async def store_server_half(self) -> str:
         """One for any number of legs. It is labelled as a leg to come, so that no sweep takes it."""

@@ -84,6 +84,14 @@ finder_option = click.option(
 )
 @replace_option
 @finder_option
+@click.option(
+    "--task",
+    "tasks",
+    multiple=True,
+    metavar="NAME[=FILES]",
+    help="Train the files that match, such as chat='chat-*.jsonl', in the task that the operator has given this name. "
+    "Repeat it for more.  [default: by what their examples are like]",
+)
 @click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
 @click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
 @click.option(
@@ -98,6 +106,7 @@ def device(
     not_now: Path | None,
     replace: tuple[str, ...],
     finders: list[Any],
+    tasks: tuple[str, ...],
     kind: str,
     nights: int | None,
     retrain_unsure: bool,
@@ -127,7 +136,8 @@ def device(
         signal.signal(signal.SIGTERM, stop)
         if retrain_unsure:
             trainer.retrain_unsure()
-        trainer.train_nightly(data, nights)
+        named = (each.partition("=") for each in tasks)
+        trainer.train_nightly(data, nights, {files or "*": name for name, _, files in named})
 
 
 def _reason_in(path: Path) -> str | bool:

@@ -15,7 +15,7 @@ from fleettune.device.disk import HELD_BACK_FILE, Disk
 from fleettune.device.examples.backlog import Progress
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.replacing import Replacer, Rule
-from fleettune.device.examples.sources import Source, folder_sources
+from fleettune.device.examples.sources import Source, folder_sources, with_tasks
 from fleettune.device.joining import join
 from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
@@ -87,18 +87,18 @@ class Trainer:
         return self._credentials.name
 
     def train(
-        self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, Any]], measure: bool = True
+        self, name: str, examples: Iterable[tuple[str, str] | Mapping[str, Any]], measure: bool = True, task: str = ""
     ) -> Progress:
         """Waits for an open round, and trains until all is acknowledged or the round is over.
 
         Examples are known by their content, so any that were saved by an earlier call are not trained again. `name`
-        is only for messages.
+        is only for messages. `task` is one that the operator has named; without it, the examples' own look decides.
 
         A few examples are held back, and the call may last until the round has closed, to measure its last version on
         them. Without `measure` it returns sooner, but a version that no device measures is not released.
         """
         records = examples if isinstance(examples, Sequence) else list(examples)
-        source, after = Source(name, lambda: records), 0
+        source, after = Source(name, lambda: records, task), 0
         self.progress = Progress(0, len(records))
         with suppress(Stopped):
             while True:
@@ -130,15 +130,18 @@ class Trainer:
         except OSError as error:
             raise UserError(self._disk_trouble(error)) from None
 
-    def train_nightly(self, data: Path | str, nights: int | None = None) -> None:
-        """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk."""
+    def train_nightly(self, data: Path | str, nights: int | None = None, tasks: Mapping[str, str] | None = None) -> None:
+        """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk.
+
+        `tasks` maps patterns of files, such as chat-*.jsonl, to tasks that the operator has named.
+        """
         if Path(data).resolve() == self._folder.resolve():
             raise UserError(f"{data} cannot hold both the examples and the device's state: give each its own folder.")
         log.info("This is device %s, with %d MB of memory. Waiting for a round.", self.name, self._memory_bytes >> 20)
         night, said = 0, ""
         while nights != 0 and not (said and self._limits.stopping.is_set()):
             try:
-                night, device = self._take_part(lambda _: folder_sources(Path(data)), night, measures=True)
+                night, device = self._take_part(lambda _: with_tasks(folder_sources(Path(data)), tasks or {}), night, measures=True)
             except Stopped:
                 return log.info("Stopped. What is not saved yet is trained after the next start.")
             except _Setback as setback:

@@ -22,10 +22,14 @@ def regroup(state: State, record: Regroup) -> str | None:
 
 
 def declare(state: State, record: Declare) -> str | None:
-    """Declared clusters lose the centres that were found for them, so that each group is given to the nearest again."""
+    """Drops the centres that were found for declared clusters or taken from retired ones, which may be this task's.
+
+    Their groups are then proposed and judged again.
+    """
     namesakes = [name for name, cluster in state.clusters.items() if cluster.label == record.label]
     if record.grouping != state.grouping or record.cluster not in (namesakes or [None, *state.clusters]):
         return "the clusters have changed since"
+    taken = {centre for each in state.clusters.values() if each.ended for centre in each.centres}
     if record.cluster:
         cluster = state.clusters[record.cluster]
     elif start := record.start:
@@ -34,8 +38,9 @@ def declare(state: State, record: Declare) -> str | None:
     else:
         cluster = _found(state, Version(0, 0))
     cluster.label, cluster.centres, cluster.is_declared, cluster.ended = record.label, [record.centre], True, False
-    for each in state.clusters.values():
-        each.centres = each.centres[:1] if each.is_declared else each.centres
+    for each in map(state.clusters.__getitem__, state.centres):
+        first, *others = each.centres
+        each.centres = [first, *(centre for centre in others if not each.is_declared and centre not in taken)]
     state.grouping += 1
     return None
 

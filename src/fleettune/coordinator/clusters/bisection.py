@@ -30,6 +30,8 @@ PAIRING_MARGIN = 0.9
 it."""
 MOST_DISPERSION = 2.0
 """Twins form two tight groups. Depots that differ only in their own names form one wider cloud, which is not split."""
+LEAST_LABELS = 0.05
+"""That of 64 equally likely answers. In free text, depots' styles alone can oppose their pairings."""
 FEWEST_TWINS = 4
 AXES, SEEDS, REFINEMENTS = 3, 4, 6
 
@@ -56,7 +58,7 @@ def divide(group: Points, fewest: int, most: int) -> list[Points]:
 
 def twins(group: Points) -> list[Points]:
     """The group, or its two sides if they give the same prompts other answers."""
-    if len(group) < 2 * FEWEST_TWINS:
+    if len(group) < 2 * FEWEST_TWINS or not _repeats_answers(group):
         return [group]
     # Centring on noised means adds to the pairing's noise, by a different amount on each device. So it is measured.
     strays_N = np.sqrt(np.mean((group.means_ND[:, PAIRING] - mean_of(group, PAIRING)) ** 2, axis=1))
@@ -67,6 +69,11 @@ def twins(group: Points) -> list[Points]:
     measured.noise_ND[:, PAIRING] *= excess_N[:, None]
     cuts = [cut for cut in _cuts(measured, PAIRING, FEWEST_TWINS) if cut.parts_twins()]
     return list(max(cuts, key=lambda cut: cut.evidence(PAIRING))) if cuts else [group]
+
+
+def _repeats_answers(group: Points) -> bool:
+    labels_H = mean_of(group, LABELS)
+    return bool(labels_H @ labels_H - _width(LABELS) / _precisions(group, LABELS).sum() > LEAST_LABELS**2)
 
 
 class _Bisection(NamedTuple):

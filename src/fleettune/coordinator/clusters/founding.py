@@ -15,8 +15,8 @@ from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.fingerprint import FORM
 
-OVERLAPPING = 0.25
-"""The share of a centre's devices that must have one of another's favourite labels."""
+OVERLAPPING = 0.15
+"""How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
 NEAR = 0.22
 """In form. Measured: depots of free text are within 0.14 of another, and most tasks are 0.25 or more apart."""
 NEAR_DECLARED = 0.3
@@ -47,7 +47,7 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
     reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
     is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
-    joined_CC = (apart_CC < NEAR) | _overlapping([[current[name] for name in names] for names in witnesses])
+    joined_CC = (apart_CC < NEAR) | _overlapping(owners, list(current.values()))
     kept = {name: list(own) for name, own in state.centres.items()}
     founded, founders, proposed = [], [], []
     for group in _connected(joined_CC & ~is_twin_C & ~is_twin_C[:, None]):
@@ -75,15 +75,24 @@ def _is_only_declared(state: State, name: str) -> bool:
     return bool(name) and state.clusters[name].is_declared and len(state.clusters[name].centres) == 1
 
 
-def _overlapping(sightings: Sequence[Sequence[Sighting]]) -> np.ndarray:
-    """C x C, from the sightings of each centre's devices."""
-    count = len(sightings)
-    seen_CC = np.zeros((count, count))
-    for index, own in enumerate(sightings):
-        for each in own:
-            seen_CC[index, [other for other in each.overlaps if other < count]] += 1
-    says_CC = seen_CC >= np.maximum(OVERLAPPING * np.array(list(map(len, sightings))), 2)[:, None]
-    return says_CC | says_CC.T
+def _overlapping(owners: Sequence[str], sightings: Sequence[Sighting]) -> np.ndarray:
+    """C x C, by average linkage: beginning with the clusters as they are, joins the two groups that overlap most."""
+    count = len(owners)
+    seen_CC, asked_CC = np.zeros((2, count, count))
+    for each in (each for each in sightings if each.nearest < count):
+        seen_CC[each.nearest, [other for other in each.overlaps if other < count]] += 1
+        asked_CC[each.nearest] += 1
+    names_C = np.array([owner or index for index, owner in enumerate(owners)], str)
+    groups_GC = np.unique(names_C)[:, None] == names_C
+    while len(groups_GC) > 1:
+        seen_GG, asked_GG = (groups_GC @ (each + each.T) @ groups_GC.T for each in (seen_CC, asked_CC))
+        shares_GG = np.triu(seen_GG / np.maximum(asked_GG, 1), 1)
+        if shares_GG.max() < OVERLAPPING:
+            break
+        one, other = np.unravel_index(shares_GG.argmax(), shares_GG.shape)
+        groups_GC[one] |= groups_GC[other]
+        groups_GC = np.delete(groups_GC, other, axis=0)
+    return groups_GC.T @ groups_GC
 
 
 def _connected(joined_CC: np.ndarray) -> list[tuple[int, ...]]:

@@ -73,10 +73,10 @@ class Chooser:
         elif any(centres.clusters):
             centres_CD, mean_D = wire.decode_centres(centres.centres), self._mean(run, first)
             request.cluster, own = nearest_cluster(mean_D, centres), int(wire.nearest(mean_D[None], centres_CD)[0])
-            fits = centres.clusters[own] and np.linalg.norm((mean_D - centres_CD[own])[wire.FORM]) < FAR
+            is_far = np.linalg.norm((mean_D - centres_CD[own])[wire.FORM]) > FAR
             if sighting := self._sighting(run, own, centres_CD):
                 request.sighting.CopyFrom(sighting)
-                request.is_stray = may_wait and not fits
+            request.is_stray = may_wait and bool(not centres.clusters[own] or (sighting and is_far))
             if run.task and run.task not in self._unknown:
                 self._unknown.add(run.task)
                 log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
