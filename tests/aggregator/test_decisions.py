@@ -1,6 +1,7 @@
 """When a cycle ends, who owns a cluster, and which blobs are garbage."""
 
 from fleettune.aggregator.cycle import choose_owners, end_of_cycle
+
 from fleettune.aggregator.sweep import garbage
 from fleettune.ledger.records import CloseRound, OpenRound, Takeover
 from tests.support.states import Script

@@ -4,9 +4,10 @@ import datetime
 from collections import Counter
 
 import pytest
+from fleettune.coordinator.admission.pacing import Candidate, ClusterDemand, FleetLoad
+from fleettune.coordinator.admission.slowdowns import SlowdownEstimator
 
 from fleettune.coordinator.admission import cycles, pacing
-from fleettune.coordinator.admission.pacing import Candidate, ClusterDemand, FleetLoad
 from fleettune.coordinator.admission.planning import (
     LONGEST_STEP_S,
     DevicePace,
@@ -17,7 +18,6 @@ from fleettune.coordinator.admission.planning import (
     step_bytes,
 )
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
-from fleettune.coordinator.admission.slowdowns import SlowdownEstimator
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import CloseRound

@@ -11,7 +11,6 @@ import pytest
 
 from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
-from tests.support.fleets import Fleet
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, unpack
@@ -22,6 +21,7 @@ from fleettune.wire.seal import Seal
 from fleettune.wire.serving import CALLS_AT_ONCE
 from tests.security.scene import NAMES, with_rig
 from tests.security.spoiling import spoil_field, spoiled
+from tests.support.fleets import Fleet
 from tests.support.light import (
     CONFIG,
     GRADIENT,

@@ -12,7 +12,6 @@ from pathlib import Path
 import psutil
 
 from fleettune.coordinator.clusters.bisection import mean_of
-from fleettune.wire.fingerprint import decode, encode_centre
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.ledger import records
 from fleettune.model.codec import Codec
@@ -26,6 +25,7 @@ from fleettune.store.follower import Ledger
 from fleettune.store.labels import HALF, Label
 from fleettune.store.presence import Roster
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.fingerprint import decode, encode_centre
 from fleettune.wire.identity import Authority
 from fleettune.wire.seal import Seal
 from tests.support.light import CONFIG, Light, fingerprint_of, made_up_half

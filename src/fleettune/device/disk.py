@@ -28,7 +28,6 @@ class Notes:
     clusters: dict[str, int] = field(default_factory=dict)
     """Each that it has trained in, with the latest round in which it did."""
     model: str = ""
-    pace: dict[str, float] = field(default_factory=dict)
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
     replacing: list[str] = field(default_factory=list)
@@ -92,7 +91,6 @@ class Disk:
             shutil.rmtree(self.model, ignore_errors=True)
             self.fingerprint.unlink(missing_ok=True)
             self.held_back.drop_unconfirmed(position=0)
-            self.notes.pace = {}
         if self.notes.model != identity:
             self.notes.model = identity
             self.save_notes()

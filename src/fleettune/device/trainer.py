@@ -92,7 +92,7 @@ class Trainer:
         """Waits for an open round, and trains until all is acknowledged or the round is over.
 
         Examples are known by their content, so any that were saved by an earlier call are not trained again. `name`
-        is only for messages. `task` is one that the operator has named; without it, the examples' own look decides.
+        is only for messages. `task` is one that the operator has named; without it, the examples decide.
 
         A few examples are held back, and the call may last until the round has closed, to measure its last version on
         them. Without `measure` it returns sooner, but a version that no device measures is not released.
@@ -130,7 +130,9 @@ class Trainer:
         except OSError as error:
             raise UserError(self._disk_trouble(error)) from None
 
-    def train_nightly(self, data: Path | str, nights: int | None = None, tasks: Mapping[str, str] | None = None) -> None:
+    def train_nightly(
+        self, data: Path | str, nights: int | None = None, tasks: Mapping[str, str] | None = None
+    ) -> None:
         """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk.
 
         `tasks` maps patterns of files, such as chat-*.jsonl, to tasks that the operator has named.
@@ -141,7 +143,9 @@ class Trainer:
         night, said = 0, ""
         while nights != 0 and not (said and self._limits.stopping.is_set()):
             try:
-                night, device = self._take_part(lambda _: with_tasks(folder_sources(Path(data)), tasks or {}), night, measures=True)
+                night, device = self._take_part(
+                    lambda _: with_tasks(folder_sources(Path(data)), tasks or {}), night, measures=True
+                )
             except Stopped:
                 return log.info("Stopped. What is not saved yet is trained after the next start.")
             except _Setback as setback:

@@ -8,9 +8,9 @@ from pathlib import Path
 import numpy as np
 from safetensors.numpy import save
 
+from fleettune.errors import UserError
 from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
-from fleettune.errors import UserError
 from fleettune.model.weights import read_index
 
 _UNSUPPORTED = ("use_dora", "alpha_pattern", "layer_replication", "alora_invocation_tokens")
@@ -52,7 +52,7 @@ def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
             adapter[layer, projection] = Factors(np.zeros((1, inputs), np.float32), np.zeros((1, outputs), np.float32))
             continue
         if a is None or b is None or (a.shape[1:], b.shape) != ((inputs,), (outputs, *a.shape[:1])):
-            raise UserError(f"{folder} is for another base model: its {name} does not fit. Name an adapter of this one.")
+            raise UserError(f"{folder} is for another base model: its {name} does not fit. Name one for this model.")
         a_RI, b_OR = a.read(0, a.shape[0]), b.read(0, outputs) * np.float32(scale_at(a.shape[0]))
         adapter[layer, projection] = Factors(a_RI, np.ascontiguousarray(b_OR.T))
     if tensors:

@@ -581,6 +581,7 @@ class HelloReply(_message.Message):
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
+    REPLACE_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -595,6 +596,10 @@ class HelloReply(_message.Message):
     """the most of tonight's new examples to keep out of training"""
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the secrets to replace in its examples: kinds by name, or regular expressions"""
+
     def __init__(
         self,
         *,
@@ -606,10 +611,11 @@ class HelloReply(_message.Message):
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
         held_back: _builtins.int = ...,
+        replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "epoch", b"epoch", "held_back", b"held_back", "model", b"model", "open", b"open", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "epoch", b"epoch", "held_back", b"held_back", "model", b"model", "open", b"open", "replace", b"replace", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -624,7 +630,6 @@ class CheckInRequest(_message.Message):
     FINGERPRINT_FIELD_NUMBER: _builtins.int
     KIND_FIELD_NUMBER: _builtins.int
     MEMORY_BYTES_FIELD_NUMBER: _builtins.int
-    PACE_FIELD_NUMBER: _builtins.int
     HIGHEST_VERSION_FIELD_NUMBER: _builtins.int
     AVOID_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
@@ -652,7 +657,7 @@ class CheckInRequest(_message.Message):
     measures: _builtins.bool
     """it holds examples back, and will call Measure when it has finished"""
     grouping: _builtins.int
-    """of the centres that it holds; unset if it has too few examples to choose by"""
+    """of the centres that it holds; unset if it has no examples"""
     cluster: _builtins.str
     """the one whose centre is nearest to its next examples"""
     is_stray: _builtins.bool
@@ -667,8 +672,6 @@ class CheckInRequest(_message.Message):
     @_builtins.property
     def backlog(self) -> Global___Backlog: ...
     @_builtins.property
-    def pace(self) -> Global___Pace: ...
-    @_builtins.property
     def lines(self) -> Global___LineCounts: ...
     @_builtins.property
     def sighting(self) -> Global___Sighting:
@@ -682,7 +685,6 @@ class CheckInRequest(_message.Message):
         fingerprint: _builtins.bytes = ...,
         kind: _builtins.str = ...,
         memory_bytes: _builtins.int = ...,
-        pace: Global___Pace | None = ...,
         highest_version: _builtins.int = ...,
         avoid: _builtins.str = ...,
         layers: _builtins.int = ...,
@@ -696,9 +698,9 @@ class CheckInRequest(_message.Message):
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "pace", b"pace", "sighting", b"sighting"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015
@@ -717,7 +719,7 @@ class Sighting(_message.Message):
     nearest: _builtins.int
     @_builtins.property
     def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """the others, of which some of the examples are typical"""
+        """those whose favourite labels are among its answers, if it has favourites"""
 
     def __init__(
         self,
@@ -820,33 +822,6 @@ class Backlog(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Backlog: _TypeAlias = Backlog  # noqa: Y015
-
-@_typing.final
-class Pace(_message.Message):
-    """Measured over the device's last leg. Zero is "not known yet"."""
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    FLOPS_PER_S_FIELD_NUMBER: _builtins.int
-    ROUND_TRIP_S_FIELD_NUMBER: _builtins.int
-    BYTES_PER_S_FIELD_NUMBER: _builtins.int
-    flops_per_s: _builtins.float
-    round_trip_s: _builtins.float
-    bytes_per_s: _builtins.float
-    def __init__(
-        self,
-        *,
-        flops_per_s: _builtins.float = ...,
-        round_trip_s: _builtins.float = ...,
-        bytes_per_s: _builtins.float = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bytes_per_s", b"bytes_per_s", "flops_per_s", b"flops_per_s", "round_trip_s", b"round_trip_s"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___Pace: _TypeAlias = Pace  # noqa: Y015
 
 @_typing.final
 class CheckInReply(_message.Message):
@@ -1012,18 +987,11 @@ class Ticket(_message.Message):
     BATCH_FIELD_NUMBER: _builtins.int
     MAX_POSITIONS_FIELD_NUMBER: _builtins.int
     CODEC_FIELD_NUMBER: _builtins.int
-    RATE_FIELD_NUMBER: _builtins.int
     SKIPS_FIELD_NUMBER: _builtins.int
+    WEIGHT_FIELD_NUMBER: _builtins.int
     MAX_EXAMPLES_FIELD_NUMBER: _builtins.int
     SECONDS_FIELD_NUMBER: _builtins.int
-    PATIENCE_S_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
-    ROUND_FIELD_NUMBER: _builtins.int
-    LINEAGE_FIELD_NUMBER: _builtins.int
-    SCHEDULE_FIELD_NUMBER: _builtins.int
-    CYCLE_ENDS_FIELD_NUMBER: _builtins.int
-    CYCLE_S_FIELD_NUMBER: _builtins.int
-    TURNAROUND_S_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
     cluster: _builtins.str
@@ -1041,26 +1009,15 @@ class Ticket(_message.Message):
     max_positions: _builtins.int
     """in one step"""
     codec: _builtins.int
-    rate: _builtins.float
-    """the highest at which the device may step its own layers"""
     skips: _builtins.int
     """steps in which the device's own layers are not trained, after each in which they are"""
+    weight: _builtins.float
+    """of its gradients"""
     max_examples: _builtins.int
     seconds: _builtins.float
-    """until the leg should end"""
-    patience_s: _builtins.float
-    """how long either end waits for the other"""
+    """until the round takes no more steps"""
     expires_at: _builtins.float
-    """on the ledger's clock"""
-    round: _builtins.int
-    """For the replica of the server half that the leg joins."""
-    lineage: _builtins.int
-    cycle_ends: _builtins.float
-    cycle_s: _builtins.float
-    turnaround_s: _builtins.float
-    """expected between a step's two trips; 0 if not known yet"""
-    @_builtins.property
-    def schedule(self) -> Global___Schedule: ...
+    """on the ledger's clock: it must be opened by then"""
     def __init__(
         self,
         *,
@@ -1078,54 +1035,19 @@ class Ticket(_message.Message):
         batch: _builtins.int = ...,
         max_positions: _builtins.int = ...,
         codec: _builtins.int = ...,
-        rate: _builtins.float = ...,
         skips: _builtins.int = ...,
+        weight: _builtins.float = ...,
         max_examples: _builtins.int = ...,
         seconds: _builtins.float = ...,
-        patience_s: _builtins.float = ...,
         expires_at: _builtins.float = ...,
-        round: _builtins.int = ...,
-        lineage: _builtins.int = ...,
-        schedule: Global___Schedule | None = ...,
-        cycle_ends: _builtins.float = ...,
-        cycle_s: _builtins.float = ...,
-        turnaround_s: _builtins.float = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["schedule", b"schedule"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "cycle_ends", b"cycle_ends", "cycle_s", b"cycle_s", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "lineage", b"lineage", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "round", b"round", "schedule", b"schedule", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "turnaround_s", b"turnaround_s", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Ticket: _TypeAlias = Ticket  # noqa: Y015
-
-@_typing.final
-class Schedule(_message.Message):
-    """Where a cluster is on tonight's curve of learning rates."""
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    PEAK_RATE_FIELD_NUMBER: _builtins.int
-    PROGRESS_FIELD_NUMBER: _builtins.int
-    PROGRESS_PER_EXAMPLE_FIELD_NUMBER: _builtins.int
-    peak_rate: _builtins.float
-    progress: _builtins.float
-    progress_per_example: _builtins.float
-    """that one split server trains"""
-    def __init__(
-        self,
-        *,
-        peak_rate: _builtins.float = ...,
-        progress: _builtins.float = ...,
-        progress_per_example: _builtins.float = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["peak_rate", b"peak_rate", "progress", b"progress", "progress_per_example", b"progress_per_example"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___Schedule: _TypeAlias = Schedule  # noqa: Y015
 
 @_typing.final
 class Stamp(_message.Message):
@@ -1251,19 +1173,18 @@ Global___ForwardRequest: _TypeAlias = ForwardRequest  # noqa: Y015
 
 @_typing.final
 class ForwardReply(_message.Message):
+    """With the stamp of an earlier step and no prediction, if the replica lacks the steps since: the device takes them again."""
+
     DESCRIPTOR: _descriptor.Descriptor
 
     STAMP_FIELD_NUMBER: _builtins.int
     MEAN_ROW_FIELD_NUMBER: _builtins.int
     HIDDEN_FIELD_NUMBER: _builtins.int
     LOG_SUM_EXP_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
     mean_row: _builtins.bytes
     hidden: _builtins.bytes
     """with the next, only for the loss: left out of a step that the device's own layers skip"""
     log_sum_exp: _builtins.bytes
-    server_s: _builtins.float
-    """so that the device can tell its link's time from the server's"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     def __init__(
@@ -1273,11 +1194,10 @@ class ForwardReply(_message.Message):
         mean_row: _builtins.bytes = ...,
         hidden: _builtins.bytes = ...,
         log_sum_exp: _builtins.bytes = ...,
-        server_s: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "mean_row", b"mean_row", "server_s", b"server_s", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "mean_row", b"mean_row", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1312,26 +1232,25 @@ class BackwardReply(_message.Message):
 
     STAMP_FIELD_NUMBER: _builtins.int
     GRADIENT_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
-    RATE_FIELD_NUMBER: _builtins.int
+    RECEIPT_FIELD_NUMBER: _builtins.int
     gradient: _builtins.bytes
     """left out of a step that the device's own layers skip"""
-    server_s: _builtins.float
-    rate: _builtins.float
-    """the replica's, which the device follows down"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
+    @_builtins.property
+    def receipt(self) -> Global___Sealed:
+        """for the steps that are stored so far, if any: to hand in if this server is lost"""
+
     def __init__(
         self,
         *,
         stamp: Global___Stamp | None = ...,
         gradient: _builtins.bytes = ...,
-        server_s: _builtins.float = ...,
-        rate: _builtins.float = ...,
+        receipt: Global___Sealed | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "rate", b"rate", "server_s", b"server_s", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1362,23 +1281,16 @@ class CloseReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RECEIPT_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
-    HANG_UP_FIELD_NUMBER: _builtins.int
-    server_s: _builtins.float
-    hang_up: _builtins.bool
-    """The server has no room for this device's idle connection."""
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
     def __init__(
         self,
         *,
         receipt: Global___Sealed | None = ...,
-        server_s: _builtins.float = ...,
-        hang_up: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hang_up", b"hang_up", "receipt", b"receipt", "server_s", b"server_s"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1386,7 +1298,7 @@ Global___CloseReply: _TypeAlias = CloseReply  # noqa: Y015
 
 @_typing.final
 class Receipt(_message.Message):
-    """A split server's word that it has stored every step of a leg, and the work that it counted."""
+    """A split server's word that a leg's first steps are in a published version, and the work in them."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1428,12 +1340,9 @@ class HandInRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RECEIPT_FIELD_NUMBER: _builtins.int
-    STEPS_FIELD_NUMBER: _builtins.int
     FACTORS_FIELD_NUMBER: _builtins.int
     LOSS_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
-    steps: _builtins.int
-    """the device's own count"""
     factors: _builtins.bytes
     loss: _builtins.float
     """the leg's mean, for reports"""
@@ -1445,14 +1354,13 @@ class HandInRequest(_message.Message):
         self,
         *,
         receipt: Global___Sealed | None = ...,
-        steps: _builtins.int = ...,
         factors: _builtins.bytes = ...,
         loss: _builtins.float = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark", b"bookmark", "factors", b"factors", "loss", b"loss", "receipt", b"receipt", "steps", b"steps"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark", b"bookmark", "factors", b"factors", "loss", b"loss", "receipt", b"receipt"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -11,7 +11,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.wire.fingerprint import FORM, LABELS, PAIRING, PROMPTS, SAME_FORM, Points, principal_axes, squared_distances
+from fleettune.wire.fingerprint import (
+    FORM,
+    LABELS,
+    PAIRING,
+    PROMPTS,
+    SAME_FORM,
+    Points,
+    principal_axes,
+    squared_distances,
+)
 
 FAR_FORM = 0.18
 """Large groups are split beyond `SAME_FORM`. Small ones may be depots of one task, so they must be this far apart."""

@@ -9,9 +9,9 @@ from typing import NamedTuple, NoReturn
 import msgspec
 
 from fleettune.coordinator.clusters.founding import Sighting
-from fleettune.wire import fleet_pb2 as pb
 from fleettune.ledger.state import State
 from fleettune.store.bus import Bus
+from fleettune.wire import fleet_pb2 as pb
 
 SUBJECT = "fingerprints"
 SHARE_EVERY_S = 0.05

@@ -15,7 +15,6 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
-from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 
 REMEMBERED = 1 << 15

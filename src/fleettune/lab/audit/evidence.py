@@ -92,7 +92,7 @@ class Evidence:
     def may_be_merged_unseen(self, update: lines.Update | lines.ReplicaUpdate) -> bool:
         """Whether its version may be in a gap of the ledger, or yet to come."""
         merge, number = self._last_merge.get(update.cluster), int(update.update[1:])
-        is_overdue = merge is not None and merge.night > update.night + update.carried
+        is_overdue = merge is not None and merge.night > update.night + getattr(update, "carried", False)
         return any(number <= after and not (is_overdue and last == math.inf) for after, last in self._gaps)
 
     def rests_on_a_gap(self, breach: Breach) -> bool:

@@ -18,7 +18,6 @@ from fleettune.device.training.gradient import Sketcher
 from fleettune.model.base import BaseModel
 from fleettune.model.tokens import Encoded
 from fleettune.wire import fingerprint as wire
-from fleettune.wire import fleet_pb2 as pb
 
 Example = tuple[np.ndarray, int]
 

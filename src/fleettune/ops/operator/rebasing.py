@@ -20,7 +20,8 @@ _ADVICE = "close the round and let it finish on the old model, and then set `mod
 async def change_model(deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path) -> int:
     """Returns how many devices stay enrolled. The backup comes first, since the old adapters are then deleted."""
     check_whole(deployment.model)
-    record = records.Rebase(records.Terms(identity_of(BaseModel(deployment.model)), deployment.recipe.version_rank))
+    recipe = deployment.recipe
+    record = records.Rebase(records.Terms(identity_of(BaseModel(deployment.model)), recipe.version_rank, recipe.cut))
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
     if why := rebase(copy(ledger.state), record):

@@ -20,6 +20,8 @@ STAGES: dict[Stage, str] = {
 """The ledger cannot tell a device that waits for a slot from one that has fallen silent between two legs."""
 AWAITED: tuple[Stage, ...] = ("training", "waiting", "silent", "paused", "unheard")
 NAMED = 3
+SILENT_S = 60.0
+"""A leg of which no step has been stored for so long is shown as silent."""
 
 
 def stage_of(state: State, device: Device, now: float) -> Stage:
@@ -32,7 +34,7 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
     if device.done:
         return "unusable" if device.is_blocked_by_data else "done"
     if (leg := state.legs.get(device.leg or 0)) and leg.assignment.round == state.round.number:
-        return "training" if now < leg.ends + leg.assignment.patience_s else "silent"
+        return "training" if now < leg.heard_at + SILENT_S else "silent"
     return "waiting"
 
 

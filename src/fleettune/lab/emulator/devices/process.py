@@ -16,7 +16,7 @@ from fleettune.lab.emulator.messages import Phase
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.share import Share
 from fleettune.lab.workloads.poisons import POISONS
-from fleettune.lab.workloads.spec import night_files, DeviceSpec
+from fleettune.lab.workloads.spec import DeviceSpec, night_files
 from fleettune.model.base import BaseModel
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink, Link
