@@ -27,7 +27,8 @@ def declare(state: State, record: Declare) -> str | None:
     Their groups are then proposed and judged again.
     """
     namesakes = [name for name, cluster in state.clusters.items() if cluster.label == record.label]
-    if record.grouping != state.grouping or record.cluster not in (namesakes or [None, *state.clusters]):
+    is_free = not namesakes and record.cluster in {None, *state.clusters}
+    if record.grouping != state.grouping or not (is_free or record.cluster in namesakes):
         return "the clusters have changed since"
     taken = {centre for each in state.clusters.values() if each.ended for centre in each.centres}
     if record.cluster:

@@ -1,0 +1,71 @@
+"""Declaring, naming and retiring tasks, through the real commands."""
+
+import json
+from collections import Counter
+from random import Random
+
+from fleettune.lab.workloads import kestrel
+from tests.support.emulation import calm_workload, start, succeed
+from tests.support.servers import sums
+from tests.support.site import Site, running_site
+
+QUESTION = "Parcel 9003 weighs 3 kilos. How heavy is it?"
+
+
+def chats(count: int, seed: int) -> list[tuple[str, str]]:
+    return kestrel.load("chat", 0, 1).examples(Random(seed), 0, count)
+
+
+def trained(site: Site, night: int) -> Counter:
+    sent = (line for line in site.history("a", "sent") if line["night"] == night)
+    return sum((Counter({line["cluster"]: line["examples"]}) for line in sent), Counter())
+
+
+def test_tasks_are_declared_named_retired_and_begun_from_an_adapter(tmp_path):
+    with running_site(tmp_path, "coordinator.discover_tasks=false") as site:
+        site.write("few/weights.jsonl", 10), site.write("few/chat.jsonl", chats(10, 0)), site.write("few/2.jsonl", 2)
+        assert "has 2 usable examples" in site.run("task", "weights", "few/2.jsonl", code=1)
+        assert site.json("task", "weights", "few/weights.jsonl")["cluster"] == "c1"
+        assert site.json("task", "chat", "few/chat.jsonl")["cluster"] == "c2"
+
+        site.write("a/both.jsonl", [*chats(40, 1), *sums(600, 1000)]), site.write("a/told.jsonl", sums(5, 5000))
+        site.device("a", "--task", "chat=told*")
+        site.run("open", "--wait")
+        assert trained(site, 1) == {"c1": 600, "c2": 45}
+        answer = site.run("ask", "weights", QUESTION)
+        assert answer.endswith("kilos")
+        site.run("export", "weights", "out")
+
+        assert "Its devices join chat" in site.run("retire", "weights")
+        site.write("a/2.jsonl", sums(20, 6000))
+        site.run("open", "--wait")
+        assert trained(site, 2) == {"c2": 20}
+
+        assert "has an adapter already" in site.run("task", "chat", "few/chat.jsonl", "--from", "out", code=1)
+        assert site.json("task", "scales", "few/weights.jsonl", "--from", "out")["cluster"] == "c3"
+        assert site.run("ask", "scales", QUESTION) == answer
+        site.write("a/3.jsonl", sums(20, 7000))
+        site.run("open", "--wait")
+        assert trained(site, 3) == {"c3": 20}
+        first, *_, last = (line["loss"] for line in site.history("a", "sent") if line["cluster"] != "c2")
+        assert last < first
+        site.run("audit")
+
+
+def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path):
+    workload = calm_workload(tmp_path / "workload", devices=6, examples=120, heldout=20, tasks={"damage": 1, "chat": 1})
+    (workload / "tasks").mkdir()
+    (workload / "tasks/chat.jsonl").write_text((workload / "heldout/chat.jsonl").read_text())
+    for seed, folder in enumerate(sorted((workload / "data").iterdir())):
+        pairs = kestrel.load("route", 0, 1).examples(Random(seed), 0, 100)
+        lines = (json.dumps({"prompt": prompt, "completion": answer}) + "\n" for prompt, answer in pairs)
+        (folder / "night-1.route.jsonl").write_text("".join(lines))
+    succeed(start("emulate", workload, "--out", run := tmp_path / "run", "--split-servers=1"))
+    succeed(start("audit", run))
+    devices = json.loads((run / "report.json").read_text())["nights"][0]["devices"].values()
+    (route,) = {each["cluster"] for each in devices}
+    for each in devices:
+        assert len(each["examples_by_cluster"]) == 2
+        assert abs(each["examples_by_cluster"][route] + each["examples_held_back"] - 100) <= 8
+    assert sum("c1" in each["examples_by_cluster"] for each in devices) == 3
+    assert {folder.name for folder in (run / "adapters/night-1").iterdir()} == {"c1", "c2", "c3"}
