@@ -90,9 +90,9 @@ def test_two_labelling_tasks_stay_apart_though_their_devices_favour_labels():
 
 
 def test_a_new_task_begins_from_the_nearest_adapter_and_keeps_its_cluster():
-    fleet, drift = settled(devices=100), {"devices": 100, "drift": 0.035, "drift_to": "booking", "drift_night": 2}
+    fleet, tasks = settled(devices=100), {**kestrel.SHARES, "booking": 0.031}
     before = fleet.state.centres
-    second, third = (fleet.night(days(night, **drift)) for night in (2, 3))
+    second, third = (fleet.night(days(night, devices=100, tasks=tasks)) for night in (2, 3))
     assert second.largest("booking") == third.largest("booking") == "c4" and second.misplaced < 0.001
     assert fleet.state.centres.keys() == {*before, "c4"} and fleet.state.clusters["c4"].parent in before
 
@@ -213,9 +213,12 @@ def test_devices_that_conspire_cannot_found_clusters_without_end_or_keep_a_new_t
     fleet = settled()
     conspire(fleet, liars=3, turns=2 * MOST_CENTRES)
     assert len(fleet.state.centres) == 3 + MOST_FOUNDINGS
+    fleet.reports.clear()
     for night in range(2, 3 + EMPTY_ROUNDS):
         last = fleet.night(days(night, tasks={**kestrel.SHARES, "booking": 0.2}))
         assert last.misplaced == 0
+    while fleet.regroup():
+        pass
     assert len(fleet.state.centres) == 4
 
 

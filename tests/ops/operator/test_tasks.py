@@ -67,5 +67,5 @@ def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path):
     for each in devices:
         assert len(each["examples_by_cluster"]) == 2
         assert abs(each["examples_by_cluster"][route] + each["examples_held_back"] - 100) <= 8
-    assert sum("c1" in each["examples_by_cluster"] for each in devices) == 3
+    assert sum("c1" in each["examples_by_cluster"] for each in devices) == (workload / "truth.csv").read_text().count("chat,")
     assert {folder.name for folder in (run / "adapters/night-1").iterdir()} == {"c1", "c2", "c3"}

@@ -47,10 +47,11 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
     reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
     is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
-    joined_CC = (apart_CC < NEAR) | _overlapping(owners, list(current.values()))
+    is_near_CC = (apart_CC < NEAR) & ~is_twin_C & ~is_twin_C[:, None]
+    joined_CC = is_near_CC | _overlapping(owners, list(current.values()))
     kept = {name: list(own) for name, own in state.centres.items()}
     founded, founders, proposed = [], [], []
-    for group in _connected(joined_CC & ~is_twin_C & ~is_twin_C[:, None]):
+    for group in _connected(joined_CC):
         new, old = [index for index in group if not owners[index]], [index for index in group if owners[index]]
         heard = [name for index in new for name in witnesses[index]]
         if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
