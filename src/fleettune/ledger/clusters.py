@@ -14,10 +14,9 @@ def regroup(state: State, record: Regroup) -> str | None:
     for name, centres in record.kept.items():
         state.clusters[name].centres = centres
     for new in record.founded:
-        parent = state.clusters[new.parent] if new.parent else Cluster(Version(0, 0))
-        cluster = _found(state, parent.head)
-        cluster.centres, cluster.parent = [new.centre, *new.more_centres], new.parent
-        cluster.founded_from, cluster.released = parent.head, parent.released
+        start = state.clusters[new.parent].head if new.parent else Version(0, 0)
+        cluster = _found(state, start)
+        cluster.centres, cluster.parent, cluster.founded_from = [new.centre, *new.more_centres], new.parent, start
     return None
 
 

@@ -28,6 +28,8 @@ class Round(Struct):
     window_s: float = 0.0
     closed_at: float = 0.0
     why_closed: str = ""
+    secret: int = 0
+    """Draws the devices that measure its last versions."""
     opened_in: int = 0
     """The number of the record that opened it."""
 
@@ -100,8 +102,14 @@ class Saved(Struct, frozen=True, gc=False):
 
 class Measuring(Struct):
     awaited: list[str]
+    released: Version
+    """The version that the night's is compared with."""
     reports: list[tuple[float, Measurement]] = []
     """Each with the time at which it came."""
+
+    @property
+    def has_quorum(self) -> bool:
+        return len(self.reports) >= len(self.awaited)
 
 
 class Cluster(Struct):
@@ -132,20 +140,37 @@ class Cluster(Struct):
     measuring: Measuring | None = None
     """From a round's close until its last version has been reviewed."""
     reviews: list[Review] = []
+    unreviewed: dict[str, int] = {}
+    """Each device's acknowledged examples that no release or hold has covered yet."""
+    is_rolled_back: bool = False
+    """Since its latest review."""
+    evaluation_set: str = ""
+    """A blob of the operator's examples, if there is one."""
 
     @property
     def versions(self) -> list[Version]:
         """All whose weights the store must keep."""
         return [self.head, self.released, *self.kept.values()]
 
+    def review_of(self, version: Version) -> Review | None:
+        """That of the night which made these weights, whatever number they have now."""
+        return next((each for each in reversed(self.reviews) if each.weights == version.weights), None)
+
     @property
     def is_held(self) -> bool:
-        return bool(self.reviews) and self.reviews[-1].outcome == "held"
+        return bool(self.reviews) and self.reviews[-1].outcome == "held" and self.is_unreleased
+
+    @property
+    def has_notice(self) -> bool:
+        """The operator should read its latest review."""
+        return self.is_unreleased or any(each.dissent or each.outcome == "changed" for each in self.reviews[-1:])
 
     @property
     def is_unreleased(self) -> bool:
         """Its latest night's version waits for the operator."""
-        return bool(self.reviews) and self.reviews[-1].outcome in ("held", "unmeasured")
+        if not self.reviews or self.reviews[-1].outcome not in ("held", "unmeasured"):
+            return False
+        return not self.is_rolled_back
 
 
 class Device(Struct, gc=False):
@@ -221,6 +246,8 @@ class State(Struct):
     """Rises whenever the centres or the clusters' names change."""
     proposed: list[bytes] = []
     """Centres that belong to no cluster yet."""
+    released_at: float = 0.0
+    """When any cluster last had a release."""
     legs: dict[int, Leg] = {}
     """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)

@@ -16,15 +16,17 @@ from fleettune.model.weights import read_index
 _UNSUPPORTED = ("use_dora", "alpha_pattern", "layer_replication", "alora_invocation_tokens")
 
 
-def export_peft(adapter: Adapter, config: ModelConfig, folder: Path | str, base: str | None = None) -> None:
+def export_peft(
+    adapter: Adapter, config: ModelConfig, folder: Path | str, base: str | None = None, dtype: str = "float32"
+) -> None:
     """`base` is the base model's folder or its name on a hub. With it, `AutoPeftModelForCausalLM` loads the folder."""
     tensors = {}
     for layer in range(config.layers):
         for projection in PROJECTIONS:
             a_RI, b_RO = adapter[layer, projection]
             name = f"base_model.model.{module_name(layer, projection)}"
-            tensors[f"{name}.lora_A.weight"] = np.ascontiguousarray(a_RI, np.float32)
-            tensors[f"{name}.lora_B.weight"] = np.ascontiguousarray(b_RO.T, np.float32)
+            tensors[f"{name}.lora_A.weight"] = np.ascontiguousarray(a_RI, dtype)
+            tensors[f"{name}.lora_B.weight"] = np.ascontiguousarray(b_RO.T, dtype)
     settings = {
         "peft_type": "LORA",
         "base_model_name_or_path": base,

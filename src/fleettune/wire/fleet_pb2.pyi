@@ -232,6 +232,8 @@ class MeasureRequest(_message.Message):
     NIGHTS_FIELD_NUMBER: _builtins.int
     LOSSES_FIELD_NUMBER: _builtins.int
     RELEASED_LOSSES_FIELD_NUMBER: _builtins.int
+    BASE_LOSSES_FIELD_NUMBER: _builtins.int
+    SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
     @_builtins.property
@@ -240,6 +242,14 @@ class MeasureRequest(_message.Message):
     def losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     @_builtins.property
     def released_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def base_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """on this round's examples"""
+
+    @_builtins.property
+    def swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """on their answers after one another's prompts; empty if that changes nothing"""
+
     def __init__(
         self,
         *,
@@ -248,10 +258,12 @@ class MeasureRequest(_message.Message):
         nights: _abc.Iterable[_builtins.int] | None = ...,
         losses: _abc.Iterable[_builtins.float] | None = ...,
         released_losses: _abc.Iterable[_builtins.float] | None = ...,
+        base_losses: _abc.Iterable[_builtins.float] | None = ...,
+        swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_losses", b"base_losses", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -289,7 +301,7 @@ class MeasureReply(_message.Message):
     cluster: _builtins.str
     @_builtins.property
     def ticket(self) -> Global___Sealed:
-        """an EvaluationTicket for the night's last version, and then the released one"""
+        """an EvaluationTicket for the night's last version, the released one and the base model"""
 
     @_builtins.property
     def trusted_nights(self) -> _containers.ScalarMap[_builtins.int, _builtins.str]:
@@ -529,7 +541,7 @@ class AdapterReply(_message.Message):
     label: _builtins.str
     """the operator's name for the cluster"""
     version: _builtins.int
-    """0 if none has been released"""
+    """0 if none has been released, or the device has trained on a later one"""
     rank: _builtins.int
     sha256: _builtins.bytes
     size: _builtins.int
@@ -573,6 +585,26 @@ Global___HelloRequest: _TypeAlias = HelloRequest  # noqa: Y015
 class HelloReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class ReleasedEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.int
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     ROUND_FIELD_NUMBER: _builtins.int
     OPEN_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
@@ -581,6 +613,10 @@ class HelloReply(_message.Message):
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    REVIEWED_FIELD_NUMBER: _builtins.int
+    RELEASED_FIELD_NUMBER: _builtins.int
+    FETCH_IN_S_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
@@ -594,8 +630,18 @@ class HelloReply(_message.Message):
     """rises when a backup is restored, after which rounds and positions may have gone back"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
+    cluster: _builtins.str
+    """the one that the device is in"""
+    reviewed: _builtins.bool
+    """the round is closed, and each of its versions is released or held"""
+    fetch_in_s: _builtins.float
+    """until this device's turn to download them"""
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
+        """each cluster's version; empty from a round's close until it is reviewed"""
+
     @_builtins.property
     def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """the secrets to replace in its examples: kinds by name, or regular expressions"""
@@ -611,11 +657,15 @@ class HelloReply(_message.Message):
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
         held_back: _builtins.int = ...,
+        cluster: _builtins.str = ...,
+        reviewed: _builtins.bool = ...,
+        released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
+        fetch_in_s: _builtins.float = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "epoch", b"epoch", "held_back", b"held_back", "model", b"model", "open", b"open", "replace", b"replace", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

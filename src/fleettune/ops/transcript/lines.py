@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -19,6 +19,13 @@ class Line(msgspec.Struct, tag_field="kind", tag=str.lower, kw_only=True, gc=Fal
 
 class Enrolled(Line):
     devices: list[str]
+
+
+class Rebased(Line):
+    """The base model changed. Clusters and devices' positions begin again after the record of this number."""
+
+    model: str
+    number: int
 
 
 class Revoked(Line):
@@ -124,7 +131,7 @@ class Arithmetic(msgspec.Struct):
     state_tolerance: float | None
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold"]
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "release"]
 
 
 class Version(Line):
@@ -164,6 +171,10 @@ class Review(Line):
     why: str
     devices: int = 0
     losses: dict[str, dict[str, float]] = {}
+    scores: dict[str, Any] | None = None
+    """On the operator's evaluation set: the `loss` and `exact_match` of the `new`, `released` and `base` versions."""
+    dissent: str = ""
+    set_aside: int = 0
 
 
 class Released(Line):
@@ -184,7 +195,7 @@ class Rejected(Line):
 
 _Tagged = (
     Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
-    | Version | Rejected | Named | Review | Released
+    | Version | Rejected | Named | Review | Released | Rebased
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)
