@@ -25,8 +25,6 @@ HELD_BACK_FILE = "held-back.json"
 class Notes:
     highest_version: int = 0
     epoch: int = 0
-    clusters: dict[str, int] = field(default_factory=dict)
-    """Each that it has trained in, with the latest round in which it did."""
     model: str = ""
     clusters: dict[str, int] = field(default_factory=dict)
     """Those whose releases it fetches, each with the last round in which it trained there."""

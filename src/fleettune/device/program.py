@@ -337,7 +337,7 @@ class Device:
             why = f"this device has trained on version {self._notes.highest_version}"
             self._disk.record(self._night, "refused", reason=Reason.OLDER_VERSION, why=why, leg=ticket.leg)
             return False
-        self._notes.highest_version, self._notes.clusters[ticket.cluster] = ticket.version, self._night
+        self._notes.highest_version = ticket.version
         self._save_notes()
         return True
 
