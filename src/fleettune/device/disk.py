@@ -26,7 +26,6 @@ class Notes:
     highest_version: int = 0
     epoch: int = 0
     model: str = ""
-    pace: dict[str, float] = field(default_factory=dict)
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
     replacing: list[str] = field(default_factory=list)
@@ -90,7 +89,6 @@ class Disk:
             shutil.rmtree(self.model, ignore_errors=True)
             self.fingerprint.unlink(missing_ok=True)
             self.held_back.drop_unconfirmed(position=0)
-            self.notes.pace = {}
         if self.notes.model != identity:
             self.notes.model = identity
             self.save_notes()

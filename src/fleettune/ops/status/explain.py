@@ -6,7 +6,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.answers import ANSWER_ROUNDS
-from fleettune.ledger.state import Leg, SavedLeg
+from fleettune.ledger.state import Leg
 from fleettune.ops.status.data_health import device_in_words
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.stages import STAGES, stage_of
@@ -24,12 +24,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
         raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
     stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
     saved, kind = device.position, digest.kinds.get(name)
-    pending = (
-        each.leg
-        for cluster in state.clusters.values()
-        for each in cluster.pending.values()
-        if isinstance(each, SavedLeg)
-    )
+    pending = (each.leg for cluster in state.clusters.values() for each in cluster.pending.values())
     unmerged = [each.update_id for each in pending if each.assignment.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
         stage, STAGES[stage]
@@ -99,9 +94,8 @@ def explain_update(digest: Digest, now: float, name: str) -> Explanation:
 
 
 def _leg_in_words(leg: Leg, now: float) -> list[str]:
-    plan = leg.assignment.plan
-    ends = f"ends in {duration(leg.ends - now)}" if leg.ends > now else f"was to end {duration(now - leg.ends)} ago"
+    plan, ago = leg.assignment.plan, duration(now - leg.heard_at)
     return [
-        f"Leg {leg.number}, from version {leg.version.number} on {leg.assignment.server}, {ends}.",
+        f"Leg {leg.number}, from version {leg.version.number} on {leg.assignment.server}, last heard {ago} ago.",
         f"Its plan is cut {plan.cut}, rank {plan.rank} and batch {plan.batch}: {plan.why}.",
     ]

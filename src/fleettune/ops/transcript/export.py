@@ -11,7 +11,7 @@ import msgspec
 
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Leg, SavedLeg, State, Version
+from fleettune.ledger.state import Leg, Saved, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
 from fleettune.store.snapshots import oldest_first, starting_state
@@ -138,7 +138,7 @@ def _saved(
     state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
 ) -> Iterator[lines.Update]:
     for name, cluster in state.clusters.items():
-        if isinstance(saved := cluster.pending.get(record.leg), SavedLeg) and saved.update is record:
+        if isinstance(saved := cluster.pending.get(record.leg), Saved) and saved.update is record:
             assignment, work = saved.leg.assignment, saved.update.work
             yield lines.Update(
                 update=saved.leg.update_id,
@@ -177,12 +177,9 @@ def _happenings(
             yield lines.Regrouped(founded, [], why, state.centres, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
-        case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
+        case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
             steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
-            carried = not state.round.open
-            yield lines.ReplicaUpdate(
-                f"u{state.number}", None, cluster, 0, server, replica, carried, steps, probe, **place
-            )
+            yield lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):
@@ -214,7 +211,8 @@ def _versions(
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
-            line.dropped = record.dropped
+            if record.replica:
+                line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]
