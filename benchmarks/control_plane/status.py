@@ -1,6 +1,6 @@
 """How long `fleettune status` takes, again and again through a night of made-up records, and what a coordinator spends.
 
-    python -m benchmarks.control_plane.status
+python -m benchmarks.control_plane.status
 """
 
 import asyncio
