@@ -34,6 +34,12 @@ class Inference:
             scored += int(batch.scored_A.sum())
         return total / scored
 
+    def mark(self, example: Tokens) -> tuple[float, bool]:
+        """Its loss, and whether taking the likeliest token each time would give exactly its answer."""
+        prediction = self._predict(batch := Batch.of([example]))
+        likeliest_A = (prediction.hidden_AD @ self._base.head.values.T).argmax(axis=1)
+        return self._device.loss(prediction)[0], bool((likeliest_A == batch.labels_A)[batch.scored_A].all())
+
     def each_loss(self, examples: Sequence[Tokens]) -> Iterator[float]:
         """Each example's mean loss, in order, with a batch on each usable core. BLAS should have one thread."""
         batches = [examples[first : first + _BATCH] for first in range(0, len(examples), _BATCH)]

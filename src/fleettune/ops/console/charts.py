@@ -13,6 +13,7 @@ from fleettune.ops.status.trends import Trend
 WIDTH, HEIGHT = 520, 230
 LEFT, RIGHT, TOP, BOTTOM = 46, 500, 14, 206
 MOST_POINTS = 150
+LEAST_LOSS = 1e-3
 FORECAST = "forecast"
 
 _TIME_STEPS = (1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21_600, 86_400)
@@ -27,32 +28,53 @@ class Plot(NamedTuple):
     marks: list[tuple[float, str]]
 
 
+class Scale(NamedTuple):
+    """A vertical axis."""
+
+    height: Callable[[float], float]
+    """Of a value: 0 at the bottom of the frame, and 1 at its top."""
+    ticks: list[tuple[float, str]]
+
+
+def from_zero(highest: float) -> Scale:
+    steps = math.ceil(max(highest, 1) / (step := _round_step(max(highest, 1) / 4)))
+    return Scale(lambda value: value / (steps * step), [(i * step, words.brief(i * step)) for i in range(steps + 1)])
+
+
+def for_losses(series: Mapping[str, Points], after: float = 0.0) -> Scale:
+    """Logarithmic. What the lines do from `after` on takes about half of it or more, so they may begin off its top."""
+    points = [(at, math.log(max(loss, LEAST_LOSS))) for line in series.values() for at, loss in _thinned(line)]
+    points = points or [(after, 0.0)]
+    low, high = min(value for _, value in points), max(value for _, value in points)
+    late_high = max((value for at, value in points if at >= after), default=high)
+    span = max(min(high - low, 2 * (late_high - low)), 0.1)
+    low, span = low - span / 20, span * 1.1
+    ticks = [float(f"{math.exp(low + span * (i + 0.5) / 5):.{2 if span > 1 else 3}g}") for i in range(5)]
+    return Scale(lambda loss: (math.log(max(loss, LEAST_LOSS)) - low) / span, [(tick, f"{tick:g}") for tick in ticks])
+
+
 def plot(
     series: Mapping[str, Points],
     until_s: float,
-    label: Callable[[float], str],
+    scale: Scale,
     marks: Sequence[tuple[float, str]] = (),
-    reach: float = 0.0,
     x_label: Callable[[float], str] = words.duration,
 ) -> Plot:
-    """Values over time, from zero up to `reach` at least. `marks` are moments to draw a line at."""
+    """Values over time. `marks` are moments to draw a line at."""
     series = {name: _thinned(points) for name, points in series.items()}
     until_s = max(until_s, 1.0, *(points[-1][0] for points in series.values()))
-    highest = max([reach, *(value for points in series.values() for _, value in points)]) or 1.0
-    y_step = _round_step(highest / 4)
-    y_steps = math.ceil(highest / y_step)
     x_step = next((step for step in _TIME_STEPS if step >= until_s / 6), until_s / 4)
 
     def x(seconds: float) -> float:
         return round(LEFT + (RIGHT - LEFT) * min(max(seconds / until_s, 0), 1), 1)
 
     def y(value: float) -> float:
-        return round(BOTTOM - (BOTTOM - TOP) * max(value, 0) / (y_steps * y_step), 1)
+        return round(BOTTOM - (BOTTOM - TOP) * scale.height(value), 1)
 
     return Plot(
         lines={name: [(x(seconds), y(value)) for seconds, value in points] for name, points in series.items()},
         x_ticks=[(x(i * x_step), x_label(i * x_step)) for i in range(int(until_s / x_step) + 1)],
-        y_ticks=[(y(i * y_step), label(i * y_step)) for i in range(y_steps + 1)],
+        y_ticks=[(y(value), label) for value, label in scale.ticks],
         marks=[(x(seconds), text) for seconds, text in marks],
     )
 
@@ -68,22 +90,27 @@ def night_plots(
     progress = {"": trend.merged} | ({FORECAST: [trend.merged[-1], forecast]} if forecast else {})
     merges = dict(sorted(trend.merges.items(), key=lambda item: (len(item[0]), item[0])))
     losses = {name: [(merge.at_s, merge.loss) for merge in each] for name, each in merges.items()}
+    last_s, merged = trend.merged[-1]
     return {
-        "progress": plot(progress, now_s, words.brief, marks, reach=examples),
-        "loss": plot(losses, now_s, words.brief, marks),
+        "progress": plot(progress, now_s, from_zero(max(examples, merged)), marks),
+        "loss": plot(losses, now_s, for_losses(losses, after=last_s / 2), marks),
     }
 
 
 def held_out_plot(state: State) -> Plot:
+    """Each night's version on the operator's evaluation set. Devices' own examples differ from night to night."""
     measured = [
-        review for each in state.clusters.values() if not each.ended for review in each.reviews if review.losses
+        (review, review.scores.new.loss)
+        for each in state.clusters.values()
+        for review in each.reviews
+        if not each.ended and review.scores and review.scores.evaluation_set == each.evaluation_set
     ]
-    first = min((review.round for review in measured), default=1)
+    first = min((review.round for review, _ in measured), default=1)
     series: dict[str, list[tuple[float, float]]] = {}
-    for review in measured:
-        series.setdefault(review.cluster, []).append((review.round - first, review.losses["all"].loss))
-    held = [(review.round - first, review.why) for review in measured if review.outcome == "held"]
-    return plot(series, 1, words.brief, held, x_label=lambda nights: f"night {first + nights:.0f}")
+    for review, loss in measured:
+        series.setdefault(review.cluster, []).append((review.round - first, loss))
+    held = [(review.round - first, review.why) for review, _ in measured if review.outcome == "held"]
+    return plot(series, 1, for_losses(series), held, x_label=lambda nights: f"night {first + nights:.0f}")
 
 
 def _thinned(points: Points) -> Points:

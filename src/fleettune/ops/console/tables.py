@@ -45,7 +45,7 @@ class DeviceRow(NamedTuple):
     left: int
 
 
-def report_folder(reports: Path, night: int | str) -> Path:
+def report_folder(reports: Path, night: int) -> Path:
     return reports / f"night-{night}"
 
 
