@@ -102,7 +102,9 @@ def draw(option: str) -> str:
         return chart.render(is_unicode=True)
     from fleettune.ops.console import charts, pages
 
-    return pages._templates.get_template("panels.html").module.chart(charts.plot(SERIES, 0, charts.for_losses(SERIES)), "loss")
+    return pages._templates.get_template("panels.html").module.chart(
+        charts.plot(SERIES, 0, charts.for_losses(SERIES)), "loss"
+    )
 
 
 def measure_chart(option: str) -> dict:
