@@ -24,6 +24,21 @@ def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
     return adapter
 
 
+def at_rank(adapter: Adapter, config: ModelConfig, rank: int) -> tuple[Adapter, float]:
+    """The nearest adapter in the form of a version, and the share of the norm that had no room in it.
+
+    Every row of `a_RI` has the length `ROW_NORM`, even where it changes nothing yet: a row of zeros would never learn.
+    """
+    fitted, whole, kept = {}, 0.0, 0.0
+    for key, spare in initial_adapter(config, rank).items():
+        a_RI, b_RO = adapter[key]
+        _, strengths_R, directions_RI = np.linalg.svd(np.linalg.qr(b_RO.T, "r") @ a_RI, full_matrices=False)
+        basis_IK = np.linalg.qr(np.vstack([directions_RI[strengths_R > 0], spare.a_RI])[:rank].T)[0]
+        fitted[key] = Factors(basis_IK.T * ROW_NORM, (a_RI @ basis_IK).T @ b_RO / ROW_NORM)
+        whole, kept = whole + float(np.sum(strengths_R**2.0)), kept + float(np.sum(strengths_R[:rank] ** 2.0))
+    return fitted, (1 - kept / whole) ** 0.5 if whole > kept else 0.0
+
+
 def of_layers(adapter: Adapter, layers: range) -> Adapter:
     return {key: factors for key, factors in adapter.items() if key[0] in layers}
 

@@ -18,7 +18,6 @@ from fleettune.device.training.gradient import Sketcher
 from fleettune.model.base import BaseModel
 from fleettune.model.tokens import Encoded
 from fleettune.wire import fingerprint as wire
-from fleettune.wire import fleet_pb2 as pb
 
 Example = tuple[np.ndarray, int]
 
@@ -66,8 +65,7 @@ def _sent(sketcher: Sketcher, examples: list[Example]) -> set[bytes]:
         held.add(Encoded(ids.tolist(), answer, trimmed=False))
     with tempfile.TemporaryDirectory() as folder:
         for _ in range(NIGHTS):
-            Fingerprints(sketcher, Path(folder) / "fingerprint").describe(request := pb.CheckInRequest(), held, 0)
-            sent.add(request.fingerprint)
+            sent.add(Fingerprints(sketcher, Path(folder) / "fingerprint").latest(held, 0, len(held)))
     return sent
 
 

@@ -126,6 +126,15 @@ class Workload:
     def data_folder(self, device: DeviceSpec) -> Path:
         return self.folder / "data" / device.id
 
+    @property
+    def declared_tasks(self) -> list[Path]:
+        return sorted(self.folder.glob("tasks/*.jsonl"))
+
+
+def night_files(data_folder: Path, night: int) -> list[Path]:
+    """A device's files of one night, in the order that it trains them."""
+    return [*data_folder.glob(f"night-{night}.jsonl"), *sorted(data_folder.glob(f"night-{night}.*.jsonl"))]
+
 
 def _read_header(folder: Path) -> _Header:
     path = folder / "workload.toml"

@@ -1,4 +1,4 @@
-"""Serves the live page. It can only be read, and its cost does not grow with the number of people who look."""
+"""Serves the live page. It can only be read, and it is drawn at most once a second, however many people look."""
 
 import asyncio
 import hmac
@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fleettune.errors import UserError
-from fleettune.ops.console import charts
+from fleettune.ops.console import charts, tables
 from fleettune.ops.console.figures import night_figures
 from fleettune.ops.console.overview import Overview, overview
 from fleettune.ops.console.pages import render
@@ -23,6 +23,7 @@ from fleettune.ops.console.watch import Watch
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.explain import explain_device, explain_update
 from fleettune.ops.status.progress import progress
+from fleettune.ops.status.stages import STAGES
 from fleettune.ops.status.trends import Trend
 
 FRESH_S = 1.0
@@ -44,20 +45,19 @@ def is_loopback(host: str | None) -> bool:
 
 
 class Dashboard:
-    def __init__(self, watch: Watch, digest: Digest, tonight: Tonight, token: str | None) -> None:
+    def __init__(self, watch: Watch, digest: Digest, tonight: Tonight, reports: Path, token: str | None) -> None:
         self._watch, self._digest, self._tonight = watch, digest, tonight
-        self._token = token
+        self._reports, self._token = reports, token
         self._panels = ""
         self._drawn_at = -math.inf
         self._reported = 0
-        self._report: Path | None = None
 
-    async def write_report(self, reports: Path) -> Path | None:
+    async def write_report(self) -> Path | None:
         """Once for each night, when it has been reviewed. Returns the folder if it wrote one."""
         state = self._digest.state
         if not (state.reviewed and self._tonight.is_whole) or self._reported == state.round.number:
             return None
-        self._reported, folder = state.round.number, reports / f"night-{state.round.number}"
+        self._reported, folder = state.round.number, tables.report_folder(self._reports, state.round.number)
         read, number = self._tonight.as_nights(state), state.round.number
 
         def write() -> None:
@@ -66,7 +66,6 @@ class Dashboard:
 
         folder.mkdir(parents=True, exist_ok=True)
         await asyncio.to_thread(write)
-        self._report = folder / "report.html"
         return folder
 
     @asynccontextmanager
@@ -74,7 +73,7 @@ class Dashboard:
         """Yields the port, for when 0 was asked for."""
         app = web.Application(middlewares=[self._guard])
         routes = {"/": self._page, "/panels": self._live, "/explain": self._explain, "/live.js": self._script}
-        routes["/report"] = self._last_report
+        routes |= {"/nights": self._nights, "/devices": self._devices, "/report": self._report}
         app.add_routes(web.get(path, handler) for path, handler in routes.items())
         await (runner := web.AppRunner(app, access_log=None)).setup()
         try:
@@ -111,10 +110,23 @@ class Dashboard:
     async def _live(self, request: web.Request) -> web.Response:
         return web.Response(text=self._draw(), content_type="text/html")
 
-    async def _last_report(self, request: web.Request) -> web.Response:
-        if self._report is None or not self._report.exists():
-            raise web.HTTPNotFound(text="There is no report yet: one is written when a night has ended.")
-        return web.Response(body=self._report.read_bytes(), content_type="text/html")
+    async def _nights(self, request: web.Request) -> web.Response:
+        rows = tables.night_rows(state := self._digest.state, self._reports)
+        return web.Response(text=render("nights.html", state.title, rows=rows), content_type="text/html")
+
+    async def _devices(self, request: web.Request) -> web.Response:
+        state, first = self._digest.state, _number(request, "first")
+        asked = {name: request.query.get(name, "").strip() for name in ("text", "stage")}
+        rows = tables.device_rows(self._digest, self._watch.now(state), **asked)
+        paging = {"rows": rows[first : first + tables.PAGE_ROWS], "first": first, "page_rows": tables.PAGE_ROWS}
+        page = render("devices.html", state.title, found=len(rows), stages=STAGES, **paging, **asked)
+        return web.Response(text=page, content_type="text/html")
+
+    async def _report(self, request: web.Request) -> web.Response:
+        path = tables.report_folder(self._reports, _number(request, "night")) / "report.html"
+        if not path.exists():
+            raise web.HTTPNotFound(text="There is no report of that night: one is written when a night has ended.")
+        return web.Response(body=path.read_bytes(), content_type="text/html")
 
     async def _script(self, request: web.Request) -> web.Response:
         return web.Response(text=render("live.js"), content_type="text/javascript")
@@ -138,6 +150,11 @@ class Dashboard:
             self._panels = render("live.html", state.title, view=view, trend=trend, plots=plots)
             self._drawn_at = time.monotonic()
         return self._panels
+
+
+def _number(request: web.Request, name: str) -> int:
+    digits = request.query.get(name, "")[:12]
+    return int(digits) if digits.isdecimal() else 0
 
 
 def _plots(view: Overview, trend: Trend) -> dict[str, charts.Plot]:

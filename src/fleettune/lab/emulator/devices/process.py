@@ -18,7 +18,7 @@ from fleettune.lab.emulator.messages import Phase
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.share import Share
 from fleettune.lab.workloads.poisons import POISONS
-from fleettune.lab.workloads.spec import DeviceSpec
+from fleettune.lab.workloads.spec import DeviceSpec, night_files
 from fleettune.model.base import BaseModel
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink, Link
@@ -48,19 +48,19 @@ class DeviceProcess:
     def live(self, index: int, credentials: Credentials) -> None:
         spec, row = self.share.devices[index], self.status_table.rows[index]
         memory_bytes = int(spec.memory_mb * self.bytes_per_mb)
-        files = self.share.workload.data_folder(spec).glob("*.jsonl")
-        example_bytes = _HELD_PER_BYTE * max((path.stat().st_size for path in files), default=0)
+        nights = (night_files(self.share.workload.data_folder(spec), n + 1) for n in range(self.share.workload.nights))
+        example_bytes = _HELD_PER_BYTE * max(sum(path.stat().st_size for path in files) for files in nights)
         cap = max(self.fixed_bytes + memory_bytes, status_bytes(os.getpid(), "VmData") + _LEAST_ROOM)
         resource.setrlimit(resource.RLIMIT_DATA, (cap + example_bytes,) * 2)
         if spec.clock_skew_s:
             true_time = time.time
             time.time = lambda: true_time() + spec.clock_skew_s
 
-        def data(night: int) -> Path:
-            return self.share.workload.data_folder(spec) / f"night-{night}.jsonl"
+        def data(night: int) -> list[Path]:
+            return night_files(self.share.workload.data_folder(spec), night)
 
         def sources(night: int) -> list[Source]:
-            return [_of_night(jsonl_source(data(night)), night)] if data(night).is_file() else []
+            return [_of_night(jsonl_source(path), night) for path in data(night)]
 
         setting = links.Setting(spec, self.share.device_folder(spec), self.status_table, row)
         setting.window_s = self.share.workload.window_s
@@ -98,13 +98,13 @@ class DeviceProcess:
             time.sleep(random.uniform(0, min(fleet, _MOST_FETCHING) / _FETCHES_A_SECOND))
             device.morning(in_turn=False)
 
-    def _join(self, setting: links.Setting, data: Path) -> bool:
+    def _join(self, setting: links.Setting, data: list[Path]) -> bool:
         """Waits for the device's time to call. False if the round is over by then."""
         spec, row = setting.spec, setting.row
         setting.wait_for(Phase.PREPARING)
         if spec.restart_disk == "old":
             copy_disk(setting.folder, self.old_disk(spec))
-        row["examples"], row["trained"] = _count_lines(data), 0
+        row["examples"], row["trained"] = sum(map(_count_lines, data)), 0
         row["ready"] = setting.night
         setting.wait_for(Phase.OPEN)
         setting.stop_for(spec.join_s)
@@ -141,7 +141,5 @@ def _of_night(source: Source, night: int) -> Source:
 
 
 def _count_lines(path: Path) -> int:
-    if not path.is_file():
-        return 0
     with path.open("rb") as file:
         return sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 16), b""))

@@ -1,0 +1,72 @@
+"""The commands that say which tasks there are."""
+
+import json
+import re
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from fleettune.errors import UserError
+from fleettune.ops.operator.options import PATH, deployment_option, json_option
+
+if TYPE_CHECKING:
+    from fleettune.ops.launch.deployment import Deployment
+    from fleettune.ops.operator.tasks import Declared
+    from fleettune.store.client import Store
+    from fleettune.store.follower import Ledger
+
+
+def check_label(label: str) -> None:
+    if not re.fullmatch(r"(?!c\d+$)[A-Za-z][\w.-]{0,39}", label, re.ASCII):
+        raise UserError(f"{label!r} cannot be a name: use up to 40 letters, digits, dots and dashes, and not c7.")
+
+
+@click.command()
+@click.argument("label", metavar="NAME")
+@click.argument("examples", type=PATH)
+@click.option("--from", "adapter", type=PATH, help="A PEFT adapter of the same base model, to start from.")
+@deployment_option
+@json_option
+def task(label: str, examples: Path, adapter: Path | None, deployment_file: Path, as_json: bool) -> None:
+    """Declare the task NAME, from a JSONL file of twenty or so EXAMPLES.
+
+    Its name and its adapter then stay, and devices whose examples are like these join it. Declaring it again replaces
+    the examples, keeps the adapter, and brings it back if it was retired.
+    """
+    from fleettune.ops.operator import session, tasks
+
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> "Declared":
+        return await tasks.declare(deployment, store, ledger, label, examples, adapter)
+
+    check_label(label)
+    declared = session.on_ledger(deployment_file, work)
+    if as_json:
+        return click.echo(json.dumps({"name": label} | declared._asdict()))
+    how = "a new cluster" if declared.is_new else "which keeps its adapter"
+    click.echo(f"{label} is {declared.cluster}, {how}. Its centre is the mean of {declared.examples} examples.")
+    if adapter:
+        click.echo(f"It starts from {adapter}, which is released as its first version.")
+    if declared.replaced:
+        click.echo(f"{declared.replaced} did this task, and is retired. Its versions can still be exported.")
+    if declared.dropped > 0.01:
+        click.echo(f"Warning: recipe.version_rank has no room for {declared.dropped:.0%} of that adapter.", err=True)
+
+
+@click.command()
+@click.argument("task")
+@deployment_option
+@json_option
+def retire(task: str, deployment_file: Path, as_json: bool) -> None:
+    """End the cluster TASK. Its devices join the nearest one.
+
+    Its versions can still be exported. To bring it back, give it a name and declare that with `fleettune task`.
+    """
+    from fleettune.ops.operator import session, tasks
+
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str | None:
+        return (nearest := await tasks.retire(ledger, task)) and ledger.state.title(nearest)
+
+    nearest = session.on_ledger(deployment_file, work)
+    words = f"{task} is retired. " + (f"Its devices join {nearest}." if nearest else "No cluster is left.")
+    click.echo(json.dumps({"cluster": task, "devices_join": nearest}) if as_json else words)
