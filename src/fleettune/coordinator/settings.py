@@ -21,15 +21,17 @@ class Settings:
     """How long a night may take. Its round closes a little sooner, to leave time for measuring and releasing."""
     idle_call_s: float = 10.0
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
+    discover_tasks: bool = True
+    """Found a cluster for devices whose work is like no cluster's. Without it, they join the nearest."""
     held_back: int = 8
     """The most of a night's examples that a device keeps back to measure with. With 0, every version is released."""
-    changed_after_nights: int = 4
-    """A task counts as changed, and is released, when this many nights in a row have contradicted earlier ones."""
+    download_mb_s: float = 100.0
+    """What the whole fleet may take to fetch a release. Devices' turns are spread out to stay under it."""
     measure_s: float = 900.0
     """The longest wait for devices to measure a night's last version."""
 
     def __post_init__(self) -> None:
         if self.close_at_share > 1:
             raise ValueError("close_at_share is a share, such as 0.98: make it at most 1")
-        if not (0 <= self.held_back <= 32 and 2 <= self.changed_after_nights <= 30):
-            raise ValueError("held_back may be from 0 to 32, and changed_after_nights from 2 to 30")
+        if not 0 <= self.held_back <= 32:
+            raise ValueError("held_back may be from 0 to 32")

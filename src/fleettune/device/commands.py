@@ -84,6 +84,14 @@ finder_option = click.option(
 )
 @replace_option
 @finder_option
+@click.option(
+    "--task",
+    "tasks",
+    multiple=True,
+    metavar="NAME[=FILES]",
+    help="Train the files that match, such as chat='chat-*.jsonl', in the task that the operator has given this name. "
+    "Repeat it for more.  [default: by what their examples are like]",
+)
 @click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
 @click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
 @click.option(
@@ -98,11 +106,12 @@ def device(
     not_now: Path | None,
     replace: tuple[str, ...],
     finders: list[Any],
+    tasks: tuple[str, ...],
     kind: str,
     nights: int | None,
     retrain_unsure: bool,
 ) -> None:
-    """Be a device: train each night on what is new in a folder.
+    """Be a device: train each night on what is new in a folder, and fetch each release.
 
     On SIGTERM it hands in the steps that it has done, and ends. A second one ends it at once.
     """
@@ -127,7 +136,8 @@ def device(
         signal.signal(signal.SIGTERM, stop)
         if retrain_unsure:
             trainer.retrain_unsure()
-        trainer.train_nightly(data, nights)
+        named = (each.partition("=") for each in tasks)
+        trainer.train_nightly(data, nights, {files or "*": name for name, _, files in named})
 
 
 def _reason_in(path: Path) -> str | bool:
@@ -145,13 +155,14 @@ def _reason_in(path: Path) -> str | bool:
     type=click.Path(exists=True, file_okay=False, path_type=Path),
     help="The state folder of `fleettune device`, which may be running.",
 )
+@click.option("--task", default="", help="For a device of several tasks.  [default: the one that it did last]")
 @click.option("--base", help="Where this device has the whole base model, for AutoPeftModelForCausalLM to find.")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-def fetch(state: Path, base: str | None, as_json: bool) -> None:
-    """Download the released adapter of this device's cluster, as a PEFT folder."""
+def fetch(state: Path, task: str, base: str | None, as_json: bool) -> None:
+    """Download the released adapter now, as a PEFT folder. `fleettune device` does so by itself, in its own time."""
     from fleettune.device.adapter import fetch_adapter
 
-    folder, cluster, version = fetch_adapter(state, base)
+    folder, cluster, version = fetch_adapter(state, base, task)
     facts = {"cluster": cluster, "version": version, "folder": str(folder)}
     click.echo(json.dumps(facts) if as_json else f"Version {version} of {cluster} is in {folder}.")
 

@@ -15,7 +15,9 @@ from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
+from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.device.training.leg import Leg
@@ -31,9 +33,12 @@ from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
 
+LONGEST_MORNING_REST_S = 60.0
+
 
 class Device:
     _base: BaseModel
+    _chooser: Chooser
 
     def __init__(
         self,
@@ -49,12 +54,13 @@ class Device:
         measures: bool = True,
         replace: Sequence[Rule] = (),
         on_progress: Callable[[dict[str, Progress]], None] = lambda _: None,
+        fetches: bool = True,
     ) -> None:
         """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
 
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
         back, and its night may last until the round has closed. It replaces the secrets that the deployment names, and
-        those of `replace`.
+        those of `replace`. If it `fetches` releases, it does so between nights.
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
@@ -69,11 +75,13 @@ class Device:
         self._kind = kind
         self._link = link
         self._measures, self._on_progress = measures, on_progress
+        self._fetches, self._subscription = fetches, Subscription(self._servers, self._disk, folder, self._limits)
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._most_held_back = 0
         self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
+        self._centres = pb.Centres()
         self.progress: dict[str, Progress] | None = None
         """Once it has been in an open round: how far each source that it read has got."""
 
@@ -99,6 +107,7 @@ class Device:
             self._most_held_back = hello.held_back if self._measures else 0
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
+            self._fetch_if_due(hello)
             why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
@@ -121,6 +130,23 @@ class Device:
             self._disk.record(self._night, "rested", **self._limits.traffic.report())
         return self._night
 
+    def morning(self, in_turn: bool = True) -> None:
+        """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
+        try:
+            while self._notes.clusters and hasattr(self, "_base"):
+                hello = self._hello()
+                if (hello.reviewed or hello.round != self._night) and not (in_turn and hello.fetch_in_s):
+                    return self._subscription.fetch(hello, self._base.config)
+                if not hello.held_back:
+                    return None
+                self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_MORNING_REST_S))
+        finally:
+            self._link.hang_up()
+
+    def _fetch_if_due(self, hello: pb.HelloReply) -> None:
+        if self._fetches and not hello.fetch_in_s and hasattr(self, "_base"):
+            self._subscription.fetch(hello, self._base.config)
+
     @property
     def _will_measure(self) -> bool:
         return bool(self._most_held_back and self._disk.held_back.nights)
@@ -139,6 +165,7 @@ class Device:
         if (hello := self._hello()).round <= after and hello.epoch <= self._notes.epoch:
             self._prepare(hello)
         while hello.round <= after and hello.epoch <= self._notes.epoch:
+            self._fetch_if_due(hello)
             self._servers.rest(hello.call_again_s)
             hello = self._hello()
         if hello.epoch > self._notes.epoch:
@@ -180,6 +207,7 @@ class Device:
         backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most, self._replacer)
         held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
         self._disk.save_inventory()
+        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
@@ -187,7 +215,7 @@ class Device:
 
     def _train(self) -> str:
         """Returns why there is no more to do."""
-        self.progress, self._saved, self._missing = {}, 0, 0
+        self.progress, self._saved, self._missing, self._centres = {}, 0, 0, pb.Centres()
         backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
             if self.progress != (progress := backlog.progress()):
@@ -203,6 +231,7 @@ class Device:
             reply = self._check_in(self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
+                del self._chooser  # it holds the examples
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
@@ -212,13 +241,16 @@ class Device:
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
             elif reply.HasField("centres"):
-                fingerprints.centres = reply.centres
+                self._centres = reply.centres
+            elif reply.HasField("stray_wait_s"):
+                self._chooser.has_waited(self._inventory.position - backlog.first)
+                self._servers.rest(reply.stray_wait_s)
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._run_leg(reply, backlog, time.monotonic() - started)
             if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
-                del backlog  # two at once may not fit
+                del backlog, self._chooser  # two at once may not fit
                 backlog = self._read()
 
     def _report(self, backlog: Backlog, why: str) -> None:
@@ -235,7 +267,7 @@ class Device:
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
     def _describe(self, backlog: Backlog, fingerprints: Fingerprints) -> pb.CheckInRequest:
-        examples, position = backlog.examples, self._inventory.position
+        examples, first = backlog.examples, self._inventory.position - backlog.first
         request = pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
@@ -249,7 +281,8 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
         if len(examples):
-            fingerprints.describe(request, examples, position - backlog.first)
+            request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop)
+            self._chooser.describe(request, self._centres, first)
         return request
 
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
@@ -262,7 +295,8 @@ class Device:
         ticket = leg.ticket
         self._link.hang_up()
         first = position - backlog.first
-        batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
+        stop = min(first + ticket.max_examples, self._chooser.leg_stop(self._centres, first, ticket.cluster))
+        batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(next(batches), batches, ticket)
         request = leg.run(batches) if self._accept(ticket, reply.why, waited_s) else None
         self._link.hang_up()
@@ -346,6 +380,7 @@ class Device:
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
+            self._subscription.follow(pending.cluster, pending.night)
             if self._inventory.is_next(pending.position, receipt.examples):
                 self._disk.advance(pending.position + receipt.examples)
             self._saved, self._void_updates = self._saved + receipt.examples, 0

@@ -28,6 +28,8 @@ class Round(Struct):
     window_s: float = 0.0
     closed_at: float = 0.0
     why_closed: str = ""
+    secret: int = 0
+    """Draws the devices that measure its last versions."""
     opened_in: int = 0
     """The number of the record that opened it."""
 
@@ -100,8 +102,14 @@ class Saved(Struct, frozen=True, gc=False):
 
 class Measuring(Struct):
     awaited: list[str]
+    released: Version
+    """The version that the night's is compared with."""
     reports: list[tuple[float, Measurement]] = []
     """Each with the time at which it came."""
+
+    @property
+    def has_quorum(self) -> bool:
+        return len(self.reports) >= len(self.awaited)
 
 
 class Cluster(Struct):
@@ -110,6 +118,10 @@ class Cluster(Struct):
     """The mean fingerprints of its groups of devices."""
     parent: str | None = None
     ended: bool = False
+    is_declared: bool = False
+    """If so, its first centre is the operator's."""
+    used_in: int = 0
+    """The latest round in which it was founded, or in which a device chose it."""
     owner: str | None = None
     term: int = 0
     pending: dict[int, Saved] = {}
@@ -128,20 +140,37 @@ class Cluster(Struct):
     measuring: Measuring | None = None
     """From a round's close until its last version has been reviewed."""
     reviews: list[Review] = []
+    unreviewed: dict[str, int] = {}
+    """Each device's acknowledged examples that no release or hold has covered yet."""
+    is_rolled_back: bool = False
+    """Since its latest review."""
+    evaluation_set: str = ""
+    """A blob of the operator's examples, if there is one."""
 
     @property
     def versions(self) -> list[Version]:
         """All whose weights the store must keep."""
         return [self.head, self.released, *self.kept.values()]
 
+    def review_of(self, version: Version) -> Review | None:
+        """That of the night which made these weights, whatever number they have now."""
+        return next((each for each in reversed(self.reviews) if each.weights == version.weights), None)
+
     @property
     def is_held(self) -> bool:
-        return bool(self.reviews) and self.reviews[-1].outcome == "held"
+        return bool(self.reviews) and self.reviews[-1].outcome == "held" and self.is_unreleased
+
+    @property
+    def has_notice(self) -> bool:
+        """The operator should read its latest review."""
+        return self.is_unreleased or any(each.dissent or each.outcome == "changed" for each in self.reviews[-1:])
 
     @property
     def is_unreleased(self) -> bool:
         """Its latest night's version waits for the operator."""
-        return bool(self.reviews) and self.reviews[-1].outcome in ("held", "unmeasured")
+        if not self.reviews or self.reviews[-1].outcome not in ("held", "unmeasured"):
+            return False
+        return not self.is_rolled_back
 
 
 class Device(Struct, gc=False):
@@ -214,6 +243,11 @@ class State(Struct):
     devices: dict[str, Device] = {}
     clusters: dict[str, Cluster] = {}
     grouping: int = 0
+    """Rises whenever the centres or the clusters' names change."""
+    proposed: list[bytes] = []
+    """Centres that belong to no cluster yet."""
+    released_at: float = 0.0
+    """When any cluster last had a release."""
     legs: dict[int, Leg] = {}
     """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)
@@ -226,6 +260,11 @@ class State(Struct):
     @property
     def centres(self) -> dict[str, list[bytes]]:
         return {name: cluster.centres for name, cluster in self.clusters.items() if not cluster.ended}
+
+    @property
+    def all_centres(self) -> list[tuple[str, bytes]]:
+        """Each with its cluster, which is empty for a proposed one. Devices name a centre by its index here."""
+        return [(name, centre) for name, own in (self.centres | {"": self.proposed}).items() for centre in own]
 
     def mergeable(self, cluster: Cluster) -> list[Saved]:
         """Its pending updates, less those that are carried into a round which has not opened."""

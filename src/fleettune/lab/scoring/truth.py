@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from fleettune.errors import UserError
+from fleettune.lab.workloads.spec import night_files
 from fleettune.model import shapes
 from fleettune.model.tokens import Encoded, Encoder
 
@@ -96,13 +97,14 @@ class Truth:
 
     def gathered(self, day: Day) -> dict[str, list[Encoded]]:
         """A device's usable examples of one night, by task."""
-        usable = [(each, ids) for each in read_examples(self.file(day)) if (ids := each.encode(self._encoder))]
+        examples = (each for path in self.files(day) for each in read_examples(path))
+        usable = [(each, ids) for each in examples if (ids := each.encode(self._encoder))]
         change = self._change_of_task([example for example, _ in usable], day)
         tokens = [ids for _, ids in usable]
         return {day.first_task: tokens[:change], day.last_task: tokens[change:]}
 
-    def file(self, day: Day) -> Path:
-        return self._workload / "data" / day.device / f"night-{day.night}.jsonl"
+    def files(self, day: Day) -> list[Path]:
+        return night_files(self._workload / "data" / day.device, day.night)
 
     def _usable(self, path: Path) -> list[Example]:
         return [example for example in read_examples(path) if example.encode(self._encoder)]

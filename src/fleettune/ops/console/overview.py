@@ -39,7 +39,7 @@ class Overview(Progress):
 
 def overview(progress: Progress, watch: Watch) -> Overview:
     servers, refused = _servers(watch), sum((Counter(member.refusals) for member in watch.members()), Counter())
-    unreleased = [in_words(each.review, each.title) for each in progress.clusters if each.review and each.is_unreleased]
+    unreleased = [in_words(each.review, each.title) for each in progress.clusters if each.review and each.has_notice]
     view = Overview(
         **msgspec.structs.asdict(progress),
         warnings=_warnings(watch, servers) + unreleased,
@@ -71,9 +71,13 @@ def explain_round(view: Overview) -> Explanation:
         sentences.append(f"Cluster {title}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}.")
         if cluster.released:
             sentences.append(f"  Version {cluster.released} is the released one.")
-        if (review := cluster.review) and review.losses:
+        if (review := cluster.released_review) and review.losses:
             losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
-            sentences.append(f"  Held-out loss of version {review.version} ({review.outcome}): {', '.join(losses)}.")
+            sentences.append(f"  Its held-out loss after round {review.round}: {', '.join(losses)}.")
+        if review and (scores := review.scores):
+            sentences.append(
+                f"  On the evaluation set: loss {brief(scores.new.loss)}, {scores.new.exact_match:.1%} exact."
+            )
     if view.refusals:
         when = " lately" if view.counted_from_s else ""
         sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")

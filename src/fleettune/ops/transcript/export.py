@@ -11,7 +11,7 @@ import msgspec
 
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Leg, Saved, State, Version
+from fleettune.ledger.state import Leg, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
 from fleettune.store.snapshots import oldest_first, starting_state
@@ -29,16 +29,18 @@ _Origin = tuple[str, int] | None
 
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
+    records.Declare: "start",
     records.Publish: "merge",
     records.Republish: "republish",
     records.Rollback: "rollback",
     records.Revoke: "revoke",
     records.Restored: "restore",
-    records.OpenRound: "hold",
-    records.Release: "rollback",
+    records.CloseRound: "republish",
+    records.Reviewed: "hold",
+    records.Release: "release",
 }
 _OF_A_LEG = records.BacklogReport | records.Assignment | records.Update
-_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.OpenRound | records.Release
+_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.Reviewed | records.Release
 
 
 async def export_ledger(store: Store, path: Path) -> None:
@@ -100,22 +102,12 @@ def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterat
 
 def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
     """The versions that this record may go back to, by their weights."""
-    match record:
-        case records.Rollback(name, number) | records.Release(name, number) if name in state.clusters:
-            pairs = [(other, version) for other, each in state.clusters.items() for version in each.versions]
-            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))
-            return {"": None} | {version.weights: _origin(state, other, version.number) for other, version in pairs}
-        case records.OpenRound():
-            clusters = state.clusters.items()
-            return {each.released.weights: _origin(state, name, each.released.number) for name, each in clusters}
-    return {}
-
-
-def _origin(state: State, name: str | None, number: int) -> _Origin:
-    """A new cluster's released version is its parent's."""
-    while name and number <= state.clusters[name].founded_from.number:
-        name = state.clusters[name].parent
-    return (name, number) if name else None
+    if not isinstance(record, records.Rollback | records.Release | records.Reviewed):
+        return {}
+    name = record.review.cluster if isinstance(record, records.Reviewed) else record.cluster
+    names = sorted(state.clusters, key=lambda other: other == name)  # a new cluster goes back to its parent's
+    starts = {version.weights: (each, version.number) for each in names for version in state.clusters[each].versions}
+    return {**starts, "": None}
 
 
 def _leg(leg: Leg, place: _Place) -> lines.Leg:
@@ -138,7 +130,7 @@ def _saved(
     state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
 ) -> Iterator[lines.Update]:
     for name, cluster in state.clusters.items():
-        if isinstance(saved := cluster.pending.get(record.leg), Saved) and saved.update is record:
+        if (saved := cluster.pending.get(record.leg)) and saved.update is record:
             assignment, work = saved.leg.assignment, saved.update.work
             yield lines.Update(
                 update=saved.leg.update_id,
@@ -165,6 +157,8 @@ def _happenings(
             yield lines.Enrolled(devices, **place)
         case records.Revoke(device):
             yield lines.Revoked(device, **place)
+        case records.Rebase(terms):
+            yield lines.Rebased(terms.model, state.number, **place)
         case records.OpenRound(window_s=window_s):
             yield lines.Opened(window_s, **place)
         case records.CloseRound(why=why):
@@ -175,6 +169,10 @@ def _happenings(
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)
+        case records.Declare(label=label, cluster=cluster):
+            founded = [name for name in state.clusters if name not in heads]
+            yield lines.Regrouped(founded, [], f"the operator declared the task {label}", state.centres, **place)
+            yield lines.Named(cluster or founded[0], label, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
@@ -184,8 +182,9 @@ def _happenings(
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):
             yield lines.Named(cluster, label, **place)
-        case records.Reviewed(records.Review(cluster, _, version, _, outcome, why, devices, losses)):
-            yield lines.Review(cluster, version, outcome, why, devices, msgspec.to_builtins(losses), **place)
+        case records.Reviewed(records.Review(cluster)):
+            facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
+            yield lines.Review(**{name: facts[name] for name in facts.keys() - {"round", "weights"}}, **place)
         case records.Release(cluster, version):
             yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
 
@@ -213,6 +212,8 @@ def _versions(
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
             if record.replica:
                 line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
+        elif isinstance(record, records.Declare) and record.start:
+            line.imported = record.start.probe
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]

@@ -1,6 +1,8 @@
 """An emulated device's process, from its fork to its end."""
 
+import math
 import os
+import random
 import resource
 import time
 from dataclasses import dataclass
@@ -16,7 +18,7 @@ from fleettune.lab.emulator.messages import Phase
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.share import Share
 from fleettune.lab.workloads.poisons import POISONS
-from fleettune.lab.workloads.spec import DeviceSpec
+from fleettune.lab.workloads.spec import DeviceSpec, night_files
 from fleettune.model.base import BaseModel
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink, Link
@@ -25,6 +27,7 @@ _HELD_PER_BYTE = 4
 """A night's examples, as text and tokens, are part of the fixed cost: they do not shrink with the model."""
 _LEAST_ROOM = 6 << 20
 """A device too small even for the shared weights must live to be refused, and its heap grows 2 MB at a time."""
+_MOST_FETCHING, _FETCHES_A_SECOND = 2000, 200
 
 
 @dataclass(frozen=True)
@@ -45,19 +48,19 @@ class DeviceProcess:
     def live(self, index: int, credentials: Credentials) -> None:
         spec, row = self.share.devices[index], self.status_table.rows[index]
         memory_bytes = int(spec.memory_mb * self.bytes_per_mb)
-        files = self.share.workload.data_folder(spec).glob("*.jsonl")
-        example_bytes = _HELD_PER_BYTE * max((path.stat().st_size for path in files), default=0)
+        nights = (night_files(self.share.workload.data_folder(spec), n + 1) for n in range(self.share.workload.nights))
+        example_bytes = _HELD_PER_BYTE * max(sum(path.stat().st_size for path in files) for files in nights)
         cap = max(self.fixed_bytes + memory_bytes, status_bytes(os.getpid(), "VmData") + _LEAST_ROOM)
         resource.setrlimit(resource.RLIMIT_DATA, (cap + example_bytes,) * 2)
         if spec.clock_skew_s:
             true_time = time.time
             time.time = lambda: true_time() + spec.clock_skew_s
 
-        def data(night: int) -> Path:
-            return self.share.workload.data_folder(spec) / f"night-{night}.jsonl"
+        def data(night: int) -> list[Path]:
+            return night_files(self.share.workload.data_folder(spec), night)
 
         def sources(night: int) -> list[Source]:
-            return [_of_night(jsonl_source(data(night)), night)] if data(night).is_file() else []
+            return [_of_night(jsonl_source(path), night) for path in data(night)]
 
         setting = links.Setting(spec, self.share.device_folder(spec), self.status_table, row)
         setting.window_s = self.share.workload.window_s
@@ -75,22 +78,33 @@ class DeviceProcess:
             spec.kind,
             link,
             Limits(setting.traffic),
+            fetches=False,
         )
         for night in range(max(1, restarted_on), self.share.workload.nights + 1):
             setting.night = night
             if night == restarted_on or self._join(setting, data(night)):
                 device.night(after=night - 1)
                 link.hang_up()
+                row["stopped"] = night
+                self._fetch_in_the_morning(device, setting, index)
             row["stopped"] = row["finished"] = night
         setting.wait_for(Phase.SETTLED)  # the meter cannot read a process that has gone
 
-    def _join(self, setting: links.Setting, data: Path) -> bool:
+    def _fetch_in_the_morning(self, device: Device, setting: links.Setting, index: int) -> None:
+        """An emulated day lasts seconds, so in a large fleet only a sample of the devices has time to."""
+        fleet = len(self.share.workload.devices)
+        if index % math.ceil(fleet / _MOST_FETCHING) == 0:
+            setting.wait_for(Phase.SETTLED)
+            time.sleep(random.uniform(0, min(fleet, _MOST_FETCHING) / _FETCHES_A_SECOND))
+            device.morning(in_turn=False)
+
+    def _join(self, setting: links.Setting, data: list[Path]) -> bool:
         """Waits for the device's time to call. False if the round is over by then."""
         spec, row = setting.spec, setting.row
         setting.wait_for(Phase.PREPARING)
         if spec.restart_disk == "old":
             copy_disk(setting.folder, self.old_disk(spec))
-        row["examples"], row["trained"] = _count_lines(data), 0
+        row["examples"], row["trained"] = sum(map(_count_lines, data)), 0
         row["ready"] = setting.night
         setting.wait_for(Phase.OPEN)
         setting.stop_for(spec.join_s)
@@ -127,7 +141,5 @@ def _of_night(source: Source, night: int) -> Source:
 
 
 def _count_lines(path: Path) -> int:
-    if not path.is_file():
-        return 0
     with path.open("rb") as file:
         return sum(block.count(b"\n") for block in iter(lambda: file.read(1 << 16), b""))
