@@ -43,14 +43,6 @@ def of_layers(adapter: Adapter, layers: range) -> Adapter:
     return {key: factors for key, factors in adapter.items() if key[0] in layers}
 
 
-def change_between(before: Adapter, after: Adapter) -> Adapter:
-    """At twice the rank, as Δb·a + b₀·Δa: no two large terms cancel, so a codec's rounding stays small."""
-    return {
-        key: Factors(np.vstack([a_RI, a_RI - before[key].a_RI]), np.vstack([b_RO - before[key].b_RO, before[key].b_RO]))
-        for key, (a_RI, b_RO) in after.items()
-    }
-
-
 def pack(adapter: Adapter, codec: Codec) -> bytes:
     """Layer after layer, each the same size, so a slice of the bytes is the pack of those layers."""
     keys = product(sorted({layer for layer, _ in adapter}), PROJECTIONS)

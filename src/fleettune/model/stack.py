@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from fleettune.model.adapter import Adapter, Factors, change_between
+from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
@@ -66,9 +66,6 @@ class Stack:
         self.parameters[:] = parameters
         for layer in self._layers:
             layer.forget_factors()
-
-    def change(self) -> Adapter:
-        return change_between(self._start, self._trained)
 
     def as_factors(self, flat: Floats) -> Adapter:
         adapter, offset = {}, 0
