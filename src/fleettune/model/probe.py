@@ -20,12 +20,6 @@ def probe(adapter: Adapter) -> np.ndarray:
     return total_SS.ravel()
 
 
-def probe_matrix(key: tuple[int, str], change_OI: np.ndarray) -> np.ndarray:
-    """The same probe, of one product that is already multiplied out."""
-    left_OS, right_IS = _directions(key, *change_OI.shape)
-    return (left_OS.T @ (change_OI @ right_IS.astype(change_OI.dtype))).ravel()
-
-
 @cache
 def _directions(key: tuple[int, str], outputs: int, inputs: int) -> tuple[np.ndarray, np.ndarray]:
     # Signs from a bit generator's raw stream, which numpy keeps the same from release to release.
