@@ -78,7 +78,7 @@ class Night:
             left, setup = int(self.left[device]), self.setup
             batch = recipe.pass_examples(left, int(self.left.sum()), np.count_nonzero(self.left), self.cluster.recipe)
             batch = setup.pass_examples or batch * (SLOW_BATCHES if setup.is_slow(device) else 1)
-            examples = admission.leg_examples(left, batch)
+            examples = admission.leg_examples(left, batch, setup.workers)
             leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])), batch, examples)
             self.is_busy[device] = True
             (self.slow if self.setup.is_slow(device) else self.quick[leg.worker]).append(leg)
