@@ -32,7 +32,7 @@ async def test_a_large_fleet_keeps_only_some_devices_waiting_and_those_include_a
     }
     close()
     drawn = set(fleet.cluster.measuring.awaited)
-    assert len(drawn) == pytest.approx(PANEL_SIZE, rel=0.25) and len(waiting) < 3 * PANEL_SIZE
+    assert len(drawn) == pytest.approx(PANEL_SIZE, rel=0.25) and len(waiting) < 2 * PANEL_SIZE
     assert drawn <= waiting
 
 
@@ -43,7 +43,13 @@ async def test_only_a_sound_measurement_of_the_last_version_is_recorded_and_only
 
     async def report(version: int = head, losses: tuple[float, ...] = (1e30, -5.0)) -> pb.MeasureReply:
         request = pb.MeasureRequest(
-            round=1, version=version, nights=[1, 1], losses=losses, released_losses=[1, 1], base_losses=[2, 2]
+            round=1,
+            cluster="c1",
+            version=version,
+            nights=[1, 1],
+            losses=losses,
+            released_losses=[1, 1],
+            base_losses=[2, 2],
         )
         return await measurements.measure("d0", request)
 

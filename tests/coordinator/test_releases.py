@@ -208,9 +208,11 @@ def test_a_rollback_releases_its_version_under_a_higher_number_and_stops_the_cou
     assert fleet.night("wrong") == "held"
 
 
-def test_a_version_that_nobody_measured_is_built_on_but_not_released_unless_it_is_the_first():
+def test_a_version_that_nobody_measured_is_built_on_but_not_released_unless_it_is_the_first_and_nobody_could():
     fleet = Fleet()
     fleet.work("right")
+    assert judging.review(fleet.state, "c1", Settings()).outcome == "unmeasured"
+    fleet.cluster.measuring.awaited.clear()
     assert fleet.review().outcome == "released"
     first = fleet.cluster.released
     fleet.work("right")
@@ -263,7 +265,8 @@ def test_only_a_device_that_trained_is_asked_and_its_name_does_not_decide_the_lo
     fleet.kinds["idle"] = "box"
     fleet.propose(r.Enroll(["idle"])), fleet.report_backlog("idle", 0, "c1", measures=True), close()
     assert fleet.cluster.measuring.awaited == ["d0", "d1", "d2"]
-    assert sum(is_drawn(secret, "eve", 2560) for secret in range(2000)) == pytest.approx(200, rel=0.25)
+    trainers = set(map(str, range(2560)))
+    assert sum(is_drawn(secret, "7", trainers) for secret in range(2000)) == pytest.approx(200, rel=0.25)
 
 
 def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():

@@ -5,7 +5,7 @@ import shutil
 
 import numpy as np
 
-from fleettune.device.examples.held_back import HeldBack
+from fleettune.device.examples.held_back import HeldBack, places_in_earlier_runs
 from fleettune.model.tokens import Encoder
 from tests.support.servers import running_servers, sums
 
@@ -37,9 +37,16 @@ async def test_the_newest_few_are_kept_out_of_training_through_nights_and_a_wipe
 
 def test_it_keeps_tonights_and_the_last_three_trusted_nights(tmp_path):
     held = HeldBack(tmp_path / "held")
-    trusted = {1: "c1", 2: "c1", 3: "c1", 5: "c2", 6: "c1"}
     for night in range(1, 8):
         held.add(night, night, [(np.arange(night + 1), 1)])
-        held.keep_for(night, "c1", {earlier: cluster for earlier, cluster in trusted.items() if earlier < night})
-    assert [night for night, _ in HeldBack(tmp_path / "held").within(token_limit=99)] == [2, 3, 6, 7]
-    assert [night for night, _ in held.within(token_limit=4)] == [2, 3]
+        held.note_leg(night, range(night, night + 1), "c1")
+        held.drop([(earlier, "c1") for earlier in (4, 5) if earlier < night])
+    every = [(night, "c1") for night in range(1, 8)]
+    assert [night for night, _ in HeldBack(tmp_path / "held").within(99, every)] == [2, 3, 6, 7]
+    assert [night for night, _ in held.within(4, every)] == [2, 3]
+
+
+def test_each_of_a_nights_tasks_has_its_share():
+    runs = [range(200), range(200, 209), range(209, 400), range(400, 600)]
+    assert places_in_earlier_runs(runs, 8) == {runs[0]: range(100, 102), runs[2]: range(304, 306)}
+    assert not places_in_earlier_runs(runs[:1], 8)

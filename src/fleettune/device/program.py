@@ -371,6 +371,8 @@ class Device:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
             self._subscription.follow(pending.cluster, pending.night)
+            trained = range(pending.position, pending.position + receipt.examples)
+            self._disk.held_back.note_leg(pending.night, trained, pending.cluster)
             if self._inventory.is_next(pending.position, receipt.examples):
                 self._disk.advance(pending.position + receipt.examples)
             self._saved, self._void_updates = self._saved + receipt.examples, 0

@@ -6,6 +6,7 @@ device has one vote, and that no night builds on a held version.
 
 import hashlib
 from collections import Counter
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -18,10 +19,12 @@ PANEL_SIZE = 256
 KEPT_REVIEWS = 30
 
 
-def is_drawn(secret: int, device: str, cluster_size: float) -> bool:
+def is_drawn(secret: int, device: str, trainers: Collection[str]) -> bool:
     """No device knows the round's secret, so none can pick a name that will be drawn."""
+    if device not in trainers:
+        return False
     lot = int.from_bytes(hashlib.blake2b(f"{secret} {device}".encode(), digest_size=4).digest()) / 2**32
-    return lot * cluster_size < PANEL_SIZE
+    return lot * len(trainers) < PANEL_SIZE
 
 
 def begin_round(state: State, secret: int) -> None:
@@ -36,11 +39,10 @@ def count_work(cluster: Cluster, device: str, examples: int) -> None:
 
 def begin_measuring(state: State) -> None:
     """Called as a round closes."""
-    sizes = Counter(device.cluster for device in state.devices.values() if device.backlog_report)
     highest = max((device.highest_version for device in state.devices.values()), default=0)
-    for name, cluster in state.clusters.items():
+    for cluster in state.clusters.values():
         if cluster.unreviewed and not cluster.ended:
-            cluster.measuring = Measuring(_panel(state, name, sizes[name]), in_use(state, cluster))
+            cluster.measuring = Measuring(_panel(state, cluster.unreviewed), in_use(state, cluster))
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
 
@@ -52,13 +54,13 @@ def in_use(state: State, cluster: Cluster) -> Version:
     return cluster.released
 
 
-def _panel(state: State, name: str, size: int) -> list[str]:
+def _panel(state: State, trainers: Collection[str]) -> list[str]:
     """Of the devices that trained it. If most were done at the close, the rest have gone silent and are left out."""
     drawn = [
         each
-        for each in state.clusters[name].unreviewed
+        for each in trainers
         if (report := (device := state.devices[each]).backlog_report) and report.measures
-        if device.cluster == name and not (device.revoked or device.excuse) and is_drawn(state.round.secret, each, size)
+        if not (device.revoked or device.excuse) and is_drawn(state.round.secret, each, trainers)
     ]
     done = [each for each in drawn if state.devices[each].done]
     return done if 2 * len(done) >= len(drawn) else drawn

@@ -222,9 +222,33 @@ class FetchReply(_message.Message):
 Global___FetchReply: _TypeAlias = FetchReply  # noqa: Y015
 
 @_typing.final
-class MeasureRequest(_message.Message):
-    """Without a version it only asks what to do. With one, it has each held-back example's night and losses."""
+class HeldBack(_message.Message):
+    """Without a version it only asks what to do. With one, it has each held-back example's night and losses.
+    Names some held-back examples: the round that they are from, and the cluster that trained those beside them.
+    """
 
+    DESCRIPTOR: _descriptor.Descriptor
+
+    NIGHT_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    night: _builtins.int
+    cluster: _builtins.str
+    def __init__(
+        self,
+        *,
+        night: _builtins.int = ...,
+        cluster: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "night", b"night"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___HeldBack: _TypeAlias = HeldBack  # noqa: Y015
+
+@_typing.final
+class MeasureRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     ROUND_FIELD_NUMBER: _builtins.int
@@ -234,8 +258,12 @@ class MeasureRequest(_message.Message):
     RELEASED_LOSSES_FIELD_NUMBER: _builtins.int
     BASE_LOSSES_FIELD_NUMBER: _builtins.int
     SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
+    HELD_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
+    cluster: _builtins.str
+    """whose version it has measured"""
     @_builtins.property
     def nights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     @_builtins.property
@@ -250,6 +278,10 @@ class MeasureRequest(_message.Message):
     def swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """on their answers after one another's prompts; empty if that changes nothing"""
 
+    @_builtins.property
+    def held(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """all that it has"""
+
     def __init__(
         self,
         *,
@@ -260,10 +292,12 @@ class MeasureRequest(_message.Message):
         released_losses: _abc.Iterable[_builtins.float] | None = ...,
         base_losses: _abc.Iterable[_builtins.float] | None = ...,
         swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
+        held: _abc.Iterable[Global___HeldBack] | None = ...,
+        cluster: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_losses", b"base_losses", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_losses", b"base_losses", "cluster", b"cluster", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -273,39 +307,25 @@ Global___MeasureRequest: _TypeAlias = MeasureRequest  # noqa: Y015
 class MeasureReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
-    @_typing.final
-    class TrustedNightsEntry(_message.Message):
-        DESCRIPTOR: _descriptor.Descriptor
-
-        KEY_FIELD_NUMBER: _builtins.int
-        VALUE_FIELD_NUMBER: _builtins.int
-        key: _builtins.int
-        value: _builtins.str
-        def __init__(
-            self,
-            *,
-            key: _builtins.int = ...,
-            value: _builtins.str = ...,
-        ) -> None: ...
-        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
-        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-        def WhichOneof(self, oneof_group: _Never) -> None: ...
-
     TICKET_FIELD_NUMBER: _builtins.int
     CALL_AGAIN_S_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
-    TRUSTED_NIGHTS_FIELD_NUMBER: _builtins.int
+    COUNTED_FIELD_NUMBER: _builtins.int
+    WORTHLESS_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     cluster: _builtins.str
+    """the ticket's"""
     @_builtins.property
     def ticket(self) -> Global___Sealed:
         """an EvaluationTicket for the night's last version, the released one and the base model"""
 
     @_builtins.property
-    def trusted_nights(self) -> _containers.ScalarMap[_builtins.int, _builtins.str]:
-        """a night's held-back examples count if the device was in this cluster"""
+    def counted(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """what to measure the ticket's versions on"""
+
+    @_builtins.property
+    def worthless(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """what will never count again"""
 
     def __init__(
         self,
@@ -313,11 +333,12 @@ class MeasureReply(_message.Message):
         ticket: Global___Sealed | None = ...,
         call_again_s: _builtins.float = ...,
         cluster: _builtins.str = ...,
-        trusted_nights: _abc.Mapping[_builtins.int, _builtins.str] | None = ...,
+        counted: _abc.Iterable[Global___HeldBack] | None = ...,
+        worthless: _abc.Iterable[Global___HeldBack] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "ticket", b"ticket", "trusted_nights", b"trusted_nights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "counted", b"counted", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015

@@ -79,8 +79,8 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
         verdict = _by_devices(reports, night, trusted, losses, is_first, was_held and not cluster.is_rolled_back)
     elif not settings.held_back:
         verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
-    elif not cluster.measuring.released.number:
-        verdict = Verdict("released", "too few devices measured it, and it is the first")
+    elif not (cluster.measuring.released.number or cluster.measuring.awaited or reports):
+        verdict = Verdict("released", "none of its devices holds examples back, and it is the first")
     else:
         verdict = Verdict("unmeasured", "too few devices measured it")
     scores, dissent = None, ""

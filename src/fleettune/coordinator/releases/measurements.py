@@ -7,8 +7,8 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.releases.evaluation import evaluation_ticket
 from fleettune.coordinator.releases.judging import history, trusted_nights
 from fleettune.ledger.records import Measurement
-from fleettune.ledger.releases import is_drawn
-from fleettune.ledger.state import Device, Version
+from fleettune.ledger.releases import KEPT_REVIEWS, is_drawn
+from fleettune.ledger.state import Device, State, Version
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
@@ -30,23 +30,29 @@ class MeasurementService:
     async def measure(self, name: str, request: pb.MeasureRequest) -> pb.MeasureReply:
         _check(request)
         device, state = await self._enrolled(name), self._ledger.state
-        this, home = state.round, device.cluster or ""
-        if request.round != this.number or (cluster := state.clusters.get(home)) is None:
+        this = state.round
+        if request.round != this.number:
             return pb.MeasureReply()
-        reply = pb.MeasureReply(cluster=home, trusted_nights=trusted_nights(history(state, home)))
+        reply = pb.MeasureReply(worthless=[each for each in request.held if not _counts(state, each, each.cluster)])
         wait_s = min(LONGEST_WAIT_S, 0.25 + (self._ledger.now() - this.opened_at) / 50)
-        if this.open:
-            # The cluster may yet shrink to half, and the draw is made from its size at the close.
-            if is_drawn(this.secret, name, self._view.census.sizes[home] / 2):
+        if this.open:  # the chance of being drawn only falls, so one that leaves now will not be missed
+            if any(is_drawn(this.secret, name, each.unreviewed) for each in state.clusters.values()):
                 reply.call_again_s = wait_s
-        elif cluster.measuring and name in cluster.measuring.awaited:
+            return reply
+        for title, cluster in list(state.clusters.items()):
+            if not (cluster.measuring and name in cluster.measuring.awaited):
+                continue
             versions = [cluster.head, cluster.measuring.released, Version(0, 0)]
-            if state.mergeable(cluster):
+            if (request.cluster, request.version) == (title, cluster.head.number) and not state.mergeable(cluster):
+                await self._record(name, device, request, title, cluster.head.weights)
+            elif reply.WhichOneof("answer"):
+                continue
+            elif state.mergeable(cluster):
                 reply.call_again_s = min(wait_s, 1.0)
-            elif request.version == cluster.head.number:
-                await self._record(name, device, request, home, cluster.head.weights)
             elif ticket := evaluation_ticket(self._context, self._view, name, versions):
                 reply.ticket.CopyFrom(ticket)
+                reply.cluster = title
+                reply.counted.extend(each for each in request.held if _counts(state, each, title))
             else:
                 reply.call_again_s = wait_s
         return reply
@@ -67,6 +73,14 @@ class MeasurementService:
             self._recording.remove(name)
 
 
+def _counts(state: State, held: pb.HeldBack, cluster: str) -> bool:
+    """Whether these examples say anything about that cluster's next version."""
+    if held.night == state.round.number:
+        return held.cluster == cluster
+    is_recent = cluster in state.clusters and held.night > state.round.number - KEPT_REVIEWS
+    return is_recent and trusted_nights(history(state, cluster)).get(held.night) == held.cluster
+
+
 def _losses(request: pb.MeasureRequest) -> list[list[float]]:
     return [[*request.losses], [*request.released_losses], [*request.base_losses], [*request.swapped_losses]]
 
@@ -75,6 +89,8 @@ def _check(request: pb.MeasureRequest) -> None:
     new, released, base, swapped = _losses(request)
     if not len(request.nights) == len(new) == len(released) <= MOST_EXAMPLES:
         raise Refused(Reason.MALFORMED, f"a measurement has a night and two losses for up to {MOST_EXAMPLES} examples")
+    if len(request.held) > MOST_EXAMPLES:
+        raise Refused(Reason.MALFORMED, "it names too many nights")
     if len(base) != [*request.nights].count(request.round) or len(swapped) not in (0, len(base)):
         raise Refused(Reason.MALFORMED, "each of this round's examples needs its loss under the base model")
     if not all(map(math.isfinite, new + released + base + swapped)):

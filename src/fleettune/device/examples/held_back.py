@@ -1,8 +1,8 @@
 """The few examples that a device keeps out of training, as tokens, so that it can measure versions on them."""
 
 import json
-from collections.abc import Mapping
-from dataclasses import asdict, dataclass
+from collections.abc import Collection, Sequence
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -12,21 +12,40 @@ from fleettune.wire.files import erase_file, replace_file
 
 EARLIER_NIGHTS = 3
 ONE_IN = 20
+MOST_RUNS = 3
+NO_END = 2**32
 
 
 def how_many(new_examples: int, most: int) -> int:
     return min(most, (new_examples + ONE_IN // 2) // ONE_IN)
 
 
+def places_in_earlier_runs(runs: Sequence[range], most: int) -> dict[range, range]:
+    """Which examples to hold back from the longest runs before the last, if a device has done several tasks.
+
+    They are from each run's middle, where no other task's are. The last run keeps an equal share of `most`.
+    """
+    longest = sorted(runs[:-1], key=len, reverse=True)[: MOST_RUNS - 1]
+    places = {}
+    for run in sorted(longest, key=lambda run: run.start):
+        if count := how_many(len(run), most // (len(longest) + 1)):
+            places[run] = run[len(run) // 2 :][:count]
+    return places
+
+
 @dataclass
 class Night:
+    """What was held back in one round, from one run of examples."""
+
     number: int
     position: int
     """The device's, when they were chosen. The choice stands once an update has moved that."""
     examples: list[list[Any]]
     """Each as `Batch.of` takes it, with lists for arrays."""
     cluster: str = ""
-    """Where the device ended that night. They say nothing of another cluster's task."""
+    """Where that run was last trained. They say nothing of another cluster's task."""
+    run: Sequence[int] = (0, NO_END)
+    """The positions between which the run's examples are queued."""
 
 
 class HeldBack:
@@ -50,28 +69,38 @@ class HeldBack:
     def has(self, night: int) -> bool:
         return any(each.number == night for each in self.nights)
 
-    def add(self, night: int, position: int, examples: list[tuple[Any, ...]]) -> None:
+    def add(
+        self, night: int, position: int, examples: list[tuple[Any, ...]], run: tuple[int, int] = (0, NO_END)
+    ) -> None:
         if examples:
             plain = [[np.asarray(part).tolist() for part in example] for example in examples]
-            self._replace([*self.nights, Night(night, position, plain)])
+            self._replace([*self.nights, Night(night, position, plain, "", list(run))])
 
     def drop_unconfirmed(self, position: int) -> None:
         """Drops examples whose holding back no update has confirmed. The inventory treats their lines as new again."""
         self._replace([night for night in self.nights if night.position < position])
 
-    def keep_for(self, tonight: int, cluster: str, trusted: Mapping[int, str]) -> None:
-        """Tonight's, and the latest of those that were gathered on a trusted night in that night's cluster."""
-        earlier = [each for each in self.nights if dict(trusted).get(each.number) == each.cluster]
-        latest = [
-            Night(tonight, each.position, each.examples, cluster) for each in self.nights if each.number == tonight
-        ]
-        self._replace([each for each in earlier if each.number != tonight][-EARLIER_NIGHTS:] + latest)
+    def note_leg(self, tonight: int, positions: range, cluster: str) -> None:
+        def is_touched(night: Night) -> bool:
+            return night.number == tonight and night.run[0] < positions.stop and positions.start < night.run[1]
 
-    def within(self, token_limit: int) -> list[tuple[int, tuple[Any, ...]]]:
-        """Each example with its night."""
+        self._replace([replace(night, cluster=cluster) if is_touched(night) else night for night in self.nights])
+
+    def drop(self, worthless: Collection[tuple[int, str]]) -> None:
+        """Those of these nights and clusters, and all but each cluster's latest few nights."""
+        kept = {(night.number, night.cluster) for night in self.nights} - set(worthless)
+
+        def is_recent(night: Night) -> bool:
+            return sum(number > night.number for number, cluster in kept if cluster == night.cluster) <= EARLIER_NIGHTS
+
+        self._replace([each for each in self.nights if (each.number, each.cluster) in kept and is_recent(each)])
+
+    def within(self, token_limit: int, chosen: Collection[tuple[int, str]]) -> list[tuple[int, tuple[Any, ...]]]:
+        """Each example of these nights and clusters, with its night."""
         return [
             (night.number, (np.array(ids), *rest))
             for night in self.nights
+            if (night.number, night.cluster) in chosen
             for ids, *rest in night.examples
             if len(ids) <= token_limit
         ]

@@ -19,26 +19,29 @@ from fleettune.wire.refusals import Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
+MOST_EXAMPLES = 128
+
 
 def measure(
     servers: Servers, link: Link, base: BaseModel, disk: Disk, night: int, token_limit: int, limits: Limits
 ) -> None:
     request, failures = pb.MeasureRequest(round=night), 0
     while True:
+        request.held.extend(pb.HeldBack(night=each.number, cluster=each.cluster) for each in disk.held_back.nights)
         reply, request = servers.measure(request), pb.MeasureRequest(round=night)
-        if reply.cluster:
-            disk.held_back.keep_for(night, reply.cluster, reply.trusted_nights)
+        disk.held_back.drop([(each.night, each.cluster) for each in reply.worthless])
         if reply.HasField("call_again_s"):
             servers.rest(reply.call_again_s)
             continue
         if not reply.HasField("ticket"):
             return
-        held = sorted(disk.held_back.within(token_limit), key=lambda each: each[0] != night)
+        held = disk.held_back.within(token_limit, [(each.night, each.cluster) for each in reply.counted])
+        held = sorted(held, key=lambda each: -each[0])[:MOST_EXAMPLES]
         tonight = [example for held_on, example in held if held_on == night]
         examples = [example for _, example in held] + swap_prompts(tonight, token_limit)
         counts = len(examples), len(held), len(tonight)
         ticket = pb.EvaluationTicket.FromString(reply.ticket.body)
-        request.version = ticket.versions[0].number
+        request.cluster, request.version = reply.cluster, ticket.versions[0].number
         if not held or not limits.affords(measuring_bytes(base.config, ticket, examples)):
             continue  # to say so, since it is awaited
         try:
@@ -53,7 +56,8 @@ def measure(
         request.MergeFrom(pb.MeasureRequest(nights=[n for n, _ in held], losses=new, released_losses=released))
         request.MergeFrom(pb.MeasureRequest(base_losses=untrained, swapped_losses=swapped))
         losses = {"loss": fmean(new), "released_loss": fmean(released)}
-        disk.record(night, "measured", version=request.version, examples=len(held), **losses, **limits.traffic.report())
+        about = {"cluster": reply.cluster, "version": request.version, "examples": len(held)}
+        disk.record(night, "measured", **about, **losses, **limits.traffic.report())
         log.info(
             "Round %d: loss %.3f on %d held-back examples; it was %.3f.", night, fmean(new), len(held), fmean(released)
         )
