@@ -17,6 +17,8 @@ from fleettune.lab.emulator.messages import Injection, Phase, Stage
 from fleettune.lab.emulator.results import Results
 from fleettune.lab.emulator.share import Share
 from fleettune.ledger import records
+from fleettune.ops.operator import tasks
+from fleettune.ops.operator.commands.tasks import check_label
 from fleettune.store.client import Store
 from fleettune.store.context import running
 from fleettune.store.errors import StoreUnavailable
@@ -51,6 +53,9 @@ class Controller:
             some = names[first : first + _ENROLL_AT_ONCE]
             await self._insist(records.Enroll(some), lambda: state.devices.keys() >= set(some))  # noqa: B023
         await self._wait_for_machines()
+        for path in self._workload.declared_tasks if not state.round.number else ():
+            check_label(path.stem)
+            await tasks.declare(self._share.deployment, self._store, self._ledger, path.stem, path)
         for night in range(results.nights_recorded + 1, self._workload.nights + 1):
             busy = await self._night(night)
             await results.record(night, self._store, state, self._machines, busy)

@@ -29,6 +29,7 @@ _Origin = tuple[str, int] | None
 
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
+    records.Declare: "start",
     records.Publish: "merge",
     records.Republish: "republish",
     records.Rollback: "rollback",
@@ -168,6 +169,10 @@ def _happenings(
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)
+        case records.Declare(label=label, cluster=cluster):
+            founded = [name for name in state.clusters if name not in heads]
+            yield lines.Regrouped(founded, [], f"the operator declared the task {label}", state.centres, **place)
+            yield lines.Named(cluster or founded[0], label, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
@@ -207,6 +212,8 @@ def _versions(
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
             if record.replica:
                 line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
+        elif isinstance(record, records.Declare) and record.start:
+            line.imported = record.start.probe
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]

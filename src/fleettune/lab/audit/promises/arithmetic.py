@@ -33,6 +33,8 @@ def check_run(evidence: Evidence) -> Findings:
         if sums := line.arithmetic:
             after = np.array(sums.version, float)
             yield from _check_merge(evidence, line, sums, before, after)
+        elif line.imported and line.cause == "start":
+            after = np.array(line.imported, float)
         else:
             after = before
             if line.updates and not (line.why and line.weights == [0] * len(line.updates)):

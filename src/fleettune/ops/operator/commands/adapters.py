@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 from collections import Counter
 from dataclasses import asdict
 from pathlib import Path
@@ -12,6 +11,7 @@ import click
 
 from fleettune.errors import UserError
 from fleettune.ops.launch.children import ONE_THREAD
+from fleettune.ops.operator.commands.tasks import check_label
 from fleettune.ops.operator.options import PATH, deployment_option, json_option
 
 if TYPE_CHECKING:
@@ -76,8 +76,7 @@ def name(task: str, label: str, deployment_file: Path) -> None:
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> None:
         await session.enact(ledger, NameCluster(versions.resolve(ledger.state, task), label), "choose another name")
 
-    if not re.fullmatch(r"(?!c\d+$)[A-Za-z][\w.-]{0,39}", label, re.ASCII):
-        raise UserError(f"{label!r} cannot be a name: use up to 40 letters, digits, dots and dashes, and not c7.")
+    check_label(label)
     session.on_ledger(deployment_file, work)
     click.echo(f"{task} is now called {label}.")
 

@@ -1,0 +1,102 @@
+"""Decides whether a proposed centre is another task or only another depot, from what devices see. Pure functions.
+
+Depots of one task lie near one another, unless they favour different labels. Then they lie as far apart as tasks do,
+but each has a few examples with the others' favourite labels: they *overlap*. Centres that are near or that overlap
+belong to one cluster, and only those that are joined to no cluster's found a new one.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.ledger.records import NewCluster, Regroup
+from fleettune.ledger.state import State
+from fleettune.wire import fingerprint as wire
+from fleettune.wire.fingerprint import FORM
+
+OVERLAPPING = 0.15
+"""How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
+NEAR = 0.22
+"""In form. Measured: depots of free text are within 0.14 of another, and most tasks are 0.25 or more apart."""
+NEAR_DECLARED = 0.3
+"""For a centre that is the mean of only a few examples."""
+
+
+class Sighting(NamedTuple):
+    """What a device saw of its own examples, among the centres of one grouping. Centres are named by their index."""
+
+    grouping: int
+    nearest: int
+    overlaps: list[int]
+
+
+class Founding(NamedTuple):
+    record: Regroup
+    founders: list[str]
+    """The devices on whose word its new clusters are founded."""
+
+
+def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Founding | None:
+    """Gives proposed centres to clusters, old or new. Those that too few devices have spoken for stay proposed."""
+    owners, centres = zip(*state.all_centres, strict=True)
+    centres_CD = wire.decode_centres(centres)
+    current = {name: each for name, each in sightings.items() if each.grouping == state.grouping}
+    witnesses = [[name for name, each in current.items() if each.nearest == index] for index in range(len(centres))]
+    forms_CF, owned = centres_CD[:, FORM], [index for index, owner in enumerate(owners) if owner]
+    apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
+    reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
+    is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
+    is_near_CC = (apart_CC < NEAR) & ~is_twin_C & ~is_twin_C[:, None]
+    joined_CC = is_near_CC | _overlapping(owners, list(current.values()))
+    kept = {name: list(own) for name, own in state.centres.items()}
+    founded, founders, proposed = [], [], []
+    for group in _connected(joined_CC):
+        new, old = [index for index in group if not owners[index]], [index for index in group if owners[index]]
+        heard = [name for index in new for name in witnesses[index]]
+        if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
+            middle_F = forms_CF[[current[name].nearest for name in heard]].mean(axis=0)
+            old = [index for index in owned if np.linalg.norm(forms_CF[index] - middle_F) < reaches_C[index]]
+        if old:
+            for index in new:
+                kept[owners[old[apart_CC[index, old].argmin()]]].append(centres[index])
+        elif len(heard) >= quorum:
+            parent = owners[owned[apart_CC[new][:, owned].min(axis=0).argmin()]]
+            founded.append(NewCluster(centres[new[0]], parent, [centres[index] for index in new[1:]]))
+            founders += heard
+        else:
+            proposed += [centres[index] for index in new]
+    if len(proposed) == len(state.proposed):
+        return None
+    why = f"{len(founders)} devices do work that no cluster does" if founded else "more groups do the same work"
+    return Founding(Regroup(state.grouping, kept, founded, why, proposed), founders)
+
+
+def _is_only_declared(state: State, name: str) -> bool:
+    return bool(name) and state.clusters[name].is_declared and len(state.clusters[name].centres) == 1
+
+
+def _overlapping(owners: Sequence[str], sightings: Sequence[Sighting]) -> np.ndarray:
+    """C x C, by average linkage: beginning with the clusters as they are, joins the two groups that overlap most."""
+    count = len(owners)
+    seen_CC, asked_CC = np.zeros((2, count, count))
+    for each in (each for each in sightings if each.nearest < count):
+        seen_CC[each.nearest, [other for other in each.overlaps if other < count]] += 1
+        asked_CC[each.nearest] += 1
+    names_C = np.array([owner or index for index, owner in enumerate(owners)], str)
+    groups_GC = np.unique(names_C)[:, None] == names_C
+    while len(groups_GC) > 1:
+        seen_GG, asked_GG = (groups_GC @ (each + each.T) @ groups_GC.T for each in (seen_CC, asked_CC))
+        shares_GG = np.triu(seen_GG / np.maximum(asked_GG, 1), 1)
+        if shares_GG.max() < OVERLAPPING:
+            break
+        one, other = np.unravel_index(shares_GG.argmax(), shares_GG.shape)
+        groups_GC[one] |= groups_GC[other]
+        groups_GC = np.delete(groups_GC, other, axis=0)
+    return groups_GC.T @ groups_GC
+
+
+def _connected(joined_CC: np.ndarray) -> list[tuple[int, ...]]:
+    """The connected components of a graph."""
+    reached_CC = np.linalg.matrix_power(joined_CC | np.eye(len(joined_CC), dtype=bool), len(joined_CC))
+    return sorted({tuple(np.flatnonzero(row_C).tolist()) for row_C in reached_CC})
