@@ -708,6 +708,8 @@ class CheckInRequest(_message.Message):
     LINES_FIELD_NUMBER: _builtins.int
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    SIGHTING_FIELD_NUMBER: _builtins.int
+    IS_STRAY_FIELD_NUMBER: _builtins.int
     HAS_BYTE_CAP_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
@@ -726,9 +728,11 @@ class CheckInRequest(_message.Message):
     measures: _builtins.bool
     """it holds examples back, and will call Measure when it has finished"""
     grouping: _builtins.int
-    """of the centres that it holds; unset if it has too few examples to choose by"""
+    """of the centres that it holds; unset if it has no examples"""
     cluster: _builtins.str
     """the one whose centre is nearest to its next examples"""
+    is_stray: _builtins.bool
+    """its next examples fit no cluster, and it would wait for one to be founded"""
     has_byte_cap: _builtins.bool
     """so it is not asked to download more layers"""
     pause: _builtins.str
@@ -740,6 +744,10 @@ class CheckInRequest(_message.Message):
     def backlog(self) -> Global___Backlog: ...
     @_builtins.property
     def lines(self) -> Global___LineCounts: ...
+    @_builtins.property
+    def sighting(self) -> Global___Sighting:
+        """among those centres"""
+
     def __init__(
         self,
         *,
@@ -755,19 +763,48 @@ class CheckInRequest(_message.Message):
         lines: Global___LineCounts | None = ...,
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
+        sighting: Global___Sighting | None = ...,
+        is_stray: _builtins.bool = ...,
         has_byte_cap: _builtins.bool = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType__grouping) -> _WhichOneofReturnType__grouping | None: ...
 
 Global___CheckInRequest: _TypeAlias = CheckInRequest  # noqa: Y015
+
+@_typing.final
+class Sighting(_message.Message):
+    """Which centres a device's next examples are like, by their index in Centres."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    NEAREST_FIELD_NUMBER: _builtins.int
+    OVERLAPS_FIELD_NUMBER: _builtins.int
+    nearest: _builtins.int
+    @_builtins.property
+    def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """those whose favourite labels are among its answers, if it has favourites"""
+
+    def __init__(
+        self,
+        *,
+        nearest: _builtins.int = ...,
+        overlaps: _abc.Iterable[_builtins.int] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Sighting: _TypeAlias = Sighting  # noqa: Y015
 
 @_typing.final
 class LineCounts(_message.Message):
@@ -867,6 +904,7 @@ class CheckInReply(_message.Message):
     FINISHED_FIELD_NUMBER: _builtins.int
     FETCH_LAYERS_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
+    STRAY_WAIT_S_FIELD_NUMBER: _builtins.int
     CENTRES_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
@@ -880,6 +918,8 @@ class CheckInReply(_message.Message):
     """a deeper cut would suit it: hold this many layers, and check in again"""
     token_limit: _builtins.int
     """its longest example is more than it may train: cut them to this, and check in again"""
+    stray_wait_s: _builtins.float
+    """a cluster may be founded for it: wait so long, and check in again"""
     why: _builtins.str
     """with a ticket: why it has that cut, rank and batch"""
     bookmark: _builtins.bytes
@@ -903,16 +943,17 @@ class CheckInReply(_message.Message):
         finished: _builtins.str = ...,
         fetch_layers: _builtins.int = ...,
         token_limit: _builtins.int = ...,
+        stray_wait_s: _builtins.float = ...,
         centres: Global___Centres | None = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "centres"]  # noqa: Y015
+    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "stray_wait_s", "centres"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_answer) -> _WhichOneofReturnType_answer | None: ...
 
@@ -922,15 +963,40 @@ Global___CheckInReply: _TypeAlias = CheckInReply  # noqa: Y015
 class Centres(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class LabelsEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.str
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.str = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     GROUPING_FIELD_NUMBER: _builtins.int
     CENTRES_FIELD_NUMBER: _builtins.int
     CLUSTERS_FIELD_NUMBER: _builtins.int
+    LABELS_FIELD_NUMBER: _builtins.int
     grouping: _builtins.int
     @_builtins.property
     def centres(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]: ...
     @_builtins.property
     def clusters(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """that of each centre"""
+        """that of each centre; empty for one that is only proposed"""
+
+    @_builtins.property
+    def labels(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
+        """the cluster of each task that the operator has named"""
 
     def __init__(
         self,
@@ -938,10 +1004,11 @@ class Centres(_message.Message):
         grouping: _builtins.int = ...,
         centres: _abc.Iterable[_builtins.bytes] | None = ...,
         clusters: _abc.Iterable[_builtins.str] | None = ...,
+        labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "grouping", b"grouping"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "grouping", b"grouping", "labels", b"labels"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
