@@ -85,9 +85,11 @@ def retraining_is_bounded(record: Record) -> Breaches:
 def examples_once(record: Record) -> Breaches:
     """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file.
 
-    The lines that it holds back are the file's last, so they shift none of the others.
+    The lines that it holds back are the file's last, so they shift none of the others. But on a night of several
+    tasks it holds some back from the middle, and then only the examples can be counted.
     """
     positions, reached = Counter[str](), Counter[tuple[str, str]]()
+    several_tasks = {(line["device"], line["night"]) for line in record.events("held_back_from_runs")}
     for line in record.updates():
         device = line["device"]
         if line["position"] != positions[device]:
@@ -96,7 +98,8 @@ def examples_once(record: Record) -> Breaches:
         file = device, file_of(line)
         examples = record.data[file][reached[file] :][: line["examples"]]
         reached[file] += line["examples"]
-        tokens = sum(len(example.ids) for example in examples)
+        is_shifted = (device, line["trained_for"]) in several_tasks
+        tokens = line["tokens"] if is_shifted else sum(len(example.ids) for example in examples)
         if (len(examples), tokens) != (line["examples"], line["tokens"]):
             yield f"{line['update']} counts other examples or tokens than {file} has there"
 

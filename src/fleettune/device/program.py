@@ -3,7 +3,7 @@
 import logging
 import random
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import chain, groupby, takewhile
 from pathlib import Path
 
@@ -12,6 +12,7 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.held_back import places_in_earlier_runs
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
@@ -204,13 +205,25 @@ class Device:
         held, sources = self._disk.held_back, self._sources(self._night)
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
-        backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most, self._replacer)
-        held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
+        backlog = self._queue(sources, most)
+        if places := places_in_earlier_runs(self._chooser.runs, most):  # only a reading shows where its tasks change
+            last_run, share = self._chooser.runs[-1], most // (len(places) + 1)
+            del backlog, self._chooser
+            backlog = self._queue(sources, share, {index for place in places.values() for index in place})
+            self._disk.record(self._night, "held_back_from_runs", runs=len(places) + 1)
+            held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places, last_run)
+        else:
+            held.add(self._night, backlog.first, backlog.held_back.some(0, most))
         self._disk.save_inventory()
-        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
+        return backlog
+
+    def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
+        encoding = encoder(self._base.folder, self._token_limit)
+        backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
+        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
         return backlog
 
     def _train(self) -> str:

@@ -45,7 +45,7 @@ def test_a_named_clusters_release_answers_on_the_device_and_off_it(tmp_path):
 
 def day(site: Site, night: int, shift: int) -> dict:
     """Each device gathers examples with every weight out by `shift`. Returns the night's review."""
-    count = 500 if night < 5 else 2000  # the rate falls from night to night, and the last two must be learnt well
+    count = 500
     for index, name in enumerate("ab"):
         pairs = sums(count, seed=1000 * night + 500 * index)
         site.write(f"{name}/{night}.jsonl", [(q, f"{(int(a[0]) + shift) % 7} kilos") for q, a in pairs])

@@ -5,7 +5,7 @@ import sys
 from array import array
 from bisect import bisect
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -50,9 +50,10 @@ class Backlog:
         encoder: Encoder,
         hold_back: int = 0,
         replacer: Replacer | None = None,
+        also_hold: Collection[int] = (),
     ) -> None:
-        """Up to `hold_back` of the newest examples are set aside, since they are of the task that the night ends on."""
-        self._inventory = inventory
+        """Sets aside up to `hold_back` of the newest examples, and those at the places `also_hold` among the usable."""
+        self._inventory, self._also_hold = inventory, also_hold
         self.first = self.total = inventory.position
         """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
         self.examples, self.held_back = Examples(), Examples()
@@ -105,7 +106,8 @@ class Backlog:
                 if row >= passed:
                     skipped.add(str(unusable), scan.source.name, 1 + row + bisect(scan.broken, row))
                 continue
-            if self._to_queue < 0 and self.total + len(rows) > self.first:
+            queued = self.total + len(rows) - self.first
+            if queued and (self._to_queue < 0 or queued + len(self.held_back) in self._also_hold):
                 self._inventory.hold_back(file, row)
                 self.held_back.add(encoded)
                 continue

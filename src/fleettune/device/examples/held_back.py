@@ -76,6 +76,16 @@ class HeldBack:
             plain = [[np.asarray(part).tolist() for part in example] for example in examples]
             self._replace([*self.nights, Night(night, position, plain, "", list(run))])
 
+    def add_runs(
+        self, night: int, position: int, examples: list[Any], places: dict[range, range], last_run: range
+    ) -> None:
+        """`examples` are those at the `places`, and then the last run's. A run's ends may be of another task."""
+        for run, place in places.items():
+            middle = position + run.start + len(run) // 4, position + run.stop - len(run) // 4
+            self.add(night, position, examples[: len(place)], middle)
+            examples = examples[len(place) :]
+        self.add(night, position, examples, (position + last_run.start + len(last_run) // 4, NO_END))
+
     def drop_unconfirmed(self, position: int) -> None:
         """Drops examples whose holding back no update has confirmed. The inventory treats their lines as new again."""
         self._replace([night for night in self.nights if night.position < position])

@@ -58,6 +58,10 @@ class Chooser:
         self._waits = dict.fromkeys(self._runs, 0)
         self._unknown: set[str] = set()
 
+    @property
+    def runs(self) -> list[range]:
+        return [range(run.start, run.stop) for run in self._runs]
+
     def run_at(self, first: int) -> Run:
         """The run of that example. After the last example, the last run."""
         return next((run for run in self._runs if first < run.stop), self._runs[-1])
