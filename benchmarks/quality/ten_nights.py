@@ -22,8 +22,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import import_peft
 from fleettune.model.inference import Inference
 from fleettune.model.tokens import Encoder
-from tests.ops.operator.test_recovery import restore
-from tests.support.site import Site, running_site, until
+from tests.support.site import Site, restore, running_site, until
 
 DEVICES = [f"d{number}" for number in range(12)]
 RESTORED, SHUFFLED, ROLLED_BACK, CHANGED, NEW_TASK = 3, 5, 6, 7, 9

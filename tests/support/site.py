@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -108,6 +109,18 @@ class Site:
         samples = [sample for family in families for sample in family.samples if sample.name == name]
         assert samples, name
         return sum(sample.value for sample in samples if labels.items() <= sample.labels.items())
+
+
+def restore(site: Site, backup: str, rekey: bool = False) -> dict:
+    site.stop("up")
+    if rekey:
+        site.run("rekey", "--yes")
+    shutil.rmtree(site.folder / "servers")
+    site.up("--only", "store")
+    report = site.json("restore", backup)
+    site.stop("up")
+    site.up()
+    return report
 
 
 @contextmanager

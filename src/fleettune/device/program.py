@@ -34,8 +34,6 @@ from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
 
-LONGEST_MORNING_REST_S = 60.0
-
 
 class Device:
     _base: BaseModel
@@ -134,13 +132,8 @@ class Device:
     def morning(self, in_turn: bool = True) -> None:
         """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
         try:
-            while self._notes.clusters and hasattr(self, "_base"):
-                hello = self._hello()
-                if (hello.reviewed or hello.round != self._night) and not (in_turn and hello.fetch_in_s):
-                    return self._subscription.fetch(hello, self._base.config)
-                if not hello.held_back:
-                    return None
-                self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_MORNING_REST_S))
+            if hasattr(self, "_base"):
+                self._subscription.stay_for(self._night, self._hello, self._base.config, in_turn)
         finally:
             self._link.hang_up()
 

@@ -1,6 +1,7 @@
 """Fetches each release of the clusters that a device has trained in lately, without being asked."""
 
 import logging
+from collections.abc import Callable
 from pathlib import Path
 
 from fleettune.device.adapter import Adapters
@@ -14,6 +15,7 @@ from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
 
+LONGEST_REST_S = 60.0
 FOLLOWED_NIGHTS = 7
 """A device follows a cluster until it has trained for so many nights without it."""
 
@@ -29,6 +31,16 @@ class Subscription:
             recent = {name: last for name, last in notes.clusters.items() if last > night - FOLLOWED_NIGHTS}
             notes.clusters = recent | {cluster: night}
             self._disk.save_notes()
+
+    def stay_for(self, night: int, say_hello: Callable[[], pb.HelloReply], config: ModelConfig, in_turn: bool) -> None:
+        """Fetches once that round has been reviewed. Where nobody measures, no device is kept until the close."""
+        while self._disk.notes.clusters:
+            hello = say_hello()
+            if (hello.reviewed or hello.round != night) and not (in_turn and hello.fetch_in_s):
+                return self.fetch(hello, config)
+            if not hello.held_back:
+                break
+            self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_REST_S))
 
     def fetch(self, hello: pb.HelloReply, config: ModelConfig) -> None:
         """Oldest first, so that versions only move forward. What the cap does not allow waits for the next round's."""

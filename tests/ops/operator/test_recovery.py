@@ -19,19 +19,7 @@ from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import TryAgain
 from tests.support.rig import store_answers
 from tests.support.servers import sums
-from tests.support.site import Site, running_site, until
-
-
-def restore(site: Site, backup: str, rekey: bool = False) -> dict:
-    site.stop("up")
-    if rekey:
-        site.run("rekey", "--yes")
-    shutil.rmtree(site.folder / "servers")
-    site.up("--only", "store")
-    report = site.json("restore", backup)
-    site.stop("up")
-    site.up()
-    return report
+from tests.support.site import restore, running_site, until
 
 
 def test_a_worse_version_is_warned_of_and_rolled_back(tmp_path):
