@@ -1,11 +1,12 @@
 """What one address costs: a night direct, through two HAProxies on port 443, and with one killed or paused.
 
-unshare --net --mount python -m benchmarks.deployment.proxy [REPEATS]      (as root, with Debian's haproxy and iproute2)
+python -m benchmarks.deployment.proxy [REPEATS]      (as root, with Debian's haproxy and iproute2)
 
-In those namespaces it gives fleet.test two addresses, one for each proxy. Every device is a `fleettune device`.
+In network and mount namespaces of its own, it gives fleet.test two addresses, one for each proxy.
 """
 
 import json
+import os
 import signal
 import statistics
 import subprocess
@@ -77,8 +78,6 @@ def night(folder: Path, way: str) -> dict[str, object]:
 
 
 def main(scratch: Path, repeats: int) -> None:
-    if _shares_mounts():
-        sys.exit("Run this under `unshare --net --mount`.")
     (hosts := scratch / "hosts").write_text(
         "127.0.0.1 localhost\n" + "".join(f"{each} fleet.test\n" for each in PROXIES)
     )
@@ -90,10 +89,8 @@ def main(scratch: Path, repeats: int) -> None:
             print(json.dumps(night(folder, way)), flush=True)
 
 
-def _shares_mounts() -> bool:
-    return Path("/proc/self/ns/mnt").readlink() == Path(f"/proc/{psutil.Process().ppid()}/ns/mnt").readlink()
-
-
 if __name__ == "__main__":
+    if not os.environ.get("FLEETTUNE_UNSHARED"):
+        os.execvpe("unshare", ["unshare", "--net", "--mount", *sys.orig_argv], os.environ | {"FLEETTUNE_UNSHARED": "1"})
     with tempfile.TemporaryDirectory() as name:
         main(Path(name), int(sys.argv[1]) if sys.argv[1:] else 3)

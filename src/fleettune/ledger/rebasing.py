@@ -10,7 +10,7 @@ def rebase(state: State, record: Rebase) -> str | None:
         return "the deployment has this model already"
     if not state.settled:
         return f"round {state.round.number} is {'open' if state.round.open else 'still being merged'}"
-    state.terms, state.clusters, state.legs = record.terms, {}, {}
+    state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.grouping += 1
     state.devices = {
         name: Device(revoked=device.revoked, highest_version=device.highest_version)

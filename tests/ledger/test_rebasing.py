@@ -1,0 +1,15 @@
+from fleettune.ledger import records as r
+from fleettune.ledger.rebasing import rebase
+from fleettune.ledger.state import Cluster, Device, Round, State, Version
+
+
+def test_the_model_changes_only_between_rounds_and_lets_nobody_back_in():
+    devices = {"van": Device(position=9, highest_version=7, cluster="c1"), "thief": Device(revoked=True)}
+    state = State(round=Round(3, open=True), terms=r.Terms("old", 8), devices=devices)
+    state.clusters["c1"], record = Cluster(Version(7, 1)), r.Rebase(r.Terms("new", 8))
+    assert rebase(state, record) == "round 3 is open"
+    assert state.terms.model == "old" and state.devices["van"].position == 9
+    state.round.open = False
+    assert rebase(state, record) is None
+    assert (state.terms, state.clusters, state.round.number) == (record.terms, {}, 3)
+    assert state.devices == {"van": Device(highest_version=7), "thief": Device(revoked=True)}
