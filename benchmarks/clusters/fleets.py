@@ -8,15 +8,20 @@ examples that were trained in a cluster which is mostly another task's, on the w
 
 import random
 import re
+import time
 from dataclasses import replace
 from multiprocessing import Pool
 
 import click
+import numpy as np
 
 from benchmarks.clusters import corpora
+from fleettune.coordinator.clusters.clustering import centres_message
+from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.lab.workloads import kestrel
 from fleettune.lab.workloads.fleet import Scenario
-from tests.support.fleets import Day, Fleet, days_of
+from fleettune.wire import fingerprint as wire
+from tests.support.fleets import SKETCHER, Day, Fleet, Night, SimulatedDevice, days_of
 
 SHARES = (0.4, 0.3, 0.2, 0.1)
 
@@ -62,6 +67,31 @@ def play(scenario: Scenario) -> list[str]:
     ]
 
 
+def at_scale(seed: int, devices: int) -> str:
+    """Kestrel's first night. Each of 400 devices stands for many, whose fingerprints have noise of their own."""
+    scenario = Scenario(devices=400, examples=600, seed=seed, tasks=kestrel.SHARES)
+    days = days_of(scenario, {name: corpora.load(name, seed, scenario.depots) for name in scenario.task_names})
+    few = [device for day in days.values() if len((device := SimulatedDevice(day, seed)).tasks)]
+    sums = [SKETCHER.mean(each.examples.some(0, min(each.chooser.runs[0].stop, wire.MOST_EXAMPLES))) for each in few]
+    counts = [min(each.chooser.runs[0].stop, wire.MOST_EXAMPLES) for each in few]
+    rng, fleet, spent_s = np.random.default_rng(seed), Fleet(), 0.0
+    picks = rng.integers(len(few), size=devices)
+    noised = [wire.encode(rng.normal(sums[at] * counts[at], wire.noise(counts[at])), counts[at]) for at in picks]
+    fleet.begin_night(map(str, range(devices)))
+    for callers in (2000, 4000, devices, devices, devices):
+        requests = [each.check_in(centres_message(fleet.state)) for each in few]
+        seen = [Report.of(request).sighting for request in requests]
+        fleet.reports = {str(row): Report(noised[row], seen[at]) for row, at in enumerate(picks[:callers])}
+        started = time.process_time()
+        fleet.regroup()
+        spent_s = max(spent_s, time.process_time() - started)
+    night = Night(homes={str(row): (each.tasks[0], requests[row].cluster) for row, each in enumerate(few)})
+    return (
+        f"Seed {seed}: {devices:,} devices of Kestrel have {len(fleet.state.centres)} clusters, with "
+        f"{100 * night.together:.0f}% together. A regrouping took at most {spent_s:.1f} s of CPU."
+    )
+
+
 @click.command()
 @click.option("--devices", default=200, show_default=True)
 @click.option("--nights", default=3, show_default=True)
@@ -80,6 +110,8 @@ def main(devices: int, nights: int, seeds: int, first_seed: int, only: str, tuni
         for name in (name for name in by_seed[0] if re.search(only, name)):
             cells = map(", ".join, zip(*pool.map(play, [each[name] for each in by_seed]), strict=True))
             click.echo(f"| {' | '.join([name, str(len(by_seed[0][name].task_names)), *cells])} |")
+        if re.search(only, "at scale"):
+            click.echo("\n" + "\n".join(pool.starmap(at_scale, [(first_seed + n, 40_000) for n in range(seeds)])))
 
 
 if __name__ == "__main__":

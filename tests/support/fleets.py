@@ -43,7 +43,7 @@ def days_of(scenario: Scenario, tasks: dict[str, Task], night: int = 1) -> dict[
     return days
 
 
-class _Device:
+class SimulatedDevice:
     def __init__(self, day: Day, seed: int) -> None:
         self.examples, self.tasks, self.first, self._seed = Examples(), [], 0, seed
         for task, (prompt, completion) in day:
@@ -108,7 +108,7 @@ class Fleet:
     def night(self, days: dict[str, Day]) -> Night:
         self.begin_night(days)
         state, night, number = self.state, Night(), self.state.round.number
-        devices = {name: _Device(day, zlib.crc32(f"{name} {number}".encode())) for name, day in days.items()}
+        devices = {name: SimulatedDevice(day, zlib.crc32(f"{name} {number}".encode())) for name, day in days.items()}
         while devices := {name: each for name, each in devices.items() if each.first < len(each.tasks)}:
             centres = clustering.centres_message(state)
             sizes = Counter(cluster for _, cluster in night.homes.values())
