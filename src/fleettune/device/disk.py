@@ -28,10 +28,6 @@ class Notes:
     model: str = ""
     clusters: dict[str, int] = field(default_factory=dict)
     """Those whose releases it fetches, each with the last round in which it trained there."""
-    measure_at: int = -1
-    """If the examples that it last held back are not its newest, the position of the one before them."""
-    measures_in: str = ""
-    """The cluster in which that one was trained."""
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
     replacing: list[str] = field(default_factory=list)

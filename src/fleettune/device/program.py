@@ -3,7 +3,6 @@
 import logging
 import random
 import time
-import zlib
 from collections.abc import Callable, Iterator, Sequence
 from itertools import chain, groupby, takewhile
 from pathlib import Path
@@ -16,7 +15,6 @@ from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
-from fleettune.device.reading import read_runs
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.choosing import Chooser
@@ -83,7 +81,7 @@ class Device:
         self._night = self._token_limit = self._most_held_back = 0
         self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
-        self._centres, self._turn = pb.Centres(), zlib.crc32(credentials.name.encode())
+        self._centres = pb.Centres()
         self.progress: dict[str, Progress] | None = None
         """Once it has been in an open round: how far each source that it read has got."""
 
@@ -206,12 +204,10 @@ class Device:
         held, sources = self._disk.held_back, self._sources(self._night)
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
-
-        def read(hold_at: range) -> Backlog:
-            tokenizer = encoder(self._base.folder, self._token_limit)
-            return Backlog(self._inventory, sources, tokenizer, most, self._replacer, hold_at)
-
-        backlog, self._chooser = read_runs(self._disk, Sketcher(self._base), self._night, self._turn, read)
+        backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most, self._replacer)
+        held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
+        self._disk.save_inventory()
+        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
@@ -281,7 +277,6 @@ class Device:
             layers=self._download.layers,
             has_byte_cap=self._limits.bytes_a_night is not None,
             measures=self._will_measure,
-            measures_in=self._notes.measures_in,
             backlog=backlog.summary(),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
@@ -301,8 +296,6 @@ class Device:
         self._link.hang_up()
         first = position - backlog.first
         stop = min(first + ticket.max_examples, self._chooser.leg_stop(self._centres, first, ticket.cluster))
-        if first <= self._notes.measure_at - backlog.first < stop:
-            self._notes.measures_in = ticket.cluster
         batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(next(batches), batches, ticket)
         request = leg.run(batches) if self._accept(ticket, reply.why, waited_s) else None

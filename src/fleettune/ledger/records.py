@@ -101,8 +101,6 @@ class BacklogReport(Record, frozen=True):
     """Why its application has told it to wait."""
     measures: bool = False
     """It holds examples back, and will stay to measure the night's last version."""
-    measures_in: str = ""
-    """The cluster whose examples those are, if it is not the one that it ends in."""
 
 
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):

@@ -36,7 +36,7 @@ def count_work(cluster: Cluster, device: str, examples: int) -> None:
 
 def begin_measuring(state: State) -> None:
     """Called as a round closes."""
-    sizes = Counter(device.measured_cluster for device in state.devices.values() if device.backlog_report)
+    sizes = Counter(device.cluster for device in state.devices.values() if device.backlog_report)
     highest = max((device.highest_version for device in state.devices.values()), default=0)
     for name, cluster in state.clusters.items():
         if cluster.unreviewed and not cluster.ended:
@@ -58,8 +58,7 @@ def _panel(state: State, name: str, size: int) -> list[str]:
         each
         for each in state.clusters[name].unreviewed
         if (report := (device := state.devices[each]).backlog_report) and report.measures
-        if device.measured_cluster == name and not (device.revoked or device.excuse)
-        if is_drawn(state.round.secret, each, size)
+        if device.cluster == name and not (device.revoked or device.excuse) and is_drawn(state.round.secret, each, size)
     ]
     done = [each for each in drawn if state.devices[each].done]
     return done if 2 * len(done) >= len(drawn) else drawn

@@ -194,11 +194,6 @@ class Device(Struct, gc=False):
     """In its latest leg."""
 
     @property
-    def measured_cluster(self) -> str | None:
-        """The cluster whose version it can measure tonight."""
-        return (self.backlog_report and self.backlog_report.measures_in) or self.cluster
-
-    @property
     def remaining(self) -> int:
         if (seen := self.backlog_report) is None or self.excuse or self.revoked:
             return 0

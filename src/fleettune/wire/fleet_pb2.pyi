@@ -687,7 +687,6 @@ class CheckInRequest(_message.Message):
     LINES_FIELD_NUMBER: _builtins.int
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
-    MEASURES_IN_FIELD_NUMBER: _builtins.int
     SIGHTING_FIELD_NUMBER: _builtins.int
     IS_STRAY_FIELD_NUMBER: _builtins.int
     HAS_BYTE_CAP_FIELD_NUMBER: _builtins.int
@@ -711,8 +710,6 @@ class CheckInRequest(_message.Message):
     """of the centres that it holds; unset if it has no examples"""
     cluster: _builtins.str
     """the one whose centre is nearest to its next examples"""
-    measures_in: _builtins.str
-    """the cluster of the examples that it holds back; empty for the one that it ends in"""
     is_stray: _builtins.bool
     """its next examples fit no cluster, and it would wait for one to be founded"""
     has_byte_cap: _builtins.bool
@@ -745,7 +742,6 @@ class CheckInRequest(_message.Message):
         lines: Global___LineCounts | None = ...,
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
-        measures_in: _builtins.str = ...,
         sighting: Global___Sighting | None = ...,
         is_stray: _builtins.bool = ...,
         has_byte_cap: _builtins.bool = ...,
@@ -754,7 +750,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "measures_in", b"measures_in", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015

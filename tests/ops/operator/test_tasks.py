@@ -66,7 +66,7 @@ def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path):
     (route,) = {each["cluster"] for each in devices}
     for each in devices:
         assert len(each["examples_by_cluster"]) == 2
-        assert each["examples_by_cluster"][route] in (100, 100 - each["examples_held_back"])
+        assert abs(each["examples_by_cluster"][route] + each["examples_held_back"] - 100) <= 8
     assert sum("c1" in each["examples_by_cluster"] for each in devices) == (workload / "truth.csv").read_text().count(
         "chat,"
     )

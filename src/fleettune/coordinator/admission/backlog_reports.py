@@ -40,7 +40,6 @@ class BacklogReporter:
             lines,
             request.pause,
             request.measures,
-            request.measures_in if request.measures_in in self._ledger.state.clusters else "",
         )
         try:
             await self._ledger.propose(backlog_report)

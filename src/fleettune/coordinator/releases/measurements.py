@@ -30,7 +30,7 @@ class MeasurementService:
     async def measure(self, name: str, request: pb.MeasureRequest) -> pb.MeasureReply:
         _check(request)
         device, state = await self._enrolled(name), self._ledger.state
-        this, home = state.round, device.measured_cluster or ""
+        this, home = state.round, device.cluster or ""
         if request.round != this.number or (cluster := state.clusters.get(home)) is None:
             return pb.MeasureReply()
         reply = pb.MeasureReply(cluster=home, trusted_nights=trusted_nights(history(state, home)))

@@ -50,9 +50,8 @@ class Backlog:
         encoder: Encoder,
         hold_back: int = 0,
         replacer: Replacer | None = None,
-        hold_at: range = range(0),
     ) -> None:
-        """Up to `hold_back` of the newest examples are set aside; or, if it is given, the usable ones at `hold_at`."""
+        """Up to `hold_back` of the newest examples are set aside, since they are of the task that the night ends on."""
         self._inventory = inventory
         self.first = self.total = inventory.position
         """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
@@ -63,7 +62,7 @@ class Backlog:
         self._names = [scan.source.name for scan in scans]
         self.counts = Counter(repeated=inventory.reread([scan.lines for scan in scans]), broken=0, skipped=0, trimmed=0)
         new = inventory.count(Status.NEW)
-        self._to_queue, self._hold_at = new - how_many(new, hold_back), hold_at
+        self._to_queue = new - how_many(new, hold_back)
         self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []
         for file, scan in enumerate(scans):
             self._queue(file, scan, encoder)
@@ -106,8 +105,7 @@ class Backlog:
                 if row >= passed:
                     skipped.add(str(unusable), scan.source.name, 1 + row + bisect(scan.broken, row))
                 continue
-            queued = self.total + len(rows) - self.first
-            if queued and (queued + len(self.held_back) in self._hold_at if self._hold_at else self._to_queue < 0):
+            if self._to_queue < 0 and self.total + len(rows) > self.first:
                 self._inventory.hold_back(file, row)
                 self.held_back.add(encoded)
                 continue

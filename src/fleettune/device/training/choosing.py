@@ -54,13 +54,13 @@ class Chooser:
         for first in range(0, len(examples), AT_ONCE):
             some, rows = examples.some(first, first + AT_ONCE), slice(first, first + AT_ONCE)
             self._forms_EF[rows], self._labels_E[rows] = sketcher.forms(some), labels_of(some)
-        self.runs = runs_of(self._forms_EF, tasks)
-        self._waits = dict.fromkeys(self.runs, 0)
+        self._runs = runs_of(self._forms_EF, tasks)
+        self._waits = dict.fromkeys(self._runs, 0)
         self._unknown: set[str] = set()
 
     def run_at(self, first: int) -> Run:
         """The run of that example. After the last example, the last run."""
-        return next((run for run in self.runs if first < run.stop), self.runs[-1])
+        return next((run for run in self._runs if first < run.stop), self._runs[-1])
 
     def describe(self, request: pb.CheckInRequest, centres: pb.Centres, first: int) -> None:
         """Fills in the cluster for the examples from `first` on, and what the device sees of the centres."""
@@ -93,7 +93,7 @@ class Chooser:
             self.describe(request, centres, later.start)
             return request.cluster == cluster and not request.is_stray
 
-        following = (each for each in self.runs if run.stop <= each.start < first + 4 * wire.MOST_EXAMPLES)
+        following = (each for each in self._runs if run.stop <= each.start < first + 4 * wire.MOST_EXAMPLES)
         return max(each.stop for each in (run, *takewhile(belongs, following)))
 
     def _sighting(self, run: Run, nearest: int, centres_CD: np.ndarray) -> pb.Sighting | None:

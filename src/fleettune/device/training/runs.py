@@ -31,14 +31,6 @@ def runs_of(forms_EF: np.ndarray, tasks: Sequence[str]) -> list[Run]:
     return runs
 
 
-def earlier_to_measure(runs: Sequence[Run], count: int, turn: int) -> range:
-    """The examples to hold back in place of the newest, if any. A device measures one task a night, each in turn."""
-    long = [run for run in runs if run.stop - run.start > SHORTEST + 2 * count]
-    if not count or not long or (run := long[turn % len(long)]) == runs[-1]:
-        return range(0)
-    return range(run.stop - SHORTEST - count, run.stop - SHORTEST)  # those beside the change may be of either task
-
-
 def _changes(forms_EF: np.ndarray, start: int, stop: int) -> list[int]:
     """Binary segmentation: cuts where the means of the two sides differ most surely, and again within each side."""
     cuts, todo = [], [(start, stop)]
