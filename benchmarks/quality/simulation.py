@@ -192,7 +192,9 @@ def reference(base: BaseModel, fleet: Fleet, setup: Setup) -> dict:
 
 def main(workload: str, task: str, *settings: str) -> None:
     keep_freed_memory()
-    modules = {module.__name__.rpartition(".")[2]: module for module in (adapter, admission, merge, muon, recipe, replica)}
+    modules = {
+        module.__name__.rpartition(".")[2]: module for module in (adapter, admission, merge, muon, recipe, replica)
+    }
     setup, started = Setup(), time.monotonic()
     for key, value in (setting.split("=") for setting in settings):
         module, _, name = key.rpartition(".")

@@ -9,7 +9,7 @@ from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
 from fleettune.model.config import PROJECTIONS, ModelConfig
 
 VERSION_CODEC = Codec.HALF
-ROW_NORM = 1.6
+ROW_NORM = 1.0
 """The length of each row of a version's `a_RI`. Under one learning rate, it sets how fast `b` learns beside `a`."""
 
 
