@@ -3,7 +3,6 @@
 import math
 import os
 from collections.abc import Iterator, Sequence
-from itertools import count
 
 from fleettune.coordinator.clusters.clustering import regroup
 from fleettune.ledger import records as r
@@ -19,9 +18,8 @@ CYCLES_A_LEG = 70
 
 _PLAN = r.Plan(1, 4, 8, 768, 2, "cut 1 at rank 4: one layer is all that fits in its memory, and it finishes in time")
 _WORK = r.Work(94, EXAMPLES_A_LEG, 36_000, 6_000, 105.0)
-_ARITHMETIC = r.Arithmetic([math.pi] * SIZE, 0.5, *[[math.pi] * SIZE] * 3, 1e-3, 1e-3)
+_ARITHMETIC = r.Arithmetic(*[[math.pi] * SIZE] * 3, 1e-3, 1e-3)
 _PROBE, _HASH = bytes(4 * SIZE), "f" * 64
-_indices = count(1)
 
 Batches = Iterator[list[r.AnyRecord]]
 """The state must include each before the next is asked for. The records of one may land in any order."""
@@ -42,7 +40,7 @@ def enrollment(names: Sequence[str]) -> Batches:
 
 
 def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) -> Batches:
-    """With fewer cycles there are fewer replicas' updates and versions, and the state at the end is the same size."""
+    """With fewer cycles there are fewer versions, and the state at the end is the same size."""
     number, servers = state.round.number + 1, max(1, len(names) // DEVICES_A_SERVER)
     at_once = servers * LEGS_A_SERVER
     yield [r.OpenRound(number, 4 * 3600)]
@@ -54,7 +52,7 @@ def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) 
         legs = [state.legs[state.devices[names[index]].leg] for index in wave]
         yield from _training(state, legs, cycles_a_leg)
         yield [_update(leg) for leg in legs]
-        yield _versions(state)
+        yield _versions(state, {})
     yield [r.CloseRound(number, "every device is done")]
 
 
@@ -77,39 +75,19 @@ def _assignment(state: State, name: str, server: int) -> r.Assignment:
         plan=_PLAN,
         server=f"machine-{server}-split-1",
         server_boot=2**62 + server,
-        duty=0.02,
-        cycle_s=1.5,
-        leg_s=105.0,
-        patience_s=15.0,
         coordinator="machine-1-coordinator-1",
         seen=state.sequence,
     )
 
 
 def _training(state: State, legs: list[Leg], cycles: int) -> Batches:
-    by_server: dict[str, list[Leg]] = {}
-    for leg in legs:
-        by_server.setdefault(leg.assignment.server, []).append(leg)
     for cycle in range(cycles):
         steps, examples = (total * (cycle + 1) // cycles - total * cycle // cycles for total in (94, EXAMPLES_A_LEG))
-        yield [_replica_update(state, each, tuple(range(1000, 1000 + steps)), examples) for each in by_server.values()]
-        yield _versions(state)
-
-
-def _replica_update(state: State, legs: list[Leg], steps: tuple[int, ...], examples: int) -> r.ReplicaUpdate:
-    assignment, index = legs[0].assignment, next(_indices)
-    return r.ReplicaUpdate(
-        server=assignment.server,
-        server_boot=assignment.server_boot,
-        index=index,
-        replica=assignment.server_boot,
-        cluster=assignment.cluster,
-        lineage=state.clusters[assignment.cluster].head.lineage,
-        factors=f"replica.{index}.{_HASH}",
-        codec=2,
-        legs=[r.LegSteps(leg.number, leg.assignment.device, examples, steps) for leg in legs],
-        probe=_PROBE,
-    )
+        stored: dict[str, list[r.LegSteps]] = {}
+        for leg in legs:
+            taken = r.LegSteps(leg.number, leg.assignment.device, examples, tuple(range(1000, 1000 + steps)), examples)
+            stored.setdefault(leg.assignment.cluster, []).append(taken)
+        yield _versions(state, {name: r.ReplicaUpdate(state.number, each, 1, _PROBE) for name, each in stored.items()})
 
 
 def _update(leg: Leg) -> r.Update:
@@ -117,7 +95,7 @@ def _update(leg: Leg) -> r.Update:
     return r.Update(leg.number, f"half.{leg.number}.{_HASH}", _WORK, 1.0, _PROBE, bookmark=leg.number.to_bytes(241))
 
 
-def _versions(state: State) -> list[r.AnyRecord]:
+def _versions(state: State, replicas: dict[str, r.ReplicaUpdate]) -> list[r.AnyRecord]:
     return [
         r.Publish(
             cluster=name,
@@ -127,8 +105,8 @@ def _versions(state: State) -> list[r.AnyRecord]:
             rank=32,
             updates=dict.fromkeys(cluster.pending, 0.01),
             arithmetic=_ARITHMETIC,
-            dropped=0.01,
+            replica=replicas.get(name),
         )
         for name, cluster in state.clusters.items()
-        if cluster.pending
+        if cluster.pending or name in replicas
     ]

@@ -3,7 +3,7 @@
     python -m benchmarks.control_plane.ten_times
 
 The night's records are made up, and go through a real store at their real pace: first every device's report, then the
-first legs, whose split servers send heartbeats and store an update every 1.5 s. Then the round closes.
+first legs, with the split servers' heartbeats and a version every 1.5 s. Then the round closes.
 """
 
 import asyncio
@@ -63,16 +63,15 @@ class Gauge:
 
 
 async def train(rig: Rig, batches: made_up_nights.Batches) -> None:
-    """A cycle is the replicas' updates and then the versions."""
+    """Each cycle brings a version of each cluster."""
     legs = list(rig.ledger.state.legs.values())
     servers = {(leg.assignment.server, leg.assignment.server_boot) for leg in legs}
-    members = [Member("split", name, "nowhere:1", boot, slots=64, flops_per_s=3e10) for name, boot in servers]
+    members = [Member("split", name, "nowhere:1", boot, slots=64, wants=8) for name, boot in servers]
     for _ in range(made_up_nights.CYCLES_A_LEG):
         ends_at = time.monotonic() + CYCLE_S
         for member in members:
             await beat(rig.store, member)
-        for _ in range(2):
-            await propose_all(rig.ledger, next(batches))
+        await propose_all(rig.ledger, next(batches))
         await asyncio.sleep(ends_at - time.monotonic())
 
 

@@ -32,11 +32,12 @@ def nights(tmp_path):
     script.leg("whole", cluster, 16)
     script.leg("late", cluster, 10)
     late = script.assign("late", cluster)
+    late_update = script.train(late, 20)
     script.close()
     script.now += 0.5
     script.publish(cluster)
     script.now += 100
-    script.hand_in(late, script.train(late, 20))
+    script.hand_in(late, late_update)
 
     script.open()
     script.report_backlog("whole", 8, cluster)

@@ -103,7 +103,13 @@ async def test_who_may_look(console_of, tmp_path, token, method, path, headers, 
 
 
 async def test_the_page_stays_small_with_40_000_devices(console_of, tmp_path):
-    console = console_of(busy_night(devices=40_000, cycles=1, close=False))
+    script = Script({f"k{row:05}": "scanner" for row in range(40_000)})
+    script.open()
+    cluster = script.found()
+    for name in script.kinds:
+        script.report_backlog(name, 64, cluster)
+        script.assign(name, cluster)
+    console = console_of(script)
     async with (
         Dashboard(*console, tmp_path, None).serving("127.0.0.1", 0) as port,
         aiohttp.request("GET", f"http://127.0.0.1:{port}/") as response,

@@ -112,8 +112,9 @@ def test_it_follows_an_update_through_its_life(script, console_of):
 
     leg = script.assign("waiting", "c1")
     assert facts()["outcome"] == "not handed in"
+    update = script.train(leg, 8)
     script.close()
-    script.hand_in(leg, script.train(leg, 8))
+    script.hand_in(leg, update)
     assert (facts()["outcome"], facts()["carried"]) == ("saved", True)
     script.open()
     script.publish("c1")

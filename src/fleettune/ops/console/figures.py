@@ -46,7 +46,7 @@ class Nights:
 def night_figures(nights: Nights, number: int) -> Figures:
     ledger, fleet = nights.night(number), nights.fleet(number)
     opened_at, closed = ledger.of(lines.Opened)[0].t, ledger.of(lines.Closed)
-    merges = [version for version in ledger.of(lines.Version) if version.merged]
+    merges = [version for version in ledger.of(lines.Version) if version.cause == "merge"]
     seconds = (merges or closed or ledger.lines)[-1].t - opened_at
     names = {name for version in merges for name in version.updates}
     in_versions = [nights.updates[name] for name in names & nights.updates.keys()]

@@ -64,9 +64,10 @@ class Watch:
         while True:
             self.store_nodes_up = store.reachable()
             with suppress(StoreUnavailable, TimeoutError):
-                await asyncio.wait_for(store.log.last_sequence(), 2 * POLL_S)
-                self.store_answered_at = time.monotonic()
-                self.fullest_stream = await asyncio.wait_for(store.fullest(), 2 * POLL_S)
+                async with asyncio.timeout(4 * POLL_S):  # `wait_for` may swallow the cancellation that ends this
+                    await store.log.last_sequence()
+                    self.store_answered_at = time.monotonic()
+                    self.fullest_stream = await store.fullest()
             await asyncio.sleep(POLL_S)
 
     async def _poll_store_health(self) -> NoReturn:

@@ -8,12 +8,14 @@ from typing import NamedTuple
 
 from fleettune.ops.transcript import lines
 
+FEWEST_LOSSES = 9
+
 
 class Merge(NamedTuple):
     at_s: float
     version: int
     loss: float
-    """The median over its updates, since a device may report any loss."""
+    """The median over its updates, since a device may report any loss. If it has few, the latest before it count."""
     examples: int
 
 
@@ -46,6 +48,7 @@ class Trends:
         self.nights: dict[int, Trend] = defaultdict(Trend)
         self._unmerged: dict[str, lines.Update] = {}
         self._clusters: dict[str, str] = {}
+        self._losses: dict[str, list[float]] = {}
         self._assigned_at: dict[str, float] = {}
         self._effort: dict[str, tuple[float, float]] = {}
 
@@ -57,7 +60,7 @@ class Trends:
     def hear(self, line: lines.AnyLine) -> None:
         trend = self.nights[line.night]
         if isinstance(line, lines.Opened):
-            trend.opened_at = line.t
+            trend.opened_at, self._losses = line.t, {}
         at_s = line.t - trend.opened_at
         match line:
             case lines.Leg(device=device, cluster=cluster):
@@ -88,7 +91,9 @@ class Trends:
 
     def _merge(self, trend: Trend, at_s: float, line: lines.Version) -> None:
         if updates := [self._unmerged.pop(name) for name in line.updates if name in self._unmerged]:
-            loss, examples = median(u.loss or 0.0 for u in updates), sum(u.examples for u in updates)
+            losses = [*self._losses.get(line.cluster, ()), *(update.loss or 0.0 for update in updates)]
+            self._losses[line.cluster] = losses = losses[-max(len(updates), FEWEST_LOSSES) :]
+            loss, examples = median(losses), sum(update.examples for update in updates)
             trend.merges[line.cluster].append(Merge(at_s, line.version, loss, examples))
             trend.merged.append((at_s, trend.merged[-1][1] + examples))
 
