@@ -4,11 +4,12 @@ import math
 import os
 from collections.abc import Iterator, Sequence
 
-from fleettune.coordinator.clusters.clustering import regroup
+import numpy as np
+
 from fleettune.ledger import records as r
 from fleettune.ledger.state import Leg, State
 from fleettune.model.probe import SIZE
-from tests.support.light import fingerprint_of
+from fleettune.wire import fingerprint
 
 CLUSTERS = ("c1", "c2", "c3")
 DEVICES_A_SERVER, LEGS_A_SERVER = 312, 55
@@ -35,7 +36,7 @@ def enrollment(names: Sequence[str]) -> Batches:
         tokens = {name: os.urandom(32).hex() for name in names[first : first + 5000]}
         yield [r.Invite(token, name, False, 1, 3600) for name, token in tokens.items()]
         yield [r.Join(token, name, token) for name, token in tokens.items()]
-    founding = regroup([fingerprint_of(seed) for seed in range(64)], {}).founded[0]
+    founding = r.NewCluster(fingerprint.encode_centre(np.zeros(fingerprint.WIDTH)), None)
     yield [r.Regroup(0, {}, [founding] * len(CLUSTERS), "made up")]
 
 

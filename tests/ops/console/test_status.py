@@ -12,6 +12,7 @@ from fleettune.ledger import records as r
 from fleettune.ledger.state import State
 from fleettune.ops.console import watch
 from fleettune.ops.console.overview import explain_round
+from fleettune.ops.status import stages
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.explain import explain_device, explain_update
 from fleettune.ops.status.progress import progress
@@ -21,8 +22,9 @@ from tests.support.scripted import Script
 
 
 @pytest.fixture
-def script():
+def script(monkeypatch):
     """After 20 s, 100 examples are merged and 400 are left, 100 of them on a device that cannot train."""
+    monkeypatch.setattr(stages, "SILENT_S", 15)
     script = Script(dict.fromkeys(("done", "training", "waiting", "silent", "refused", "unheard"), "scanner"))
     script.open(window_s=100)
     script.found()
