@@ -116,7 +116,8 @@ def test_a_few_huge_columns_do_not_drown_the_others_at_four_bits(rows):
 def test_a_flat_vector_keeps_fifteen_bits_at_any_scale(build, count, scale):
     x = (np.random.default_rng(0).uniform(-1, 1, count) * scale).astype(np.float32)
     assert np.array_equal(decode_flat(encode_flat(x, True), True), x)
-    assert len(data := encode_flat(x, False)) < 2.1 * count + 140
+    data = encode_flat(x, False)
+    assert len(data) < 2.1 * count + 140
     np.testing.assert_allclose(decode_flat(data, False), x, atol=scale * 2**-15)
 
 

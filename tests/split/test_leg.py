@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 import pytest
 import pytest_asyncio
+from fleettune.store.heads import Head, announce_head
 
 from fleettune.device.training.leg import Leg
 from fleettune.ledger import records
@@ -22,7 +23,6 @@ from fleettune.model.halves import DeviceHalf
 from fleettune.model.recipe import Recipe
 from fleettune.split import lanes, versions
 from fleettune.store.context import Context
-from fleettune.store.heads import Head, announce_head
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain

@@ -3,10 +3,10 @@
 import time
 
 import pytest
+from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
 
 from fleettune.model.batch import Layout
 from fleettune.model.recipe import Recipe
-from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
 from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
 from fleettune.split.slot import Slot

@@ -93,9 +93,10 @@ def leave_a_replicas_update_out_of_the_sum():
 
 def save_a_replicas_update_twice():
     """The server sends each record again, as it would after a lost reply, and the ledger takes that for a new one."""
+    from fleettune.split.updates import UpdateWriter
+
     from fleettune.ledger import rules
     from fleettune.ledger.state import SavedReplica
-    from fleettune.split.updates import UpdateWriter
 
     @wraps(UpdateWriter, "_append")
     async def _(sound, writer, record):
@@ -113,9 +114,10 @@ def save_a_replicas_update_twice():
 
 def acknowledge_before_the_replicas_update():
     """The server gives its receipt before a slow store has the steps, and the ledger takes the receipt's word."""
+    from fleettune.split.updates import UpdateWriter
+
     from fleettune.ledger import rules
     from fleettune.split.slot import Slot
-    from fleettune.split.updates import UpdateWriter
 
     @wraps(Slot, "all_stored")
     async def _(sound, slot):
