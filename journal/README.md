@@ -25,7 +25,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Cycles](cycles.md): how many legs to seat, and whether they end together.
 - [Slow nights](slow-nights.md): why real links cost learning, and four cures.
 - [The fingerprint](fingerprint.md): which gradient tells tasks apart through noise that hides a word.
-- [Clustering](clustering.md): fingerprints part devices, and losses unite them.
+- [Founding a cluster](founding.md): fingerprints propose one, and devices' labels tell a depot from a task.
+- [Uniting clusters](clustering.md), now removed: fingerprints parted devices, and losses united them.
 - [Scoring](scoring.md): the first measure, gain.
 - [Poisons](poisons.md): what 5% of hostile devices cost.
 - [Data efficiency](data-efficiency.md): tasks that are not solved, and references that are hard to beat.

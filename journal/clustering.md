@@ -1,4 +1,6 @@
-# How many clusters there are
+# How many clusters there are (removed)
+
+Unions, trials and the scripts named here were removed in `007f1de`, since they united unrelated tasks: see [founding a cluster](founding.md).
 
 The first design judged by fingerprints alone, with a dozen tuned bars. (Its journal is this file at `f504c53`.) On real text that
 nobody had tuned on, 4 tasks became 12 clusters and stayed so. Now fingerprints part devices readily, and losses unite them again.
@@ -67,7 +69,7 @@ night's transfers of them before I set the bars for a union. [Raw figures](../be
 The task on 3% got its own cluster. Of 48 devices that drifted, 47 began no further leg in the wrong cluster, and one began one. No two
 tasks were united. The last fleet is `fleettune workload --code`, on whose kind of text the distance of 0.125 was chosen. The second fleet's night took 148 s against 102 s with the true clusters.
 
-[Offline](../benchmarks/results/clusters/fleets.md), before any union, 98 to 100% of devices chose a centre of their own task in every
+[Offline](../benchmarks/results/clusters/fleets-before-unions.md), before any union, 98 to 100% of devices chose a centre of their own task in every
 fleet of real text with 60 or more examples each. With 25, one fleet in three lost its smallest task. 40,000 fingerprints are clustered in
 0.8 s.
 

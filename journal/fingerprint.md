@@ -17,7 +17,7 @@ standard deviations. Three things follow.
 - So there is no budget for following a device's drift, or for placing a small device well.
 
 Hence one noised fingerprint for up to 512 examples, from which the centres are found, and **the device picks its centre itself**,
-without noise. On real text with 40 examples a device, that put 91% of devices at a centre of their task against 83% by their
+without noise. (Since then it has gained a hash of the answer: see [founding a cluster](founding.md).) On real text with 40 examples a device, that put 91% of devices at a centre of their task against 83% by their
 fingerprints; with a twin task, 97% against 89%; with 40% drifting, 99% against 89%. The price is that the choice is outside
 the guarantee, so a device with under 16 examples makes none.
 
