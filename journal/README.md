@@ -25,7 +25,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Cycles](cycles.md): how many legs to seat, and whether they end together.
 - [Slow nights](slow-nights.md): why real links cost learning, and four cures.
 - [The fingerprint](fingerprint.md): which gradient tells tasks apart through noise that hides a word.
-- [Clustering](clustering.md): fingerprints part devices, and losses unite them.
+- [Founding a cluster](founding.md): fingerprints propose one, and devices' labels tell a depot from a task.
+- [Uniting clusters](clustering.md), now removed: fingerprints parted devices, and losses united them.
 - [Scoring](scoring.md): the first measure, gain.
 - [Poisons](poisons.md): what 5% of hostile devices cost.
 - [Data efficiency](data-efficiency.md): tasks that are not solved, and references that are hard to beat.
@@ -50,7 +51,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
 - [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
 - [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
-- [Predicting a night](plan.md): `fleettune plan` against the measured runs.
+- [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
 - [A year](a-year.md): trimming the ledger, where its old records go, and ten times the fleet.
 - [The control plane](control-plane.md): check-ins, heartbeats and merges at the size of a fleet.
@@ -58,6 +59,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 ## Security and operation
 
 - [Real data on a scanner](real-data.md): chat templates without marks, long examples, and a tokenizer that doubled the memory.
+- [Data that trained wrongly](data-read-rightly.md): which lines and files are read, and which are refused.
 - [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
 - [Hostile devices](hostile-devices.md): what one can do to the servers.
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.

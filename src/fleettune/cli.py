@@ -11,19 +11,25 @@ COMMANDS = {
     "archive": "fleettune.ops.console.commands",
     "audit": "fleettune.lab.commands",
     "dashboard": "fleettune.ops.console.commands",
-    "leakage": "fleettune.lab.commands",
+    "leakage": "fleettune.lab.leakage.commands",
     "references": "fleettune.lab.commands",
     "score": "fleettune.lab.commands",
     "demo": "fleettune.lab.emulator.commands",
     "emulate": "fleettune.lab.emulator.commands",
     "status": "fleettune.ops.console.commands",
+    "check": "fleettune.ops.operator.commands.data",
     "device": "fleettune.device.commands",
+    "forget": "fleettune.device.commands",
     "fetch": "fleettune.device.commands",
     **dict.fromkeys(("init", "keys", "rekey", "up", "reload", "restart"), "fleettune.ops.operator.commands.servers"),
+    "lend": "fleettune.ops.operator.commands.servers",
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.ops.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("name", "release", "ask"), "fleettune.ops.operator.commands.adapters"),
+    **dict.fromkeys(("task", "retire"), "fleettune.ops.operator.commands.tasks"),
     **dict.fromkeys(("backup", "restore", "scrub", "trim", "vouch"), "fleettune.ops.operator.commands.store"),
+    "evaluation-set": "fleettune.ops.operator.commands.evaluation_set",
+    "rebase": "fleettune.ops.operator.commands.store",
     "plan": "fleettune.ops.capacity.commands",
     "workload": "fleettune.lab.workloads.commands",
 }
@@ -37,7 +43,7 @@ class _LazyGroup(click.Group):
         return sorted(COMMANDS)
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        return getattr(import_module(COMMANDS[cmd_name]), cmd_name) if cmd_name in COMMANDS else None
+        return getattr(import_module(COMMANDS[cmd_name]), cmd_name.replace("-", "_")) if cmd_name in COMMANDS else None
 
     def invoke(self, ctx: click.Context) -> Any:
         try:

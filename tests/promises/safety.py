@@ -85,9 +85,11 @@ def retraining_is_bounded(record: Record) -> Breaches:
 def examples_once(record: Record) -> Breaches:
     """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file.
 
-    The lines that it holds back are the file's last, so they shift none of the others.
+    The lines that it holds back are the file's last, so they shift none of the others. But on a night of several
+    tasks it holds some back from the middle, and then only the examples can be counted.
     """
     positions, reached = Counter[str](), Counter[tuple[str, str]]()
+    several_tasks = {(line["device"], line["night"]) for line in record.events("held_back_from_runs")}
     for line in record.updates():
         device = line["device"]
         if line["position"] != positions[device]:
@@ -96,7 +98,8 @@ def examples_once(record: Record) -> Breaches:
         file = device, file_of(line)
         examples = record.data[file][reached[file] :][: line["examples"]]
         reached[file] += line["examples"]
-        tokens = sum(len(example.ids) for example in examples)
+        is_shifted = (device, line["trained_for"]) in several_tasks
+        tokens = line["tokens"] if is_shifted else sum(len(example.ids) for example in examples)
         if (len(examples), tokens) != (line["examples"], line["tokens"]):
             yield f"{line['update']} counts other examples or tokens than {file} has there"
 
@@ -134,8 +137,12 @@ def versions_forward(record: Record) -> Breaches:
             yield from (f"the id {cluster} was used again" for cluster in founded.intersection(line["founded"]))
             founded.update(line["founded"])
     legs = record.by("leg", "leg")
+    released = {(line["cluster"], line["version"]) for line in record.lines("released")}
     for line in record.events("handed"):
-        if any(legs.get(line["leg"], {}).get(field) != line[field] for field in ("device", "cluster", "version")):
+        if line.get("to_use"):
+            if (line["cluster"], line["version"]) not in released:
+                yield f"{line['device']} fetched version {line['version']}, which was never released"
+        elif any(legs.get(line["leg"], {}).get(field) != line[field] for field in ("device", "cluster", "version")):
             yield f"{line['device']} was handed leg {line['leg']}, which the ledger does not have as handed"
 
 
@@ -232,7 +239,7 @@ def _answer(line: Line) -> str:
 def _forgot(history: list[Line]) -> bool:
     """Whether the device lost its outbox, and so the means to ask again, before it took another leg."""
     for line in history:
-        if line["event"] == "handed":
+        if line["event"] == "handed" and "leg" in line:
             break
         if line.get("what") == "restart" and line["disk"] != "same":
             return True

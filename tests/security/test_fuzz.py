@@ -12,7 +12,7 @@ REASONS = {
     "Forward": {"malformed", "stale_stamp", "over_ticket", "not_finite"},
     "Backward": {"malformed", "stale_stamp", "not_finite", "impossible_gradient"},
     "Close": {"malformed", "stale_stamp"},
-    "HandIn": {"malformed", "forged", "step_mismatch", "not_finite"},
+    "HandIn": {"malformed", "forged", "not_finite"},
 }
 """Each must be seen, so that the deepest checks are known to be reached."""
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -17,6 +18,7 @@ from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import read_toml
 from fleettune.orphans import die_with
 from tests.support.servers import sums
+from tests.support.tiers import skip_if_quick
 
 FLEETTUNE = [sys.executable, "-m", "fleettune"]
 
@@ -64,7 +66,7 @@ class Site:
 
     def wait_for(self, name: str, text: str) -> None:
         until(lambda: text in self.log(name) or self.processes[name].poll() is not None)
-        assert text in self.log(name)
+        assert text in self.log(name), self.log(name)
 
     def stop(self, name: str) -> int:
         self.processes[name].terminate()
@@ -92,9 +94,10 @@ class Site:
         self.wait_for(name, "Waiting for a round")
 
     def history(self, name: str, *events: str) -> list[dict]:
+        """Of its training, without its fetches."""
         path = self.folder / name / ".fleettune" / "history.jsonl"
         lines = path.read_text().split("\n")[:-1] if path.exists() else []
-        return [line for line in map(json.loads, lines) if line["event"] in events]
+        return [line for line in map(json.loads, lines) if line["event"] in events and "to_use" not in line]
 
     def page(self, server: str, path: str) -> str:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -108,9 +111,22 @@ class Site:
         return sum(sample.value for sample in samples if labels.items() <= sample.labels.items())
 
 
+def restore(site: Site, backup: str, rekey: bool = False) -> dict:
+    site.stop("up")
+    if rekey:
+        site.run("rekey", "--yes")
+    shutil.rmtree(site.folder / "servers")
+    site.up("--only", "store")
+    report = site.json("restore", backup)
+    site.stop("up")
+    site.up()
+    return report
+
+
 @contextmanager
 def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE) -> Iterator[Site]:
     """With one split server, whatever the machine. Devices train every example, unless the settings say otherwise."""
+    skip_if_quick()
     site = Site(folder, command)
     with free_ports() as port:
         usual = ["coordinator.idle_call_s=0.3", *(["coordinator.held_back=0"] if command is FLEETTUNE else [])]

@@ -3,7 +3,7 @@
 import logging
 import random
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import chain, groupby, takewhile
 from pathlib import Path
 
@@ -12,9 +12,13 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.held_back import places_in_earlier_runs
+from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
-from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
+from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.device.training.leg import Leg
@@ -26,15 +30,14 @@ from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
-
-STEPS_TO_KNOW_PACE = 4
 
 
 class Device:
     _base: BaseModel
+    _chooser: Chooser
 
     def __init__(
         self,
@@ -48,33 +51,52 @@ class Device:
         link: Link,
         limits: Limits | None = None,
         measures: bool = True,
+        replace: Sequence[Rule] = (),
+        on_progress: Callable[[dict[str, Progress]], None] = lambda _: None,
+        fetches: bool = True,
     ) -> None:
         """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
 
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
-        back, and its night may last until the round has closed.
+        back, and its night may last until the round has closed. It replaces the secrets that the deployment names, and
+        those of `replace`. If it `fetches` releases, it does so between nights.
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
         self._disk = Disk(folder)
         self._notes, self._inventory = self._disk.notes, self._disk.inventory
         self._bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
-        self._given_base, self._download = base, Download(self._servers, folder / "model")
+        self._given_base, self._download = base, Download(self._servers, self._disk.model)
         self._sources = sources
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.count_from(*self._notes.spending)
         self._least_leg_bytes = 0
         self._kind = kind
         self._link = link
-        self._measures = measures
+        self._measures, self._on_progress = measures, on_progress
+        self._fetches, self._subscription = fetches, Subscription(self._servers, self._disk, folder, self._limits)
+        self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
+        self._replacer: Replacer | None = None
         self._night = self._token_limit = self._most_held_back = 0
         self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
+        self._centres = pb.Centres()
         self.progress: dict[str, Progress] | None = None
         """Once it has been in an open round: how far each source that it read has got."""
 
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
+        try:
+            return self._take_part(after)
+        except Refused as refusal:
+            if refusal.reason == Reason.NOT_ENROLLED:
+                self._disk.held_back.erase()
+            raise
+        except Stopped:
+            self._save_notes()
+            raise
+
+    def _take_part(self, after: int) -> int:
         self._disk.trim_history()
         self._deliver()
         self._night = after + 1
@@ -82,7 +104,9 @@ class Device:
             hello = self._wait_for_round(after)
             self._night, self._token_limit = hello.round, hello.token_limit
             self._most_held_back = hello.held_back if self._measures else 0
+            self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
+            self._fetch_if_due(hello)
             why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
@@ -105,15 +129,37 @@ class Device:
             self._disk.record(self._night, "rested", **self._limits.traffic.report())
         return self._night
 
+    def morning(self, in_turn: bool = True) -> None:
+        """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
+        try:
+            if hasattr(self, "_base"):
+                self._subscription.stay_for(self._night, self._hello, self._base.config, in_turn)
+        finally:
+            self._link.hang_up()
+
+    def _fetch_if_due(self, hello: pb.HelloReply) -> None:
+        if self._fetches and not hello.fetch_in_s and hasattr(self, "_base"):
+            self._subscription.fetch(hello, self._base.config)
+
     @property
     def _will_measure(self) -> bool:
         return bool(self._most_held_back and self._disk.held_back.nights)
+
+    def _start_replacing(self, rules: Sequence[Rule]) -> None:
+        """Examples that were held back under fewer rules may have secrets, which measuring would send to a server."""
+        self._replacer = Replacer(rules, self._replacing_key) if rules else None
+        if (names := self._replacer.names if self._replacer else []) != self._notes.replacing:
+            if set(names) - set(self._notes.replacing):
+                self._disk.held_back.erase()
+            self._notes.replacing = names
+            self._disk.save_notes()
 
     def _wait_for_round(self, after: int) -> pb.HelloReply:
         """After a restore any round counts as later, and what the device had finished may have been lost."""
         if (hello := self._hello()).round <= after and hello.epoch <= self._notes.epoch:
             self._prepare(hello)
         while hello.round <= after and hello.epoch <= self._notes.epoch:
+            self._fetch_if_due(hello)
             self._servers.rest(hello.call_again_s)
             hello = self._hello()
         if hello.epoch > self._notes.epoch:
@@ -143,6 +189,7 @@ class Device:
     def _check_model(self, hello: pb.HelloReply) -> None:
         if self._given_base and (own := identity_of(self._given_base)) != hello.model:
             raise Refused(Reason.WRONG_MODEL, f"this device has the model {own} and the cluster {hello.model}")
+        self._disk.use_model(hello.model)
         self._base = self._given_base or self._download.complete(layers=1)
         if not self._base.config.is_small:
             map_large_blocks()
@@ -151,20 +198,35 @@ class Device:
         held, sources = self._disk.held_back, self._sources(self._night)
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
-        backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most)
-        held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
+        backlog = self._queue(sources, most)
+        if places := places_in_earlier_runs(self._chooser.runs, most):  # only a reading shows where its tasks change
+            last_run, share = self._chooser.runs[-1], most // (len(places) + 1)
+            del backlog, self._chooser
+            backlog = self._queue(sources, share, {index for place in places.values() for index in place})
+            self._disk.record(self._night, "held_back_from_runs", runs=len(places) + 1)
+            held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places, last_run)
+        else:
+            held.add(self._night, backlog.first, backlog.held_back.some(0, most))
         self._disk.save_inventory()
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
         return backlog
 
+    def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
+        encoding = encoder(self._base.folder, self._token_limit)
+        backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
+        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
+        return backlog
+
     def _train(self) -> str:
         """Returns why there is no more to do."""
-        self.progress, self._saved, self._missing = {}, 0, 0
+        self.progress, self._saved, self._missing, self._centres = {}, 0, 0, pb.Centres()
         backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
-            self.progress = backlog.progress()
+            if self.progress != (progress := backlog.progress()):
+                self.progress = progress
+                self._on_progress(progress)
             if backlog.total > self._inventory.position:
                 self._limits.require(self._least_leg_bytes)
                 if pause := self._limits.why_not_now():
@@ -175,6 +237,7 @@ class Device:
             reply = self._check_in(self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
+                del self._chooser  # it holds the examples
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
@@ -184,13 +247,16 @@ class Device:
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
             elif reply.HasField("centres"):
-                fingerprints.centres = reply.centres
+                self._centres = reply.centres
+            elif reply.HasField("stray_wait_s"):
+                self._chooser.has_waited(self._inventory.position - backlog.first)
+                self._servers.rest(reply.stray_wait_s)
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._run_leg(reply, backlog, time.monotonic() - started)
             if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
-                del backlog  # two at once may not fit
+                del backlog, self._chooser  # two at once may not fit
                 backlog = self._read()
 
     def _report(self, backlog: Backlog, why: str) -> None:
@@ -200,19 +266,18 @@ class Device:
                 "To train them, start once with --retrain-unsure.",
                 unsure,
             )
-        if not backlog.counts["usable"] and backlog.counts["broken"] + backlog.counts["skipped"]:
-            why = "none of its new lines could be used"
+        if not backlog.counts["usable"] and any(backlog.counts[kind] for kind in ("broken", "skipped", "unread")):
+            why = "none of its new data could be used, and `fleettune check` says why"
         left = backlog.total - self._inventory.position + unsure
         held = f", {count} held back to measure with," if (count := backlog.counts["held_back"]) else ""
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
     def _describe(self, backlog: Backlog, fingerprints: Fingerprints) -> pb.CheckInRequest:
-        examples, position = backlog.examples, self._inventory.position
+        examples, first = backlog.examples, self._inventory.position - backlog.first
         request = pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
             memory_bytes=self._memory_bytes,
-            pace=pb.Pace(**self._notes.pace),
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
             layers=self._download.layers,
@@ -222,7 +287,8 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
         if len(examples):
-            fingerprints.describe(request, examples, position - backlog.first)
+            request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop)
+            self._chooser.describe(request, self._centres, first)
         return request
 
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
@@ -233,31 +299,29 @@ class Device:
     def _run_leg(self, reply: pb.CheckInReply, backlog: Backlog, waited_s: float) -> None:
         leg, position = Leg(self._link, self._base, reply.ticket), self._inventory.position
         ticket = leg.ticket
-        self._servers.leave_for(ticket.seconds)
+        self._link.hang_up()
         first = position - backlog.first
-        batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
+        stop = min(first + ticket.max_examples, self._chooser.leg_stop(self._centres, first, ticket.cluster))
+        batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(next(batches), batches, ticket)
-        try:
-            self._accept(ticket, reply.why, waited_s)
-            request = leg.run(batches, least_steps=1 if self._notes.pace else STEPS_TO_KNOW_PACE)
-        except (Refused, TryAgain) as failure:
-            if isinstance(failure, Refused):
-                self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
-            self._record_steps(leg)
-            self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
-            self._link.hang_up("split")
-            self._servers.back_off(self._failed_legs)
-            self._failed_legs, self._failed_server = self._failed_legs + 1, ticket.server
-            return
+        request = leg.run(batches) if self._accept(ticket, reply.why, waited_s) else None
+        self._link.hang_up()
         self._record_steps(leg)
-        self._failed_legs, self._failed_server, self._notes.pace = 0, "", leg.pace()
+        if isinstance(failure := leg.failure, Refused):
+            self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
+        self._failed_server = ticket.server if failure else ""
+        if request is None:
+            self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
+            self._servers.back_off(self._failed_legs)
+            self._failed_legs += 1
+            return
+        self._failed_legs = 0
         pending = PendingUpdate(self._night, ticket.cluster, position, list(reply.aggregators), request)
         request.bookmark = self._inventory.bookmark(position + pending.receipt.examples).encrypt(self._bookmark_key)
         self._disk.put_pending(pending)
         self._deliver()
         if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step
             self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
-        self._servers.leave_for(ticket.seconds)
 
     def _while_allowed(self, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket) -> Iterator[Batch]:
         """Refuses unless the cap has room for a leg of one step. A leg that runs out of batches is handed in."""
@@ -267,18 +331,21 @@ class Device:
         limits.require(self._least_leg_bytes)
 
         def is_allowed(batch: Batch) -> bool:
-            return limits.affords(step_bytes(config, ticket, batch.layout) + closing) and not limits.not_now()
+            return limits.affords(step_bytes(config, ticket, batch.layout) + closing) and not limits.why_not_now()
 
         return chain([first], takewhile(is_allowed, rest))
 
-    def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> None:
+    def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> bool:
         plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}
         handed = {"cluster": ticket.cluster, "version": ticket.version, "leg": ticket.leg}
         self._disk.record(self._night, "handed", **handed, **plan, check_in_ms=round(1000 * waited_s, 1))
         if ticket.version < self._notes.highest_version:
-            raise Refused(Reason.OLDER_VERSION, f"this device has trained on version {self._notes.highest_version}")
+            why = f"this device has trained on version {self._notes.highest_version}"
+            self._disk.record(self._night, "refused", reason=Reason.OLDER_VERSION, why=why, leg=ticket.leg)
+            return False
         self._notes.highest_version = ticket.version
         self._save_notes()
+        return True
 
     def _record_steps(self, leg: Leg) -> None:
         runs = []
@@ -292,7 +359,7 @@ class Device:
             "trained",
             leg=leg.ticket.leg,
             version=leg.ticket.version,
-            steps=len(leg.step_s),
+            steps=len(leg.applied),
             seconds=round(sum(leg.step_s), 3),
             applied=runs,
             replica_steps=[[stamp.replica, stamp.replica_step] for stamp in leg.applied],
@@ -311,15 +378,17 @@ class Device:
         self._disk.record(
             pending.night, "sent", update=update, cluster=pending.cluster, position=pending.position, **work
         )
-        sending_s = len(request.factors) / self._notes.pace.get("bytes_per_s", 1e5)
         try:
-            reply = self._servers.hand_in(request, pending.aggregators, sending_s)
+            reply = self._servers.hand_in(request, pending.aggregators)
         except Refused as refusal:
             self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
             self._void_updates += refusal.reason == Reason.LEG_VOID
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
+            self._subscription.follow(pending.cluster, pending.night)
+            trained = range(pending.position, pending.position + receipt.examples)
+            self._disk.held_back.note_leg(pending.night, trained, pending.cluster)
             if self._inventory.is_next(pending.position, receipt.examples):
                 self._disk.advance(pending.position + receipt.examples)
             self._saved, self._void_updates = self._saved + receipt.examples, 0

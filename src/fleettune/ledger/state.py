@@ -10,10 +10,7 @@ from fleettune.ledger.answers import Answers
 from fleettune.ledger.records import (
     Assignment,
     BacklogReport,
-    Concurrency,
-    LineCounts,
     Measurement,
-    ReplicaUpdate,
     Review,
     Terms,
     Update,
@@ -22,7 +19,6 @@ from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
 """Version and leg numbers are `epoch * EPOCH + sequence`."""
-LAST_HEARD = 8
 
 
 class Round(Struct):
@@ -30,21 +26,22 @@ class Round(Struct):
     open: bool = False
     opened_at: float = 0.0
     window_s: float = 0.0
-    at_least_s: float = 0.0
-    heard_at: float = 0.0
-    """When a device last caused a record."""
     closed_at: float = 0.0
     why_closed: str = ""
-    last_heard: list[str] = []
-    """The latest devices to have caused a record."""
-
-    def hear(self, device: str, time: float) -> None:
-        self.heard_at = time
-        self.last_heard = [*(name for name in self.last_heard if name != device), device][-LAST_HEARD:]
+    secret: int = 0
+    """Draws the devices that measure its last versions."""
+    opened_in: int = 0
+    """The number of the record that opened it."""
 
     @property
     def ends_at(self) -> float:
+        """The window's end, when rented servers go."""
         return self.opened_at + self.window_s
+
+    @property
+    def closes_at(self) -> float:
+        """The latest close. The rest of the window is for merging, measuring and releasing."""
+        return self.ends_at - min(self.window_s / 10, 300)
 
     @property
     def merging_in(self) -> int:
@@ -54,7 +51,7 @@ class Round(Struct):
     @property
     def last_call(self) -> float:
         """The time by which every leg must end, so that its update arrives before the round closes."""
-        return self.ends_at - min(self.window_s / 20, 60)
+        return self.closes_at - min(self.window_s / 20, 60)
 
 
 class Version(Struct, frozen=True, gc=False):
@@ -66,6 +63,8 @@ class Version(Struct, frozen=True, gc=False):
     rank: int = 0
     lineage: int = 0
     """Inherited from version to version. It rises when work in flight can no longer be trusted: see `lineage.py`."""
+    tokens: int = 0
+    """The scored tokens behind these weights, from all nights. The learning rate falls with them."""
 
 
 class Leg(Struct, gc=False):
@@ -73,9 +72,10 @@ class Leg(Struct, gc=False):
     assignment: Assignment
     version: Version
     assigned_at: float
-    ends: float
+    heard_at: float
+    """When it was assigned, or a step of it was last stored."""
     stored_steps: int = 0
-    """Its steps that are in saved replica updates."""
+    """Its steps that are in published versions."""
     stored_examples: int = 0
 
     @property
@@ -83,42 +83,33 @@ class Leg(Struct, gc=False):
         return f"u{self.number}"
 
 
-class SavedLeg(Struct, frozen=True, tag=True, gc=False):
+class Saved(Struct, frozen=True, gc=False):
+    """A device's update that is in no version yet."""
+
     leg: Leg
     update: Update
     round: int
     saved_at: float
-    concurrency: Concurrency = Concurrency()
 
     @property
     def number(self) -> int:
         return self.leg.number
 
     @property
-    def devices(self) -> list[str]:
-        return [self.leg.assignment.device]
-
-
-class SavedReplica(Struct, frozen=True, tag=True, gc=False):
-    number: int
-    update: ReplicaUpdate
-    round: int
-    saved_at: float
-    concurrency: Concurrency = Concurrency()
-
-    @property
-    def devices(self) -> list[str]:
-        return [each.device for each in self.update.legs]
-
-
-Saved = SavedLeg | SavedReplica
-"""An update that is in no version yet."""
+    def device(self) -> str:
+        return self.leg.assignment.device
 
 
 class Measuring(Struct):
     awaited: list[str]
+    released: Version
+    """The version that the night's is compared with."""
     reports: list[tuple[float, Measurement]] = []
     """Each with the time at which it came."""
+
+    @property
+    def has_quorum(self) -> bool:
+        return len(self.reports) >= len(self.awaited)
 
 
 class Cluster(Struct):
@@ -127,21 +118,15 @@ class Cluster(Struct):
     """The mean fingerprints of its groups of devices."""
     parent: str | None = None
     ended: bool = False
+    is_declared: bool = False
+    """If so, its first centre is the operator's."""
+    used_in: int = 0
+    """The latest round in which it was founded, or in which a device chose it."""
     owner: str | None = None
     term: int = 0
     pending: dict[int, Saved] = {}
-    cycle_ends: float = 0.0
-    """When its replicas should next store their updates."""
-    cycle_s: float = 0.0
-    examples: float = 0.0
-    """In this round, trained or not, by the latest estimate."""
-    concurrency: Concurrency = Concurrency()
-    """The recent peak. It decays with the examples trained, not with time. Otherwise the last few slow devices would
-    each count for hundreds of the earlier ones, and undo the night."""
     trained: int = 0
     """Examples acknowledged in this round."""
-    earlier_nights: int = 0
-    """Rounds before this one in which it trained."""
     kept: dict[int, Version] = {}
     """The last version of each recent round."""
     founded_from: Version = Version(0, 0)
@@ -155,20 +140,37 @@ class Cluster(Struct):
     measuring: Measuring | None = None
     """From a round's close until its last version has been reviewed."""
     reviews: list[Review] = []
+    unreviewed: dict[str, int] = {}
+    """Each device's acknowledged examples that no release or hold has covered yet."""
+    is_rolled_back: bool = False
+    """Since its latest review."""
+    evaluation_set: str = ""
+    """A blob of the operator's examples, if there is one."""
 
     @property
     def versions(self) -> list[Version]:
         """All whose weights the store must keep."""
         return [self.head, self.released, *self.kept.values()]
 
+    def review_of(self, version: Version) -> Review | None:
+        """That of the night which made these weights, whatever number they have now."""
+        return next((each for each in reversed(self.reviews) if each.weights == version.weights), None)
+
     @property
     def is_held(self) -> bool:
-        return bool(self.reviews) and self.reviews[-1].outcome == "held"
+        return bool(self.reviews) and self.reviews[-1].outcome == "held" and self.is_unreleased
+
+    @property
+    def has_notice(self) -> bool:
+        """The operator should read its latest review."""
+        return self.is_unreleased or any(each.dissent or each.outcome == "changed" for each in self.reviews[-1:])
 
     @property
     def is_unreleased(self) -> bool:
         """Its latest night's version waits for the operator."""
-        return bool(self.reviews) and self.reviews[-1].outcome in ("held", "unmeasured")
+        if not self.reviews or self.reviews[-1].outcome not in ("held", "unmeasured"):
+            return False
+        return not self.is_rolled_back
 
 
 class Device(Struct, gc=False):
@@ -184,8 +186,8 @@ class Device(Struct, gc=False):
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
-    abandoned: int = 0
-    """Legs in a row that moved the server half and were not handed in."""
+    pull: float = 0.0
+    """Its examples that have moved a replica in this round, handed in or not, each times its leg's weight."""
     excuse: Reason | None = None
     """Why it is excluded from the rest of this round."""
     is_slow: bool = False
@@ -210,9 +212,15 @@ class Device(Struct, gc=False):
 
     @property
     def is_blocked_by_data(self) -> bool:
-        """It has examples that are not saved and that it will not train, or new lines of which it could use none."""
-        lines = self.backlog_report.lines if self.backlog_report else LineCounts()
-        return bool(lines.unsure or (not lines.usable and lines.broken + lines.skipped))
+        """It has examples that are not saved and that it will not train, or it found no usable one."""
+        return bool(self.backlog_report and self.backlog_report.lines.unsure) or self.found_nothing_usable
+
+    @property
+    def found_nothing_usable(self) -> bool:
+        """It could use none of its new data, or has never had any. One that only has nothing new is not meant."""
+        if (seen := self.backlog_report) is None or seen.lines.usable or seen.pause or seen.excuse:
+            return False
+        return bool(seen.lines.broken + seen.lines.skipped + seen.lines.unread) or not seen.total
 
 
 class Invitation(Struct):
@@ -235,13 +243,14 @@ class State(Struct):
     devices: dict[str, Device] = {}
     clusters: dict[str, Cluster] = {}
     grouping: int = 0
+    """Rises whenever the centres or the clusters' names change."""
+    proposed: list[bytes] = []
+    """Centres that belong to no cluster yet."""
+    released_at: float = 0.0
+    """When any cluster last had a release."""
     legs: dict[int, Leg] = {}
     """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)
-    last_assignment: dict[str, tuple[int, str]] = {}
-    """For each split server: the sequence of its latest assignment, and the coordinator that made it."""
-    last_stored: dict[int, tuple[int, int]] = {}
-    """For each boot of a split server: the round and the index of its latest update."""
 
     @property
     def number(self) -> int:
@@ -251,6 +260,11 @@ class State(Struct):
     @property
     def centres(self) -> dict[str, list[bytes]]:
         return {name: cluster.centres for name, cluster in self.clusters.items() if not cluster.ended}
+
+    @property
+    def all_centres(self) -> list[tuple[str, bytes]]:
+        """Each with its cluster, which is empty for a proposed one. Devices name a centre by its index here."""
+        return [(name, centre) for name, own in (self.centres | {"": self.proposed}).items() for centre in own]
 
     def mergeable(self, cluster: Cluster) -> list[Saved]:
         """Its pending updates, less those that are carried into a round which has not opened."""
@@ -263,13 +277,6 @@ class State(Struct):
     def title(self, cluster: str) -> str:
         """The cluster's name as it is shown to a person."""
         return self.clusters[cluster].label or cluster
-
-    def progress(self, name: str, now: float) -> float:
-        """How far a cluster is through its examples, or through the window if that will run out first."""
-        cluster = self.clusters[name]
-        in_flight = sum(leg.stored_examples for leg in self.legs.values() if leg.assignment.cluster == name)
-        by_examples = (cluster.trained + in_flight) / cluster.examples if cluster.examples else 0.0
-        return min(1.0, max(by_examples, (now - self.round.opened_at) / max(self.round.window_s, 1e-9)))
 
     def void_leg(self, device: Device) -> None:
         if device.leg is not None:

@@ -9,7 +9,7 @@ from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
 from fleettune.model.config import PROJECTIONS, ModelConfig
 
 VERSION_CODEC = Codec.HALF
-ROW_NORM = 1.6
+ROW_NORM = 1.0
 """The length of each row of a version's `a_RI`. Under one learning rate, it sets how fast `b` learns beside `a`."""
 
 
@@ -24,16 +24,23 @@ def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
     return adapter
 
 
+def at_rank(adapter: Adapter, config: ModelConfig, rank: int) -> tuple[Adapter, float]:
+    """The nearest adapter in the form of a version, and the share of the norm that had no room in it.
+
+    Every row of `a_RI` has the length `ROW_NORM`, even where it changes nothing yet: a row of zeros would never learn.
+    """
+    fitted, whole, kept = {}, 0.0, 0.0
+    for key, spare in initial_adapter(config, rank).items():
+        a_RI, b_RO = adapter[key]
+        _, strengths_R, directions_RI = np.linalg.svd(np.linalg.qr(b_RO.T, "r") @ a_RI, full_matrices=False)
+        basis_IK = np.linalg.qr(np.vstack([directions_RI[strengths_R > 0], spare.a_RI])[:rank].T)[0]
+        fitted[key] = Factors(basis_IK.T * ROW_NORM, (a_RI @ basis_IK).T @ b_RO / ROW_NORM)
+        whole, kept = whole + float(np.sum(strengths_R**2.0)), kept + float(np.sum(strengths_R[:rank] ** 2.0))
+    return fitted, (1 - kept / whole) ** 0.5 if whole > kept else 0.0
+
+
 def of_layers(adapter: Adapter, layers: range) -> Adapter:
     return {key: factors for key, factors in adapter.items() if key[0] in layers}
-
-
-def change_between(before: Adapter, after: Adapter) -> Adapter:
-    """At twice the rank, as Δb·a + b₀·Δa: no two large terms cancel, so a codec's rounding stays small."""
-    return {
-        key: Factors(np.vstack([a_RI, a_RI - before[key].a_RI]), np.vstack([b_RO - before[key].b_RO, before[key].b_RO]))
-        for key, (a_RI, b_RO) in after.items()
-    }
 
 
 def pack(adapter: Adapter, codec: Codec) -> bytes:

@@ -222,9 +222,33 @@ class FetchReply(_message.Message):
 Global___FetchReply: _TypeAlias = FetchReply  # noqa: Y015
 
 @_typing.final
-class MeasureRequest(_message.Message):
-    """Without a version it only asks what to do. With one, it has each held-back example's night and losses."""
+class HeldBack(_message.Message):
+    """Without a version it only asks what to do. With one, it has each held-back example's night and losses.
+    Names some held-back examples: the round that they are from, and the cluster that trained those beside them.
+    """
 
+    DESCRIPTOR: _descriptor.Descriptor
+
+    NIGHT_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    night: _builtins.int
+    cluster: _builtins.str
+    def __init__(
+        self,
+        *,
+        night: _builtins.int = ...,
+        cluster: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "night", b"night"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___HeldBack: _TypeAlias = HeldBack  # noqa: Y015
+
+@_typing.final
+class MeasureRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     ROUND_FIELD_NUMBER: _builtins.int
@@ -232,14 +256,32 @@ class MeasureRequest(_message.Message):
     NIGHTS_FIELD_NUMBER: _builtins.int
     LOSSES_FIELD_NUMBER: _builtins.int
     RELEASED_LOSSES_FIELD_NUMBER: _builtins.int
+    BASE_LOSSES_FIELD_NUMBER: _builtins.int
+    SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
+    HELD_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
+    cluster: _builtins.str
+    """whose version it has measured"""
     @_builtins.property
     def nights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     @_builtins.property
     def losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     @_builtins.property
     def released_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def base_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """on this round's examples"""
+
+    @_builtins.property
+    def swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """on their answers after one another's prompts; empty if that changes nothing"""
+
+    @_builtins.property
+    def held(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """all that it has"""
+
     def __init__(
         self,
         *,
@@ -248,10 +290,14 @@ class MeasureRequest(_message.Message):
         nights: _abc.Iterable[_builtins.int] | None = ...,
         losses: _abc.Iterable[_builtins.float] | None = ...,
         released_losses: _abc.Iterable[_builtins.float] | None = ...,
+        base_losses: _abc.Iterable[_builtins.float] | None = ...,
+        swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
+        held: _abc.Iterable[Global___HeldBack] | None = ...,
+        cluster: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_losses", b"base_losses", "cluster", b"cluster", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -261,39 +307,25 @@ Global___MeasureRequest: _TypeAlias = MeasureRequest  # noqa: Y015
 class MeasureReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
-    @_typing.final
-    class TrustedNightsEntry(_message.Message):
-        DESCRIPTOR: _descriptor.Descriptor
-
-        KEY_FIELD_NUMBER: _builtins.int
-        VALUE_FIELD_NUMBER: _builtins.int
-        key: _builtins.int
-        value: _builtins.str
-        def __init__(
-            self,
-            *,
-            key: _builtins.int = ...,
-            value: _builtins.str = ...,
-        ) -> None: ...
-        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
-        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-        def WhichOneof(self, oneof_group: _Never) -> None: ...
-
     TICKET_FIELD_NUMBER: _builtins.int
     CALL_AGAIN_S_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
-    TRUSTED_NIGHTS_FIELD_NUMBER: _builtins.int
+    COUNTED_FIELD_NUMBER: _builtins.int
+    WORTHLESS_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     cluster: _builtins.str
+    """the ticket's"""
     @_builtins.property
     def ticket(self) -> Global___Sealed:
-        """an EvaluationTicket for the night's last version, and then the released one"""
+        """an EvaluationTicket for the night's last version, the released one and the base model"""
 
     @_builtins.property
-    def trusted_nights(self) -> _containers.ScalarMap[_builtins.int, _builtins.str]:
-        """a night's held-back examples count if the device was in this cluster"""
+    def counted(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """what to measure the ticket's versions on"""
+
+    @_builtins.property
+    def worthless(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """what will never count again"""
 
     def __init__(
         self,
@@ -301,11 +333,12 @@ class MeasureReply(_message.Message):
         ticket: Global___Sealed | None = ...,
         call_again_s: _builtins.float = ...,
         cluster: _builtins.str = ...,
-        trusted_nights: _abc.Mapping[_builtins.int, _builtins.str] | None = ...,
+        counted: _abc.Iterable[Global___HeldBack] | None = ...,
+        worthless: _abc.Iterable[Global___HeldBack] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "ticket", b"ticket", "trusted_nights", b"trusted_nights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "counted", b"counted", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
@@ -529,7 +562,7 @@ class AdapterReply(_message.Message):
     label: _builtins.str
     """the operator's name for the cluster"""
     version: _builtins.int
-    """0 if none has been released"""
+    """0 if none has been released, or the device has trained on a later one"""
     rank: _builtins.int
     sha256: _builtins.bytes
     size: _builtins.int
@@ -573,6 +606,26 @@ Global___HelloRequest: _TypeAlias = HelloRequest  # noqa: Y015
 class HelloReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class ReleasedEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.int
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     ROUND_FIELD_NUMBER: _builtins.int
     OPEN_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
@@ -581,6 +634,11 @@ class HelloReply(_message.Message):
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    REVIEWED_FIELD_NUMBER: _builtins.int
+    RELEASED_FIELD_NUMBER: _builtins.int
+    FETCH_IN_S_FIELD_NUMBER: _builtins.int
+    REPLACE_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -593,8 +651,22 @@ class HelloReply(_message.Message):
     """rises when a backup is restored, after which rounds and positions may have gone back"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
+    cluster: _builtins.str
+    """the one that the device is in"""
+    reviewed: _builtins.bool
+    """the round is closed, and each of its versions is released or held"""
+    fetch_in_s: _builtins.float
+    """until this device's turn to download them"""
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
+        """each cluster's version; empty from a round's close until it is reviewed"""
+
+    @_builtins.property
+    def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the secrets to replace in its examples: kinds by name, or regular expressions"""
+
     def __init__(
         self,
         *,
@@ -606,10 +678,15 @@ class HelloReply(_message.Message):
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
         held_back: _builtins.int = ...,
+        cluster: _builtins.str = ...,
+        reviewed: _builtins.bool = ...,
+        released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
+        fetch_in_s: _builtins.float = ...,
+        replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "epoch", b"epoch", "held_back", b"held_back", "model", b"model", "open", b"open", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -624,7 +701,6 @@ class CheckInRequest(_message.Message):
     FINGERPRINT_FIELD_NUMBER: _builtins.int
     KIND_FIELD_NUMBER: _builtins.int
     MEMORY_BYTES_FIELD_NUMBER: _builtins.int
-    PACE_FIELD_NUMBER: _builtins.int
     HIGHEST_VERSION_FIELD_NUMBER: _builtins.int
     AVOID_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
@@ -632,6 +708,8 @@ class CheckInRequest(_message.Message):
     LINES_FIELD_NUMBER: _builtins.int
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    SIGHTING_FIELD_NUMBER: _builtins.int
+    IS_STRAY_FIELD_NUMBER: _builtins.int
     HAS_BYTE_CAP_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
@@ -650,9 +728,11 @@ class CheckInRequest(_message.Message):
     measures: _builtins.bool
     """it holds examples back, and will call Measure when it has finished"""
     grouping: _builtins.int
-    """of the centres that it holds; unset if it has too few examples to choose by"""
+    """of the centres that it holds; unset if it has no examples"""
     cluster: _builtins.str
     """the one whose centre is nearest to its next examples"""
+    is_stray: _builtins.bool
+    """its next examples fit no cluster, and it would wait for one to be founded"""
     has_byte_cap: _builtins.bool
     """so it is not asked to download more layers"""
     pause: _builtins.str
@@ -663,9 +743,11 @@ class CheckInRequest(_message.Message):
     @_builtins.property
     def backlog(self) -> Global___Backlog: ...
     @_builtins.property
-    def pace(self) -> Global___Pace: ...
-    @_builtins.property
     def lines(self) -> Global___LineCounts: ...
+    @_builtins.property
+    def sighting(self) -> Global___Sighting:
+        """among those centres"""
+
     def __init__(
         self,
         *,
@@ -674,7 +756,6 @@ class CheckInRequest(_message.Message):
         fingerprint: _builtins.bytes = ...,
         kind: _builtins.str = ...,
         memory_bytes: _builtins.int = ...,
-        pace: Global___Pace | None = ...,
         highest_version: _builtins.int = ...,
         avoid: _builtins.str = ...,
         layers: _builtins.int = ...,
@@ -682,19 +763,48 @@ class CheckInRequest(_message.Message):
         lines: Global___LineCounts | None = ...,
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
+        sighting: Global___Sighting | None = ...,
+        is_stray: _builtins.bool = ...,
         has_byte_cap: _builtins.bool = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "pace", b"pace"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pace", b"pace", "pause", b"pause", "round", b"round"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "has_byte_cap", b"has_byte_cap", "highest_version", b"highest_version", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType__grouping) -> _WhichOneofReturnType__grouping | None: ...
 
 Global___CheckInRequest: _TypeAlias = CheckInRequest  # noqa: Y015
+
+@_typing.final
+class Sighting(_message.Message):
+    """Which centres a device's next examples are like, by their index in Centres."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    NEAREST_FIELD_NUMBER: _builtins.int
+    OVERLAPS_FIELD_NUMBER: _builtins.int
+    nearest: _builtins.int
+    @_builtins.property
+    def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """those whose favourite labels are among its answers, if it has favourites"""
+
+    def __init__(
+        self,
+        *,
+        nearest: _builtins.int = ...,
+        overlaps: _abc.Iterable[_builtins.int] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Sighting: _TypeAlias = Sighting  # noqa: Y015
 
 @_typing.final
 class LineCounts(_message.Message):
@@ -710,6 +820,7 @@ class LineCounts(_message.Message):
     REPEATED_FIELD_NUMBER: _builtins.int
     MISSING_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
+    UNREAD_FIELD_NUMBER: _builtins.int
     usable: _builtins.int
     broken: _builtins.int
     """not an example"""
@@ -725,6 +836,8 @@ class LineCounts(_message.Message):
     """saved under its name without its knowledge, and not found in its files"""
     held_back: _builtins.int
     """kept out of training to measure with, and not among the usable"""
+    unread: _builtins.int
+    """files, not lines: data files that it cannot read"""
     def __init__(
         self,
         *,
@@ -736,10 +849,11 @@ class LineCounts(_message.Message):
         repeated: _builtins.int = ...,
         missing: _builtins.int = ...,
         held_back: _builtins.int = ...,
+        unread: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "held_back", b"held_back", "missing", b"missing", "repeated", b"repeated", "skipped", b"skipped", "trimmed", b"trimmed", "unsure", b"unsure", "usable", b"usable"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "held_back", b"held_back", "missing", b"missing", "repeated", b"repeated", "skipped", b"skipped", "trimmed", b"trimmed", "unread", b"unread", "unsure", b"unsure", "usable", b"usable"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -781,33 +895,6 @@ class Backlog(_message.Message):
 Global___Backlog: _TypeAlias = Backlog  # noqa: Y015
 
 @_typing.final
-class Pace(_message.Message):
-    """Measured over the device's last leg. Zero is "not known yet"."""
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    FLOPS_PER_S_FIELD_NUMBER: _builtins.int
-    ROUND_TRIP_S_FIELD_NUMBER: _builtins.int
-    BYTES_PER_S_FIELD_NUMBER: _builtins.int
-    flops_per_s: _builtins.float
-    round_trip_s: _builtins.float
-    bytes_per_s: _builtins.float
-    def __init__(
-        self,
-        *,
-        flops_per_s: _builtins.float = ...,
-        round_trip_s: _builtins.float = ...,
-        bytes_per_s: _builtins.float = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bytes_per_s", b"bytes_per_s", "flops_per_s", b"flops_per_s", "round_trip_s", b"round_trip_s"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___Pace: _TypeAlias = Pace  # noqa: Y015
-
-@_typing.final
 class CheckInReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -817,6 +904,7 @@ class CheckInReply(_message.Message):
     FINISHED_FIELD_NUMBER: _builtins.int
     FETCH_LAYERS_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
+    STRAY_WAIT_S_FIELD_NUMBER: _builtins.int
     CENTRES_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
@@ -830,6 +918,8 @@ class CheckInReply(_message.Message):
     """a deeper cut would suit it: hold this many layers, and check in again"""
     token_limit: _builtins.int
     """its longest example is more than it may train: cut them to this, and check in again"""
+    stray_wait_s: _builtins.float
+    """a cluster may be founded for it: wait so long, and check in again"""
     why: _builtins.str
     """with a ticket: why it has that cut, rank and batch"""
     bookmark: _builtins.bytes
@@ -853,16 +943,17 @@ class CheckInReply(_message.Message):
         finished: _builtins.str = ...,
         fetch_layers: _builtins.int = ...,
         token_limit: _builtins.int = ...,
+        stray_wait_s: _builtins.float = ...,
         centres: Global___Centres | None = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "centres"]  # noqa: Y015
+    _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "stray_wait_s", "centres"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_answer) -> _WhichOneofReturnType_answer | None: ...
 
@@ -872,15 +963,40 @@ Global___CheckInReply: _TypeAlias = CheckInReply  # noqa: Y015
 class Centres(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    @_typing.final
+    class LabelsEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.str
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.str = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
     GROUPING_FIELD_NUMBER: _builtins.int
     CENTRES_FIELD_NUMBER: _builtins.int
     CLUSTERS_FIELD_NUMBER: _builtins.int
+    LABELS_FIELD_NUMBER: _builtins.int
     grouping: _builtins.int
     @_builtins.property
     def centres(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]: ...
     @_builtins.property
     def clusters(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """that of each centre"""
+        """that of each centre; empty for one that is only proposed"""
+
+    @_builtins.property
+    def labels(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
+        """the cluster of each task that the operator has named"""
 
     def __init__(
         self,
@@ -888,10 +1004,11 @@ class Centres(_message.Message):
         grouping: _builtins.int = ...,
         centres: _abc.Iterable[_builtins.bytes] | None = ...,
         clusters: _abc.Iterable[_builtins.str] | None = ...,
+        labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "grouping", b"grouping"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "grouping", b"grouping", "labels", b"labels"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -941,18 +1058,11 @@ class Ticket(_message.Message):
     BATCH_FIELD_NUMBER: _builtins.int
     MAX_POSITIONS_FIELD_NUMBER: _builtins.int
     CODEC_FIELD_NUMBER: _builtins.int
-    RATE_FIELD_NUMBER: _builtins.int
     SKIPS_FIELD_NUMBER: _builtins.int
+    WEIGHT_FIELD_NUMBER: _builtins.int
     MAX_EXAMPLES_FIELD_NUMBER: _builtins.int
     SECONDS_FIELD_NUMBER: _builtins.int
-    PATIENCE_S_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
-    ROUND_FIELD_NUMBER: _builtins.int
-    LINEAGE_FIELD_NUMBER: _builtins.int
-    SCHEDULE_FIELD_NUMBER: _builtins.int
-    CYCLE_ENDS_FIELD_NUMBER: _builtins.int
-    CYCLE_S_FIELD_NUMBER: _builtins.int
-    TURNAROUND_S_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
     cluster: _builtins.str
@@ -970,26 +1080,15 @@ class Ticket(_message.Message):
     max_positions: _builtins.int
     """in one step"""
     codec: _builtins.int
-    rate: _builtins.float
-    """the highest at which the device may step its own layers"""
     skips: _builtins.int
     """steps in which the device's own layers are not trained, after each in which they are"""
+    weight: _builtins.float
+    """of its gradients"""
     max_examples: _builtins.int
     seconds: _builtins.float
-    """until the leg should end"""
-    patience_s: _builtins.float
-    """how long either end waits for the other"""
+    """until the round takes no more steps"""
     expires_at: _builtins.float
-    """on the ledger's clock"""
-    round: _builtins.int
-    """For the replica of the server half that the leg joins."""
-    lineage: _builtins.int
-    cycle_ends: _builtins.float
-    cycle_s: _builtins.float
-    turnaround_s: _builtins.float
-    """expected between a step's two trips; 0 if not known yet"""
-    @_builtins.property
-    def schedule(self) -> Global___Schedule: ...
+    """on the ledger's clock: it must be opened by then"""
     def __init__(
         self,
         *,
@@ -1007,54 +1106,19 @@ class Ticket(_message.Message):
         batch: _builtins.int = ...,
         max_positions: _builtins.int = ...,
         codec: _builtins.int = ...,
-        rate: _builtins.float = ...,
         skips: _builtins.int = ...,
+        weight: _builtins.float = ...,
         max_examples: _builtins.int = ...,
         seconds: _builtins.float = ...,
-        patience_s: _builtins.float = ...,
         expires_at: _builtins.float = ...,
-        round: _builtins.int = ...,
-        lineage: _builtins.int = ...,
-        schedule: Global___Schedule | None = ...,
-        cycle_ends: _builtins.float = ...,
-        cycle_s: _builtins.float = ...,
-        turnaround_s: _builtins.float = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["schedule", b"schedule"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "cycle_ends", b"cycle_ends", "cycle_s", b"cycle_s", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "lineage", b"lineage", "max_examples", b"max_examples", "max_positions", b"max_positions", "patience_s", b"patience_s", "rank", b"rank", "rate", b"rate", "round", b"round", "schedule", b"schedule", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "turnaround_s", b"turnaround_s", "version", b"version", "version_rank", b"version_rank", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Ticket: _TypeAlias = Ticket  # noqa: Y015
-
-@_typing.final
-class Schedule(_message.Message):
-    """Where a cluster is on tonight's curve of learning rates."""
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    PEAK_RATE_FIELD_NUMBER: _builtins.int
-    PROGRESS_FIELD_NUMBER: _builtins.int
-    PROGRESS_PER_EXAMPLE_FIELD_NUMBER: _builtins.int
-    peak_rate: _builtins.float
-    progress: _builtins.float
-    progress_per_example: _builtins.float
-    """that one split server trains"""
-    def __init__(
-        self,
-        *,
-        peak_rate: _builtins.float = ...,
-        progress: _builtins.float = ...,
-        progress_per_example: _builtins.float = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["peak_rate", b"peak_rate", "progress", b"progress", "progress_per_example", b"progress_per_example"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___Schedule: _TypeAlias = Schedule  # noqa: Y015
 
 @_typing.final
 class Stamp(_message.Message):
@@ -1180,19 +1244,18 @@ Global___ForwardRequest: _TypeAlias = ForwardRequest  # noqa: Y015
 
 @_typing.final
 class ForwardReply(_message.Message):
+    """With the stamp of an earlier step and no prediction, if the replica lacks the steps since: the device takes them again."""
+
     DESCRIPTOR: _descriptor.Descriptor
 
     STAMP_FIELD_NUMBER: _builtins.int
     MEAN_ROW_FIELD_NUMBER: _builtins.int
     HIDDEN_FIELD_NUMBER: _builtins.int
     LOG_SUM_EXP_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
     mean_row: _builtins.bytes
     hidden: _builtins.bytes
     """with the next, only for the loss: left out of a step that the device's own layers skip"""
     log_sum_exp: _builtins.bytes
-    server_s: _builtins.float
-    """so that the device can tell its link's time from the server's"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     def __init__(
@@ -1202,11 +1265,10 @@ class ForwardReply(_message.Message):
         mean_row: _builtins.bytes = ...,
         hidden: _builtins.bytes = ...,
         log_sum_exp: _builtins.bytes = ...,
-        server_s: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "mean_row", b"mean_row", "server_s", b"server_s", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["hidden", b"hidden", "log_sum_exp", b"log_sum_exp", "mean_row", b"mean_row", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1241,26 +1303,25 @@ class BackwardReply(_message.Message):
 
     STAMP_FIELD_NUMBER: _builtins.int
     GRADIENT_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
-    RATE_FIELD_NUMBER: _builtins.int
+    RECEIPT_FIELD_NUMBER: _builtins.int
     gradient: _builtins.bytes
     """left out of a step that the device's own layers skip"""
-    server_s: _builtins.float
-    rate: _builtins.float
-    """the replica's, which the device follows down"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
+    @_builtins.property
+    def receipt(self) -> Global___Sealed:
+        """for the steps that are stored so far, if any: to hand in if this server is lost"""
+
     def __init__(
         self,
         *,
         stamp: Global___Stamp | None = ...,
         gradient: _builtins.bytes = ...,
-        server_s: _builtins.float = ...,
-        rate: _builtins.float = ...,
+        receipt: Global___Sealed | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "rate", b"rate", "server_s", b"server_s", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1291,23 +1352,16 @@ class CloseReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RECEIPT_FIELD_NUMBER: _builtins.int
-    SERVER_S_FIELD_NUMBER: _builtins.int
-    HANG_UP_FIELD_NUMBER: _builtins.int
-    server_s: _builtins.float
-    hang_up: _builtins.bool
-    """The server has no room for this device's idle connection."""
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
     def __init__(
         self,
         *,
         receipt: Global___Sealed | None = ...,
-        server_s: _builtins.float = ...,
-        hang_up: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["hang_up", b"hang_up", "receipt", b"receipt", "server_s", b"server_s"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1315,7 +1369,7 @@ Global___CloseReply: _TypeAlias = CloseReply  # noqa: Y015
 
 @_typing.final
 class Receipt(_message.Message):
-    """A split server's word that it has stored every step of a leg, and the work that it counted."""
+    """A split server's word that a leg's first steps are in a published version, and the work in them."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1357,12 +1411,9 @@ class HandInRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RECEIPT_FIELD_NUMBER: _builtins.int
-    STEPS_FIELD_NUMBER: _builtins.int
     FACTORS_FIELD_NUMBER: _builtins.int
     LOSS_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
-    steps: _builtins.int
-    """the device's own count"""
     factors: _builtins.bytes
     loss: _builtins.float
     """the leg's mean, for reports"""
@@ -1374,14 +1425,13 @@ class HandInRequest(_message.Message):
         self,
         *,
         receipt: Global___Sealed | None = ...,
-        steps: _builtins.int = ...,
         factors: _builtins.bytes = ...,
         loss: _builtins.float = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark", b"bookmark", "factors", b"factors", "loss", b"loss", "receipt", b"receipt", "steps", b"steps"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark", b"bookmark", "factors", b"factors", "loss", b"loss", "receipt", b"receipt"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

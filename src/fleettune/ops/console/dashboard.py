@@ -1,4 +1,4 @@
-"""Serves the live page. It can only be read, and its cost does not grow with the number of people who look."""
+"""Serves the live page. It can only be read, and it is drawn at most once a second, however many people look."""
 
 import asyncio
 import hmac
@@ -7,23 +7,26 @@ import math
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from dataclasses import replace
 from pathlib import Path
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fleettune.errors import UserError
-from fleettune.ops.console import charts
-from fleettune.ops.console.explain import explain_device, explain_update
+from fleettune.ops.console import charts, tables
+from fleettune.ops.console.figures import night_figures
 from fleettune.ops.console.overview import Overview, overview
 from fleettune.ops.console.pages import render
 from fleettune.ops.console.report import write_report
-from fleettune.ops.console.trends import Trend
+from fleettune.ops.console.tonight import Tonight
 from fleettune.ops.console.watch import Watch
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.explain import explain_device, explain_update
+from fleettune.ops.status.progress import progress
+from fleettune.ops.status.stages import STAGES
+from fleettune.ops.status.trends import Trend
 
 FRESH_S = 1.0
-MAP_FRESH_S = 10.0
 COOKIE = "fleettune"
 
 _HEADERS = {
@@ -42,26 +45,27 @@ def is_loopback(host: str | None) -> bool:
 
 
 class Dashboard:
-    def __init__(self, watch: Watch, token: str | None) -> None:
-        self._watch = watch
-        self._token = token
-        self._drawing = asyncio.Lock()
+    def __init__(self, watch: Watch, digest: Digest, tonight: Tonight, reports: Path, token: str | None) -> None:
+        self._watch, self._digest, self._tonight = watch, digest, tonight
+        self._reports, self._token = reports, token
         self._panels = ""
-        self._dots: list[charts.Dot] = []
-        self._drawn_at = self._mapped_at = -math.inf
+        self._drawn_at = -math.inf
         self._reported = 0
-        self._report: Path | None = None
 
-    async def write_report(self, reports: Path) -> Path | None:
+    async def write_report(self) -> Path | None:
         """Once for each night, when it has been reviewed. Returns the folder if it wrote one."""
-        watch, state = self._watch, self._watch.state
-        if not (state.reviewed and watch.tonight and watch.tonight.is_whole) or self._reported == state.round.number:
+        state = self._digest.state
+        if not (state.reviewed and self._tonight.is_whole) or self._reported == state.round.number:
             return None
-        self._reported, folder = state.round.number, reports / f"night-{state.round.number}"
-        read = watch.tonight.as_run(state)
+        self._reported, folder = state.round.number, tables.report_folder(self._reports, state.round.number)
+        read, number = self._tonight.as_nights(state), state.round.number
+
+        def write() -> None:
+            nights = read()
+            write_report(folder, nights, {"name": f"round {number}", "nights": [night_figures(nights, number)]})
+
         folder.mkdir(parents=True, exist_ok=True)
-        await asyncio.to_thread(lambda: write_report(folder, read()))
-        self._report = folder / "report.html"
+        await asyncio.to_thread(write)
         return folder
 
     @asynccontextmanager
@@ -69,7 +73,7 @@ class Dashboard:
         """Yields the port, for when 0 was asked for."""
         app = web.Application(middlewares=[self._guard])
         routes = {"/": self._page, "/panels": self._live, "/explain": self._explain, "/live.js": self._script}
-        routes["/report"] = self._last_report
+        routes |= {"/nights": self._nights, "/devices": self._devices, "/report": self._report}
         app.add_routes(web.get(path, handler) for path, handler in routes.items())
         await (runner := web.AppRunner(app, access_log=None)).setup()
         try:
@@ -101,44 +105,56 @@ class Dashboard:
         return hmac.compare_digest(given.encode(errors="replace"), (self._token or "").encode())
 
     async def _page(self, request: web.Request) -> web.Response:
-        return web.Response(text=render("dashboard.html", panels=await self._draw()), content_type="text/html")
+        return web.Response(text=render("dashboard.html", panels=self._draw()), content_type="text/html")
 
     async def _live(self, request: web.Request) -> web.Response:
-        return web.Response(text=await self._draw(), content_type="text/html")
+        return web.Response(text=self._draw(), content_type="text/html")
 
-    async def _last_report(self, request: web.Request) -> web.Response:
-        if self._report is None or not self._report.exists():
-            raise web.HTTPNotFound(text="There is no report yet: one is written when a night has ended.")
-        return web.Response(body=self._report.read_bytes(), content_type="text/html")
+    async def _nights(self, request: web.Request) -> web.Response:
+        rows = tables.night_rows(state := self._digest.state, self._reports)
+        return web.Response(text=render("nights.html", state.title, rows=rows), content_type="text/html")
+
+    async def _devices(self, request: web.Request) -> web.Response:
+        state, first = self._digest.state, _number(request, "first")
+        asked = {name: request.query.get(name, "").strip() for name in ("text", "stage")}
+        rows = tables.device_rows(self._digest, self._watch.now(state), **asked)
+        paging = {"rows": rows[first : first + tables.PAGE_ROWS], "first": first, "page_rows": tables.PAGE_ROWS}
+        page = render("devices.html", state.title, found=len(rows), stages=STAGES, **paging, **asked)
+        return web.Response(text=page, content_type="text/html")
+
+    async def _report(self, request: web.Request) -> web.Response:
+        path = tables.report_folder(self._reports, _number(request, "night")) / "report.html"
+        if not path.exists():
+            raise web.HTTPNotFound(text="There is no report of that night: one is written when a night has ended.")
+        return web.Response(body=path.read_bytes(), content_type="text/html")
 
     async def _script(self, request: web.Request) -> web.Response:
         return web.Response(text=render("live.js"), content_type="text/javascript")
 
     async def _explain(self, request: web.Request) -> web.Response:
         name = request.query.get("name", "").strip()[:100]
-        is_update = name not in self._watch.state.devices and name.removeprefix("u").isdecimal()
+        is_update = name not in self._digest.state.devices and name.removeprefix("u").isdecimal()
+        now = self._watch.now(self._digest.state)
         try:
-            sentences = (explain_update if is_update else explain_device)(self._watch, name).sentences
+            sentences = (explain_update if is_update else explain_device)(self._digest, now, name).sentences
         except UserError as error:
             sentences = [str(error)]
         return web.Response(text=" ".join(sentences))
 
-    async def _draw(self) -> str:
-        async with self._drawing:
-            if time.monotonic() > self._drawn_at + FRESH_S:
-                trend = self._watch.trends.nights[self._watch.state.round.number]
-                if not self._dots or time.monotonic() > self._mapped_at + MAP_FRESH_S:
-                    await self._map(trend)
-                view = overview(self._watch)
-                plots = _plots(view, trend) | {"held_out": charts.held_out_plot(self._watch.state)}
-                title = self._watch.title
-                self._panels = render("live.html", title, view=view, trend=trend, plots=plots, dots=self._dots)
-                self._drawn_at = time.monotonic()
-            return self._panels
+    def _draw(self) -> str:
+        if time.monotonic() > self._drawn_at + FRESH_S:
+            watch, state = self._watch, self._digest.state
+            trend, share = self._digest.trends.nights[state.round.number], watch.deployment.coordinator.close_at_share
+            view = overview(progress(self._digest, watch.now(state), share), watch)
+            plots = _plots(view, trend) | {"held_out": charts.held_out_plot(state)}
+            self._panels = render("live.html", state.title, view=view, trend=trend, plots=plots)
+            self._drawn_at = time.monotonic()
+        return self._panels
 
-    async def _map(self, trend: Trend) -> None:
-        still = replace(trend, clusters=dict(trend.clusters), moves=trend.moves[:])
-        self._dots, self._mapped_at = await asyncio.to_thread(charts.fingerprint_map, still), time.monotonic()
+
+def _number(request: web.Request, name: str) -> int:
+    digits = request.query.get(name, "")[:12]
+    return int(digits) if digits.isdecimal() else 0
 
 
 def _plots(view: Overview, trend: Trend) -> dict[str, charts.Plot]:

@@ -11,7 +11,7 @@ import msgspec
 
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Leg, SavedLeg, State, Version
+from fleettune.ledger.state import Leg, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
 from fleettune.store.snapshots import oldest_first, starting_state
@@ -29,16 +29,18 @@ _Origin = tuple[str, int] | None
 
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
+    records.Declare: "start",
     records.Publish: "merge",
     records.Republish: "republish",
     records.Rollback: "rollback",
     records.Revoke: "revoke",
     records.Restored: "restore",
-    records.OpenRound: "hold",
-    records.Release: "rollback",
+    records.CloseRound: "republish",
+    records.Reviewed: "hold",
+    records.Release: "release",
 }
 _OF_A_LEG = records.BacklogReport | records.Assignment | records.Update
-_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.OpenRound | records.Release
+_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.Reviewed | records.Release
 
 
 async def export_ledger(store: Store, path: Path) -> None:
@@ -61,6 +63,13 @@ async def export_ledger(store: Store, path: Path) -> None:
 
 def transcribe(state: State, sequence: int, store_time: float, envelope: records.Envelope) -> list[lines.AnyLine]:
     """Applies one record to `state`. Updates and versions are read off the state, not taken on the record's word."""
+    return judge(state, sequence, store_time, envelope)[1]
+
+
+def judge(
+    state: State, sequence: int, store_time: float, envelope: records.Envelope
+) -> tuple[rules.Verdict, list[lines.AnyLine]]:
+    """The same, with the rules' verdict."""
     record = envelope.record
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
     pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
@@ -70,17 +79,19 @@ def transcribe(state: State, sequence: int, store_time: float, envelope: records
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
     if isinstance(verdict, rules.Rejected):
-        return [lines.Rejected(type(record).__name__, verdict.why, **place)]
+        return verdict, [lines.Rejected(type(record).__name__, verdict.why, **place)]
     if isinstance(verdict, Leg):
-        return [_leg(verdict, place)]
+        return verdict, [_leg(verdict, place)]
     if isinstance(verdict, Answer):
         assert isinstance(record, records.Update | records.Refusal)
         if verdict.reason is None:
-            return list(_saved(state, record, verdict, place))
-        return [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
+            return verdict, list(_saved(state, record, verdict, place))
+        return verdict, (
+            [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
+        )
     versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
     releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
-    return [*_happenings(state, heads, record, place), *versions, *releases]
+    return verdict, [*_happenings(state, heads, record, place), *versions, *releases]
 
 
 def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Released]:
@@ -91,22 +102,12 @@ def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterat
 
 def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
     """The versions that this record may go back to, by their weights."""
-    match record:
-        case records.Rollback(name, number) | records.Release(name, number) if name in state.clusters:
-            pairs = [(other, version) for other, each in state.clusters.items() for version in each.versions]
-            pairs.sort(key=lambda pair: (pair[0] == name, pair[1].number == number))
-            return {"": None} | {version.weights: _origin(state, other, version.number) for other, version in pairs}
-        case records.OpenRound():
-            clusters = state.clusters.items()
-            return {each.released.weights: _origin(state, name, each.released.number) for name, each in clusters}
-    return {}
-
-
-def _origin(state: State, name: str | None, number: int) -> _Origin:
-    """A new cluster's released version is its parent's."""
-    while name and number <= state.clusters[name].founded_from.number:
-        name = state.clusters[name].parent
-    return (name, number) if name else None
+    if not isinstance(record, records.Rollback | records.Release | records.Reviewed):
+        return {}
+    name = record.review.cluster if isinstance(record, records.Reviewed) else record.cluster
+    names = sorted(state.clusters, key=lambda other: other == name)  # a new cluster goes back to its parent's
+    starts = {version.weights: (each, version.number) for each in names for version in state.clusters[each].versions}
+    return {**starts, "": None}
 
 
 def _leg(leg: Leg, place: _Place) -> lines.Leg:
@@ -129,7 +130,7 @@ def _saved(
     state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
 ) -> Iterator[lines.Update]:
     for name, cluster in state.clusters.items():
-        if isinstance(saved := cluster.pending.get(record.leg), SavedLeg) and saved.update is record:
+        if (saved := cluster.pending.get(record.leg)) and saved.update is record:
             assignment, work = saved.leg.assignment, saved.update.work
             yield lines.Update(
                 update=saved.leg.update_id,
@@ -156,29 +157,34 @@ def _happenings(
             yield lines.Enrolled(devices, **place)
         case records.Revoke(device):
             yield lines.Revoked(device, **place)
+        case records.Rebase(terms):
+            yield lines.Rebased(terms.model, state.number, **place)
         case records.OpenRound(window_s=window_s):
             yield lines.Opened(window_s, **place)
         case records.CloseRound(why=why):
             yield lines.Closed(why, **place)
         case records.BacklogReport(device, _, kind, total, cluster, excuse):
-            yield lines.BacklogReport(device, kind, total, cluster, excuse, **place)
+            position, counts = state.devices[device].position, msgspec.structs.asdict(record.lines)
+            yield lines.BacklogReport(device, kind, total, cluster, excuse, position, counts, **place)
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)
+        case records.Declare(label=label, cluster=cluster):
+            founded = [name for name in state.clusters if name not in heads]
+            yield lines.Regrouped(founded, [], f"the operator declared the task {label}", state.centres, **place)
+            yield lines.Named(cluster or founded[0], label, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
-        case records.ReplicaUpdate(server=server, replica=replica, cluster=cluster, legs=legs, probe=probe):
+        case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
             steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
-            carried = not state.round.open
-            yield lines.ReplicaUpdate(
-                f"u{state.number}", None, cluster, 0, server, replica, carried, steps, probe, **place
-            )
+            yield lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):
             yield lines.Named(cluster, label, **place)
-        case records.Reviewed(records.Review(cluster, _, version, _, outcome, why, devices, losses)):
-            yield lines.Review(cluster, version, outcome, why, devices, msgspec.to_builtins(losses), **place)
+        case records.Reviewed(records.Review(cluster)):
+            facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
+            yield lines.Review(**{name: facts[name] for name in facts.keys() - {"round", "weights"}}, **place)
         case records.Release(cluster, version):
             yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
 
@@ -204,7 +210,10 @@ def _versions(
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
-            line.dropped = record.dropped
+            if record.replica:
+                line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
+        elif isinstance(record, records.Declare) and record.start:
+            line.imported = record.start.probe
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]

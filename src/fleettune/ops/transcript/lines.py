@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
@@ -19,6 +19,13 @@ class Line(msgspec.Struct, tag_field="kind", tag=str.lower, kw_only=True, gc=Fal
 
 class Enrolled(Line):
     devices: list[str]
+
+
+class Rebased(Line):
+    """The base model changed. Clusters and devices' positions begin again after the record of this number."""
+
+    model: str
+    number: int
 
 
 class Revoked(Line):
@@ -39,6 +46,9 @@ class BacklogReport(Line, tag="backlog"):
     total: int
     cluster: str | None
     excuse: str | None
+    position: int = 0
+    lines: dict[str, int] = {}
+    """What the device made of its new lines: how many were usable, broken, held back, and so on."""
 
 
 class Regrouped(Line):
@@ -88,15 +98,13 @@ class LegSteps(msgspec.Struct, gc=False):
 
 
 class ReplicaUpdate(Line, tag="update"):
-    """What many legs did to one replica of the server half. Their examples are counted in their own updates."""
+    """What many legs did to their cluster's replica. Their examples are counted in their own updates."""
 
     update: str
     device: None
     cluster: str
     examples: int
-    server: str
     replica: int
-    carried: bool
     legs: list[LegSteps]
     probe: bytes
 
@@ -117,15 +125,13 @@ class Arithmetic(msgspec.Struct):
     """A number that was not finite reads as None."""
 
     sum: list[float | None]
-    momentum: float | None
-    velocity: list[float | None]
-    residual: list[float | None]
+    step: list[float | None]
     version: list[float | None]
     sum_tolerance: float | None
     state_tolerance: float | None
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold"]
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "release"]
 
 
 class Version(Line):
@@ -140,9 +146,10 @@ class Version(Line):
     weights: list[float | None] = []
     """Of each update in the sum."""
     arithmetic: Arithmetic | None = None
-    dropped: float | None = None
     why: str = ""
     """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
+    imported: list[float] | None = None
+    """The probe of an adapter from elsewhere, with which the operator began the cluster."""
 
     @property
     def merged(self) -> list[str]:
@@ -164,6 +171,10 @@ class Review(Line):
     why: str
     devices: int = 0
     losses: dict[str, dict[str, float]] = {}
+    scores: dict[str, Any] | None = None
+    """On the operator's evaluation set: the `loss` and `exact_match` of the `new`, `released` and `base` versions."""
+    dissent: str = ""
+    set_aside: int = 0
 
 
 class Released(Line):
@@ -184,7 +195,7 @@ class Rejected(Line):
 
 _Tagged = (
     Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
-    | Version | Rejected | Named | Review | Released
+    | Version | Rejected | Named | Review | Released | Rebased
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)
@@ -213,7 +224,9 @@ class Transcript:
             with path.open("rb") as file:
                 return cls(map(decode, file))
         except OSError as error:
-            raise UserError(f"cannot read {path} ({error.strerror}): name the folder of a finished run") from None
+            raise UserError(
+                f"cannot read {path} ({error.strerror}): name the folder of a finished run, or an archive"
+            ) from None
         except msgspec.DecodeError as error:
             raise UserError(f"{path} is damaged ({error}): export the ledger again") from None
 

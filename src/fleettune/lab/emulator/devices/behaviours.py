@@ -9,6 +9,7 @@ from fleettune.lab.workloads.poisons import POISONS, spoilt
 from fleettune.model.adapter import Factors, pack, unpack
 from fleettune.model.codec import Codec, decode, encode, encoded_size
 from fleettune.model.config import ModelConfig
+from fleettune.model.recipe import update_rank
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import BACKWARD, FORWARD, HAND_IN, OPEN, Call
 from fleettune.wire.link import Link
@@ -43,6 +44,7 @@ class Late(Wrapper):
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
         if call is HAND_IN and not self.setting.wait_for(Phase.CLOSED, 0):
             self.setting.note("late")
+            self.setting.stop_for()
             self.setting.wait_for(Phase.CLOSED)
         return self.inner.call(address, call, request, timeout_s)
 
@@ -102,5 +104,5 @@ class Poisonous(Wrapper):
 
     def _spoil_factors(self, data: bytes, ticket: pb.Ticket) -> bytes:
         codec = update_codec(ticket.codec)
-        change = unpack(data, self._config, range(ticket.cut), 2 * ticket.rank, codec)
+        change = unpack(data, self._config, range(ticket.cut), update_rank(ticket.rank), codec)
         return pack({key: Factors(*(spoilt(x, self._how) for x in pair)) for key, pair in change.items()}, codec)

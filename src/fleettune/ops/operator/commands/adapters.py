@@ -1,7 +1,7 @@
 """The commands for clusters' adapters. A TASK is a cluster of devices: c1, or the name that it was given."""
 
 import json
-import re
+import os
 from collections import Counter
 from dataclasses import asdict
 from pathlib import Path
@@ -10,6 +10,8 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from fleettune.errors import UserError
+from fleettune.ops.launch.children import ONE_THREAD
+from fleettune.ops.operator.commands.tasks import check_label
 from fleettune.ops.operator.options import PATH, deployment_option, json_option
 
 if TYPE_CHECKING:
@@ -56,7 +58,7 @@ def versions(deployment_file: Path, as_json: bool) -> None:
         review = row["review"] or {"outcome": "", "losses": {}}
         loss = f"{review['losses']['all']['loss']:.3f}" if review["losses"] else "-"
         marks = ["released"] if row["released"] else []
-        marks += [review["outcome"]] if review["outcome"] in ("held", "unmeasured", "deserted", "withdrawn") else []
+        marks += [review["outcome"]] if review["outcome"] in ("held", "unmeasured", "withdrawn") else []
         marks += ["ended" if row["ended"] else "newest"] if row["newest"] else []
         version = f"{row['version']} ({', '.join(marks)})" if marks else row["version"]
         click.echo(f"{row['name']:{width}}  {row['devices']:7} {row['round'] or '-':>6}  {loss:>8}  {version}")
@@ -74,8 +76,7 @@ def name(task: str, label: str, deployment_file: Path) -> None:
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> None:
         await session.enact(ledger, NameCluster(versions.resolve(ledger.state, task), label), "choose another name")
 
-    if not re.fullmatch(r"(?!c\d+$)[A-Za-z][\w.-]{0,39}", label, re.ASCII):
-        raise UserError(f"{label!r} cannot be a name: use up to 40 letters, digits, dots and dashes, and not c7.")
+    check_label(label)
     session.on_ledger(deployment_file, work)
     click.echo(f"{task} is now called {label}.")
 
@@ -87,8 +88,8 @@ def name(task: str, label: str, deployment_file: Path) -> None:
 def release(task: str, deployment_file: Path, as_json: bool) -> None:
     """Release the latest night's version, though it was held or not measured.
 
-    Later nights build on it, and need not do well on examples from before it. If a night has already begun without
-    it, what that night has learnt so far is dropped.
+    Later nights build on it, and need not do well on examples from before it. If another night has already begun,
+    what that night has learnt so far is dropped.
     """
     from fleettune.ledger.records import Release
     from fleettune.ops.operator import session, versions
@@ -109,9 +110,12 @@ def release(task: str, deployment_file: Path, as_json: bool) -> None:
 @click.argument("folder", type=PATH)
 @_version_option
 @click.option("--base", help="Where its user will find the base model: a folder or a hub name.  [default: this one]")
+@click.option("--gguf", "with_gguf", is_flag=True, help="Also write adapter.gguf, for llama.cpp's --lora.")
 @deployment_option
 @json_option
-def export(task: str, folder: Path, number: int | None, base: str | None, deployment_file: Path, as_json: bool) -> None:
+def export(
+    task: str, folder: Path, number: int | None, base: str | None, with_gguf: bool, deployment_file: Path, as_json: bool
+) -> None:
     """Write the released version as a PEFT adapter with a model card.
 
     TASK is a cluster of devices, such as c1. FOLDER must be new.
@@ -120,7 +124,7 @@ def export(task: str, folder: Path, number: int | None, base: str | None, deploy
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
         kept = versions.find(ledger.state, task, number)
-        await versions.export(deployment, store, ledger.state, kept, folder, base)
+        await versions.export(deployment, store, ledger.state, kept, folder, base, with_gguf)
         if (found := ledger.state.clusters[kept.cluster]).is_unreleased:
             click.echo(f"Warning: {versions.in_words(found.reviews[-1], task)}", err=True)
         return kept.version.number
@@ -138,25 +142,28 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
     """Publish an older version's weights again, under a new number, and release it.
 
     TASK is a cluster of devices, such as c1. What was learnt since VERSION is dropped, and is not trained again.
-    So is what is on its way, and the clusters that were founded from TASK since VERSION go back to it too.
+    So is what is on its way. No other cluster changes, and a version that was held is refused.
     """
     from fleettune.ledger.records import Rollback
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
-        name = versions.find(ledger.state, task, version).cluster
+        name, target, *_ = versions.find(ledger.state, task, version)
         await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`")
         clusters = ledger.state.clusters
-        number = clusters[name].head.lineage
-        also = [ledger.state.title(each) for each in clusters if clusters[each].head.lineage == number and each != name]
-        return {"cluster": task, "version": number, "weights_of": version, "also": also}
+        since = [
+            ledger.state.title(other)
+            for other, each in clusters.items()
+            if each.parent == name and not each.ended and each.founded_from.generation > target.generation
+        ]
+        return {"cluster": task, "version": clusters[name].head.lineage, "weights_of": version, "founded_since": since}
 
     result = session.on_ledger(deployment_file, work)
     if as_json:
         return click.echo(json.dumps(result))
     click.echo(f"Version {result['version']} of {task} has the weights of {version}.")
-    for name in result["also"]:
-        click.echo(f"So has {name}, which began from a later version.")
+    for name in result["founded_since"]:
+        click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
 
 
 @click.command()
@@ -189,6 +196,7 @@ def evaluate(files: tuple[Path, ...], task: str | None, deployment_file: Path, a
     Each of the FILES is JSONL, of one task. If the newest version is worse than an older one, this warns and ends
     with code 3.
     """
+    os.environ.update(ONE_THREAD)  # before numpy loads: each core takes a batch of its own
     from fleettune.ops.operator import heldout, session
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> list["Evaluation"]:

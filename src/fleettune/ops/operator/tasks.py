@@ -1,0 +1,106 @@
+"""Declares a task from a few examples, and retires a cluster."""
+
+import asyncio
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.coordinator.clusters.founding import NEAR_DECLARED
+from fleettune.coordinator.clusters.proposing import MOST_CENTRES
+from fleettune.device.examples.encoding import Examples, encoder
+from fleettune.device.examples.sources import jsonl_source, why_unreadable
+from fleettune.device.training.gradient import Sketcher
+from fleettune.errors import UserError
+from fleettune.ledger.clusters import next_name
+from fleettune.ledger.records import Declare, Retire, Start
+from fleettune.model.adapter import VERSION_CODEC, at_rank, pack, unpack
+from fleettune.model.base import BaseModel
+from fleettune.model.export import import_peft
+from fleettune.model.probe import probe
+from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.operator import session, versions
+from fleettune.store.client import Store
+from fleettune.store.follower import Ledger
+from fleettune.store.labels import VERSION, Label
+from fleettune.wire import fingerprint as wire
+
+FEWEST_EXAMPLES = 4
+_ADVICE = "run the command again"
+
+
+class Declared(NamedTuple):
+    cluster: str
+    examples: int
+    is_new: bool
+    replaced: str | None
+    """The cluster that did this task, if an adapter from elsewhere has taken its place."""
+    dropped: float
+    """The share of that adapter's norm for which the deployment's rank had no room."""
+
+
+async def declare(
+    deployment: Deployment, store: Store, ledger: Ledger, label: str, path: Path, adapter: Path | None = None
+) -> Declared:
+    """A cluster that has this name, or that has none and already does such work, becomes the task."""
+    state, base = ledger.state, versions.base_of(deployment, ledger.state)
+    mean_D, count = _mean_of(path, base, deployment.token_limit)
+    named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
+    unnamed = {name: own for name, own in state.centres.items() if not state.clusters[name].label}
+    cluster = named or _nearest(mean_D, unnamed, NEAR_DECLARED)
+    if adapter and named:
+        raise UserError(f"{label} has an adapter already: `fleettune retire {label}`, and choose another name.")
+    if not cluster and len(state.centres) >= MOST_CENTRES:
+        raise UserError(f"There are {MOST_CENTRES} clusters already: `fleettune retire` one first.")
+    start, dropped = await _upload(deployment, store, base, adapter, next_name(state)) if adapter else (None, 0.0)
+    replaced, cluster = (cluster, None) if start else (None, cluster)
+    await session.enact(ledger, Declare(state.grouping, label, wire.encode_centre(mean_D), cluster, start), _ADVICE)
+    name = versions.resolve(state, label)
+    if replaced:
+        await session.enact(ledger, Retire(replaced, f"{label} has taken its place", name), "retire it yourself")
+    return Declared(name, count, cluster is None, replaced, dropped)
+
+
+async def retire(ledger: Ledger, task: str) -> str | None:
+    """Returns the cluster that its devices join, if any is left."""
+    state, name = ledger.state, versions.resolve(ledger.state, task)
+    others = {other: own for other, own in state.centres.items() if other != name}
+    nearest = _nearest(wire.decode_centres(state.clusters[name].centres).mean(axis=0), others)
+    await session.enact(ledger, Retire(name, "the operator retired it", nearest), "see `fleettune versions`")
+    return nearest
+
+
+def _mean_of(path: Path, base: BaseModel, token_limit: int) -> tuple[np.ndarray, int]:
+    try:
+        examples = Examples.of(jsonl_source(path).read(), encoder(base.folder, token_limit))
+    except OSError as error:
+        raise UserError(f"{why_unreadable(str(path), error)}: check the path.") from None
+    if len(examples) < FEWEST_EXAMPLES:
+        raise UserError(
+            f"{path} has {len(examples)} usable examples: give it at least {FEWEST_EXAMPLES}, and better twenty. "
+            f"`fleettune check {path}` says what is wrong with any others."
+        )
+    spread = [examples[index] for index in range(0, len(examples), 1 + len(examples) // wire.MOST_EXAMPLES)]
+    return Sketcher(base).mean(spread), len(examples)
+
+
+def _nearest(mean_D: np.ndarray, centres: dict[str, list[bytes]], within: float = np.inf) -> str | None:
+    """By each cluster's centres and by their mean, since depots that favour labels all lie far from their task's."""
+
+    def distance(name: str) -> float:
+        forms_CF = wire.decode_centres(centres[name])[:, wire.FORM]
+        return float(np.linalg.norm(np.vstack([forms_CF, forms_CF.mean(axis=0)]) - mean_D[wire.FORM], axis=1).min())
+
+    return min((name for name in centres if distance(name) < within), key=distance, default=None)
+
+
+async def _upload(
+    deployment: Deployment, store: Store, base: BaseModel, folder: Path, cluster: str
+) -> tuple[Start, float]:
+    config, rank = base.config, deployment.recipe.version_rank
+    adapter, dropped = await asyncio.to_thread(lambda: at_rank(import_peft(folder, config), config, rank))
+    if not all(np.abs(factors.b_RO).max() < np.finfo(np.float16).max for factors in adapter.values()):
+        raise UserError(f"{folder} has weights too large for a sound adapter: check its lora_alpha.")
+    packed = pack(adapter, VERSION_CODEC)
+    stored = unpack(packed, config, range(config.layers), rank, VERSION_CODEC)
+    return Start(await store.blobs.put(str(Label(VERSION + cluster, 0)), packed), rank, probe(stored).tolist()), dropped

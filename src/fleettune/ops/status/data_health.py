@@ -1,0 +1,61 @@
+"""Which lines the devices could not use in this round, and on which devices."""
+
+from heapq import nlargest
+
+from msgspec import Struct
+from msgspec.structs import asdict
+
+from fleettune.ledger.records import LineCounts
+from fleettune.ledger.state import State
+from fleettune.ops.status.words import plural
+
+PROBLEMS = {
+    "broken": "broken",
+    "skipped": "skipped",
+    "trimmed": "cut to the token limit",
+    "unsure": "left out as perhaps trained before",
+    "repeated": "trained though equal to a deleted one",
+    "missing": "saved earlier and not found since a lost, old or cloned state folder",
+    "unread": "that cannot be read",
+    "nothing_usable": "found no usable example",
+}
+"""By the field of `LineCounts`, but for the last. That counts devices, and `unread` counts files."""
+NAMED = 5
+
+
+class Problem(Struct):
+    examples: int
+    devices: int
+    worst: dict[str, int]
+    """The devices with the most."""
+
+
+def problems(state: State) -> dict[str, Problem]:
+    said = {
+        name: asdict(each.backlog_report.lines) | {"nothing_usable": int(each.found_nothing_usable)}
+        for name, each in state.devices.items()
+        if each.backlog_report and not each.revoked
+    }
+    found = {}
+    for kind in PROBLEMS:
+        if counts := {name: number for name, lines in said.items() if (number := lines[kind])}:
+            worst = dict(nlargest(NAMED, counts.items(), key=lambda item: item[1]))
+            found[kind] = Problem(sum(counts.values()), len(counts), worst)
+    return found
+
+
+def fleet_in_words(kind: str, problem: Problem) -> str:
+    worst = ", ".join(f"{name} ({number:,})" for name, number in problem.worst.items())
+    more = f" and {problem.devices - NAMED:,} more" if problem.devices > NAMED else ""
+    if kind == "nothing_usable":
+        names = f"{', '.join(problem.worst)}{more}"
+        return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. `fleettune check` says why."
+    return f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."
+
+
+def device_in_words(lines: LineCounts) -> list[str]:
+    said = [
+        f"{n:,} {PROBLEMS[kind]}" for kind, n in asdict(lines).items() if n and kind in PROBLEMS.keys() - {"unread"}
+    ]
+    files = [f"It has {plural(lines.unread, 'data file')} {PROBLEMS['unread']}."] if lines.unread else []
+    return [f"Of its examples in this round: {'; '.join(said)}.", *files] if said else files
