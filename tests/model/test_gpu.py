@@ -3,17 +3,21 @@
 import numpy as np
 import pytest
 import torch
+from torch._dynamo.testing import CompileCounterWithBackend
 
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.codec import BadTensor
+from fleettune.model.codec import BadTensor, Codec, decode, encode, encode_flat
+from fleettune.model.gpu import half as gpu_half
 from fleettune.model.gpu.engine import Gpu
-from fleettune.model.halves import DeviceHalf
-from fleettune.model.server_half import ServerHalf
+from fleettune.model.gpu.half import GpuHalf
+from fleettune.model.gpu.layer import layer
+from fleettune.model.prediction import decode_prediction
+from fleettune.model.server_half import ServerHalf, warm_up
 from tests.support.models import WHOLE_BLOCKS, random_adapter, random_examples, random_model
-from tests.support.reference import distance, products
+from tests.support.passes import error, exchange, flat, pass_of, true_gradient
 
-DEVICES = ["cpu", *["cuda"] * torch.cuda.is_available()]
+devices = pytest.mark.parametrize("device", ["cpu", *["cuda"] * torch.cuda.is_available()])
 FAMILIES = {
     "llama": {"attention_bias": True, "tie_word_embeddings": False},
     "smollm3": {"no_rope_layer_interval": 2},
@@ -21,50 +25,91 @@ FAMILIES = {
 }
 
 
-def a_pass(half, base, version, seed, cut=1, keep_graph=True):
-    """The loss, and the gradient at the cut."""
-    examples = [(np.r_[1:9, ids], answer) for ids, answer in random_examples(base.config, 6, seed)]
-    device, batch = DeviceHalf(base, version, cut, 4, 0.0), Batch.as_tree(examples)
-    prediction, activations = half.forward(device.forward(batch), batch.layout, cut, keep_graph)
-    loss, gradient_AD = device.loss(prediction)
-    return loss, half.backward(activations, gradient_AD)
+@pytest.fixture(scope="module")
+def base(tmp_path_factory):
+    return BaseModel(random_model(tmp_path_factory.mktemp("model"), **WHOLE_BLOCKS))
 
 
-def two_cycles(base, gpu):
-    """Devices of three cuts share each step, and a version is adopted in between."""
-    version, newer = random_adapter(base.config, 8), random_adapter(base.config, 8, seed=1)
-    half, passes = ServerHalf(base, version, gpu=gpu), []
-    for step in range(2):
-        passes += [a_pass(half, base, version, 3 * step + cut, cut, keep_graph=cut != 2) for cut in (1, 2, 3)]
-        half.step(0.002)
-        half.adopt(newer)
-    return *zip(*passes, strict=True), products(half.take_change())
+def batches_of(base, *counts):
+    """Their examples begin alike."""
+    examples = (random_examples(base.config, count, seed) for seed, count in enumerate(counts))
+    return [Batch.as_tree([(np.r_[1:9, ids], answer) for ids, answer in some]) for some in examples]
 
 
-@pytest.mark.parametrize("device", DEVICES)
-@pytest.mark.parametrize(("dtype", "bound"), [(torch.float32, 0.005), (torch.bfloat16, 0.15)], ids=str)
-@pytest.mark.parametrize("family", FAMILIES)
-def test_it_learns_what_the_cpu_does(tmp_path, device, dtype, bound, family):
+def results(base, half, batches, passes, keep_graph=True):
+    """All that the devices get, decoded, and then the sum."""
+    replies, gradients = exchange(base, half, batches, passes, np.linspace(1, 2, len(passes)), keep_graph)
+    for each, reply, gradient in zip(passes, replies, gradients, strict=True):
+        if each.with_loss:
+            yield from decode_prediction(reply, (each.layout.answer_positions, half.width), each.codec)
+            yield decode(gradient, (each.layout.positions, half.width), each.codec)
+        else:
+            assert reply.hidden == reply.log_sum_exp == gradient == b""
+    yield half.take_sum()
+
+
+@devices
+@pytest.mark.parametrize(("dtype", "bound"), [(torch.float32, 0.005), (torch.bfloat16, 0.1)], ids=str)
+@pytest.mark.parametrize(("family", "cut"), [*zip(FAMILIES, (1, 2, 1), strict=True)])
+def test_it_computes_what_the_cpu_does(tmp_path, device, dtype, bound, family, cut):
     torch.compiler.reset()
     base = BaseModel(random_model(tmp_path, family, num_hidden_layers=4, **WHOLE_BLOCKS, **FAMILIES[family]))
-    losses, gradients, change = two_cycles(base, Gpu(base, device, dtype))
-    their_losses, their_gradients, their_change = two_cycles(base, None)
-    assert losses == pytest.approx(their_losses, rel=bound / 10)
-    for ours, theirs in zip(gradients, their_gradients, strict=True):
-        assert np.linalg.norm(ours - theirs) < bound * np.linalg.norm(theirs)
-    assert distance(change, their_change) < 2 * bound
+    version, batches = random_adapter(base.config, 8), batches_of(base, 1, 6, 3)
+    passes = [pass_of(base, version, batch, cut, Codec.EXACT) for batch in batches]
+    half = GpuHalf(Gpu(base, device, dtype), random_adapter(base.config, 8, seed=1), cut)
+    half.load(encode_flat(flat(version, cut), exact=True))
+    theirs = results(base, cpu := ServerHalf(base, version, cut), batches, passes)
+    assert max(map(error, results(base, half, batches, passes, keep_graph=cut == 1), theirs)) < bound
+    given = decode(passes[1].hidden, (passes[1].layout.positions, half.width), Codec.EXACT), passes[1].layout
+    assert max(map(error, half.predict(*given), cpu.predict(*given))) < bound
 
 
-@pytest.mark.parametrize("device", DEVICES)
-def test_one_pass_that_overflows_leaves_the_step_as_it_was(tmp_path, device):
-    base = BaseModel(random_model(tmp_path, **WHOLE_BLOCKS))
-    version, gpu = random_adapter(base.config, 8), Gpu(base, device, torch.float32)
-    calm, troubled = ServerHalf(base, version, gpu=gpu), ServerHalf(base, version, gpu=gpu)
-    batch = Batch.of(random_examples(base.config, 2))
-    prediction, activations = troubled.forward(base.embed(batch.inputs_T), batch.layout, 1, True)
-    with pytest.raises(BadTensor, match="finite"), np.errstate(all="ignore"):
-        troubled.backward(activations, prediction.mean_row_AD * np.float32(1e38))
-    for half in calm, troubled:
-        a_pass(half, base, version, 0)
-        half.step(0.002)
-    assert distance(products(troubled.take_change()), products(calm.take_change())) < 1e-4
+@devices
+def test_passes_of_every_codec_share_a_call(base, device, monkeypatch):
+    torch.compiler.reset()
+    monkeypatch.setattr(gpu_half, "MOST_PASSES", 2)
+    codecs = [Codec.INT4, Codec.INT8, Codec.HALF, Codec.INT4, Codec.INT8, Codec.INT4]
+    version, batches = random_adapter(base.config, 8), batches_of(base, 2, 5, 1, 4, 1, 3)
+    passes = [pass_of(base, version, batch, 1, codec) for batch, codec in zip(batches, codecs, strict=True)]
+    passes[0], passes[3] = passes[0]._replace(with_loss=False), passes[3]._replace(columns=b"")
+    halves = GpuHalf(Gpu(base, device, torch.float32), version, 1), ServerHalf(base, version, 1)
+    errors = list(map(error, *(results(base, half, batches, passes) for half in halves)))
+    assert max(errors) < 0.05 and errors[-1] < 0.01  # a last bit can tip a rounding to four
+
+
+@devices
+@pytest.mark.parametrize("codec", [Codec.EXACT, Codec.INT8])
+def test_bad_passes_leave_the_others_as_they_were(base, device, codec):
+    torch.compiler.reset()
+    version, batches = random_adapter(base.config, 8), batches_of(base, 2, 3, 1, 4, 2, 3)
+    half = GpuHalf(Gpu(base, device, torch.float32), version, 1)
+    passes = [pass_of(base, version, batch, 1, codec) for batch in batches]
+    _, (calm,) = exchange(base, half, batches[2:3], passes[2:3], [1.0])
+    calm_sum, nan_TD = half.take_sum(), np.full((passes[1].layout.positions, half.width), np.nan, np.float32)
+    passes[:2] = passes[0]._replace(hidden=b"short"), passes[1]._replace(hidden=encode(nan_TD, codec))
+    replies, activations = half.forward(passes, True)
+    given = [true_gradient(base, *each, codec) for each in zip(batches, replies, strict=True)]
+    given[3:] = np.sign(given[3]) * np.float32(3e38), None, 0 * given[5]
+    gradients = half.backward(activations, given, [1.0] * 6)
+    assert [isinstance(reply, BadTensor) for reply in replies] == [True] * 2 + [False] * 4
+    assert list(map(type, gradients)) == [type(None), type(None), bytes, BadTensor, type(None), bytes]
+    assert error(*(decode(x, (passes[2].layout.positions, half.width), codec) for x in (gradients[2], calm))) < 0.01
+    assert error(half.take_sum(), calm_sum) < 0.01
+
+
+@devices
+def test_no_size_compiles_the_layer_again(base, device):
+    torch.compiler.reset()
+    gpu, version = Gpu(base, device), random_adapter(base.config, 8)
+    counter = CompileCounterWithBackend("inductor" if device == "cuda" else "aot_eager")
+    gpu.layer = torch.compile(layer, backend=counter, fullgraph=True)
+    warm_up(half := GpuHalf(gpu, version, 1))
+    for batches in (
+        [Batch.of([(np.arange(2), 1)])],
+        batches_of(base, 1),
+        batches_of(base, 16, 2, 7),
+        batches_of(base, *[1] * 31),
+    ):
+        exchange(base, half, batches, [pass_of(base, version, x, 1, Codec.INT8) for x in batches], [1.0] * len(batches))
+        half.predict(base.embed(batches[0].inputs_T), batches[0].layout)
+    assert counter.frame_count == 1

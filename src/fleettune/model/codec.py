@@ -29,7 +29,7 @@ class BadTensor(ValueError):
 
 
 _BITS = {Codec.INT8: 8, Codec.INT4: 4}
-_LEAST_SPREAD = np.float32(1e-3)
+LEAST_SPREAD = 1e-3
 
 
 def encoded_size(shape: tuple[int, ...], codec: Codec) -> int:
@@ -64,7 +64,7 @@ def encode_activations(hidden_TD: Floats, codec: Codec) -> tuple[bytes, bytes]:
     if codec != Codec.INT4:
         return encode(hidden_TD, codec), b""
     columns, (mean_D, spread_D) = encode_and_round(np.stack([hidden_TD.mean(0), hidden_TD.std(0)]), Codec.HALF)
-    return encode((hidden_TD - mean_D) / np.maximum(spread_D, _LEAST_SPREAD), codec), columns
+    return encode((hidden_TD - mean_D) / np.maximum(spread_D, LEAST_SPREAD), codec), columns
 
 
 def decode_activations(rows: bytes, columns: bytes, shape: tuple[int, int], codec: Codec) -> Floats:
@@ -72,7 +72,7 @@ def decode_activations(rows: bytes, columns: bytes, shape: tuple[int, int], code
     if codec != Codec.INT4 or not columns:
         return hidden_TD
     mean_D, spread_D = decode(columns, (2, shape[1]), Codec.HALF)
-    return hidden_TD * np.maximum(spread_D, _LEAST_SPREAD) + mean_D
+    return hidden_TD * np.maximum(spread_D, LEAST_SPREAD) + mean_D
 
 
 def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Floats:

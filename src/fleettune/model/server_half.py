@@ -9,12 +9,11 @@ import math
 import time
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.model import kernels
-from fleettune.model.adapter import initial_adapter
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
@@ -27,13 +26,10 @@ from fleettune.model.projection import Start
 from fleettune.model.stack import Stack
 from fleettune.model.weights import Weight
 
-if TYPE_CHECKING:
-    from fleettune.model.gpu.engine import Gpu
-
 ROUNDING = 1.25
 _GROUP_FLOPS = 2e11
 """About half a second of a core."""
-_SHORTEST = 1e-12
+SHORTEST = 1e-12
 """A shorter gradient counts as zero: its squares underflow in float32, so its length cannot be trusted."""
 
 
@@ -60,10 +56,7 @@ class Activations(NamedTuple):
 class ServerHalf:
     """A worker's copy of a replica's weights, and the sum of the gradients that it has computed at them."""
 
-    def __init__(
-        self, base: BaseModel, version: Adapter, cut: int, exact: bool = True, gpu: "Gpu | None" = None
-    ) -> None:
-        """On a GPU the products are in that one's type, whether or not they should be `exact`."""
+    def __init__(self, base: BaseModel, version: Adapter, cut: int, exact: bool = True) -> None:
         if not 1 <= cut < base.config.layers:
             raise ValueError(f"cannot cut {base.config.layers} layers at {cut}")
         self._base, self._exact, self.width, layers = base, exact, base.config.width, range(cut, base.config.layers)
@@ -96,7 +89,7 @@ class ServerHalf:
     ) -> tuple[list[EncodedPrediction | BadTensor], Activations]:
         layout, errors = Layout.joined([each.layout for each in passes]), {}
         input_TD = np.zeros((layout.positions, self.width), np.float32)
-        for index, (each, rows, _) in enumerate(_with_rows(passes)):
+        for index, (each, rows, _) in enumerate(with_rows(passes)):
             try:
                 input_TD[rows] = decode_activations(each.hidden, each.columns, input_TD[rows].shape, each.codec)
             except BadTensor as error:
@@ -105,7 +98,7 @@ class ServerHalf:
         prediction = self._head(output_AD)
         is_finite_A = np.isfinite(prediction.log_sum_exp_A + np.vecdot(prediction.mean_row_AD, prediction.hidden_AD))
         replies: list[EncodedPrediction | BadTensor] = []
-        for index, (each, _, answers) in enumerate(_with_rows(passes)):
+        for index, (each, _, answers) in enumerate(with_rows(passes)):
             if index in errors or not is_finite_A[answers].all():
                 replies.append(errors.get(index) or BadTensor("the prediction from these activations is not finite"))
             else:
@@ -125,7 +118,7 @@ class ServerHalf:
         if all(gradient is None for gradient in gradients):
             return [None] * len(passes)
         gradient_AD = np.zeros_like(output_AD)
-        for (_, _, answers), gradient in zip(_with_rows(passes), gradients, strict=True):
+        for (_, _, answers), gradient in zip(with_rows(passes), gradients, strict=True):
             if gradient is not None:
                 gradient_AD[answers] = gradient
         graphs = graphs or self._stack.forward(input_TD, layout)[1]
@@ -134,7 +127,7 @@ class ServerHalf:
         own = self._run.empty(1, len(self._stack.parameters))[0]
         factors = [factor for pair in self._stack.as_factors(own).values() for factor in pair]
         replies: list[bytes | BadTensor | None] = [None] * len(passes)
-        for index, (each, rows, answers) in enumerate(_with_rows(passes)):
+        for index, (each, rows, answers) in enumerate(with_rows(passes)):
             if gradients[index] is None:
                 continue
             for (thin, x), factor in zip(outers, factors, strict=True):
@@ -143,7 +136,7 @@ class ServerHalf:
             if not math.isfinite(length := math.sqrt(own @ own)):
                 replies[index] = BadTensor("the gradient of these activations is not finite")
                 continue
-            if length > _SHORTEST:
+            if length > SHORTEST:
                 self._sum = np.zeros_like(own) if self._sum is None else self._sum
                 self._run.add_scaled(own, weights[index] * math.sqrt(len(each.layout.lengths)) / length, self._sum)
             replies[index] = encode(gradient_TD[rows], each.codec) if each.with_loss else b""
@@ -155,26 +148,26 @@ class ServerHalf:
         return Prediction(mean_row_AD, normed_AD, log_sum_exp_A)
 
 
-def _with_rows(passes: Sequence[Pass]) -> list[tuple[Pass, slice, slice]]:
+def with_rows(passes: Sequence[Pass]) -> list[tuple[Pass, slice, slice]]:
     """Each pass with its rows among all the positions, and among the answers'."""
     rows = pairwise(accumulate((each.layout.positions for each in passes), initial=0))
     answers = pairwise(accumulate((each.layout.answer_positions for each in passes), initial=0))
     return [(each, slice(*own), slice(*asked)) for each, own, asked in zip(passes, rows, answers, strict=True)]
 
 
-def warm_up(base: BaseModel, rank: int, gpu: "Gpu | None" = None, cut: int = 1) -> float:
+def warm_up(half: ServerHalf) -> float:
     """A first pass packs the frozen matrices, or compiles the GPU's layer, which takes longer than a device waits.
 
-    Returns the operations a second of another.
+    Returns the seconds that each position of another took.
     """
-    half, layout = ServerHalf(base, initial_adapter(base.config, rank), cut, False, gpu), Layout((41,) * 3, (10,) * 3)
+    layout = Layout((21,) * 3, (4,) * 3)
     hidden_TD = np.random.default_rng(0).standard_normal((layout.positions, half.width), np.float32)
+    passes = [Pass(layout, encode(hidden_TD, Codec.INT8), b"", Codec.INT8, True)] * max(2, half.group_positions // 512)
     for _ in range(2):
-        started = time.thread_time()
-        _, activations = half.forward([Pass(layout, encode(hidden_TD, Codec.INT8), b"", Codec.INT8, True)], True)
-        half.backward(activations, [hidden_TD[: layout.answer_positions]], [1.0])
-    flops = layout.positions * server_flops(base.config, cut, rank, layout.answer_positions / layout.positions)
-    return flops / max(time.thread_time() - started, 1e-3)
+        started = time.monotonic()
+        gradients = [hidden_TD[: layout.answer_positions]] * len(passes)
+        half.backward(half.forward(passes, True)[1], gradients, [1.0] * len(passes))
+    return (time.monotonic() - started) / (len(passes) * layout.positions)
 
 
 def longest_row(head: Weight) -> float:

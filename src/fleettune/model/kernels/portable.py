@@ -18,7 +18,7 @@ ACTIVATIONS = {"silu": (1.0, 0.0), "gelu_pytorch_tanh": (1.5957691216, 0.0713548
 """Each is x * sigmoid(ax + bx³), with these a and b."""
 BLOCK = 64
 _SIGNS = np.array([1 - 2 * (0x9E3779B97F4A7C15 >> bit & 1) for bit in range(BLOCK)])
-_ROTATION = (_SIGNS[:, None] * reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 6) / 8).astype(np.float32)
+ROTATION = (_SIGNS[:, None] * reduce(np.kron, [np.array([[1, 1], [1, -1]])] * 6) / 8).astype(np.float32)
 _WORDS_AT_ONCE = 512
 _POSITIONS_AT_ONCE = 256
 _QUERIES_AT_ONCE = 64
@@ -182,7 +182,7 @@ class Kernels:
 
     def encode_blocks(self, blocks: Floats, bits: int) -> bytes:
         """Each rotated block's scale as a bfloat16, and then the levels. At 4 bits, a block's halves share bytes."""
-        blocks = blocks @ _ROTATION
+        blocks = blocks @ ROTATION
         scales = np.maximum(np.abs(blocks).max(axis=1, keepdims=True), np.float32(1e-30)) / (2 ** (bits - 1) - 1)
         upper_bits = (scales.view(np.uint32) + 0xFFFF) >> 16  # rounded up, so that no level overflows
         levels = np.rint(blocks / (upper_bits << 16).view(np.float32)).astype(np.int8)
@@ -196,7 +196,7 @@ class Kernels:
         levels = np.frombuffer(data, np.int8, offset=upper_bits.nbytes).reshape(len(upper_bits), -1)
         if bits == 4:
             levels = np.hstack([levels << 4 >> 4, levels >> 4])
-        return levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None] @ _ROTATION.T
+        return levels * (upper_bits.astype(np.uint32) << 16).view(np.float32)[:, None] @ ROTATION.T
 
 
 class _Block(NamedTuple):
