@@ -30,14 +30,14 @@ MERGES = 280_147  # as Llama 3 has: a tokenizer's memory is mostly these
 
 def write_model(folder: Path) -> Path:
     if not (folder / "tokenizer.json").exists():
-        folder.mkdir(parents=True, exist_ok=True)
-        (folder / "config.json").write_text(json.dumps(CONFIG))
-        _write_weights(folder / "model.safetensors", ModelConfig.load(folder))
-        _write_tokenizer(folder / "tokenizer.json")
+        _write_tokenizer(write_weights(folder, CONFIG) / "tokenizer.json")
     return folder
 
 
-def _write_weights(path: Path, config: ModelConfig) -> None:
+def write_weights(folder: Path, settings: dict) -> Path:
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "config.json").write_text(json.dumps(settings))
+    config, path = ModelConfig.load(folder), folder / "model.safetensors"
     shapes = {"model.embed_tokens.weight": (config.vocab, config.width), "model.norm.weight": (config.width,)}
     for layer in range(config.layers):
         shapes |= {f"{module_name(layer, name)}.weight": config.shape(name) for name in PROJECTIONS}
@@ -55,6 +55,7 @@ def _write_weights(path: Path, config: ModelConfig) -> None:
         for shape in shapes.values():
             values = (random.random(shape, np.float32) - 0.5) * 0.07 if len(shape) == 2 else np.ones(shape, np.float32)
             file.write(values.view(np.uint16)[..., 1::2].tobytes())
+    return folder
 
 
 def _write_tokenizer(path: Path) -> None:
