@@ -8,6 +8,7 @@ aggregators would, with the weights going out and the sum coming back each time.
 """
 
 import asyncio
+import gc
 import itertools
 import json
 import multiprocessing
@@ -47,7 +48,7 @@ from fleettune.wire.serving import Limits, serving
 from fleettune.wire.steps import LegProgress, Step, Worker
 from fleettune.wire.tree import Tree, serving_steps
 
-CLUSTERS, DEVICE_PROCESSES, BUDGET_MB, WARM_UP_S, PATIENCE_S = 3, 2, 110_000, 10, 30
+CLUSTERS, DEVICE_PROCESSES, BUDGET_MB, WARM_UP_S, WINDOW_S, PATIENCE_S = 3, 2, 110_000, 20, 3, 30
 
 
 class Trial(NamedTuple):
@@ -57,7 +58,7 @@ class Trial(NamedTuple):
     examples: int
     light: bool
     gpu_tflops: float
-    window_s: float
+    turnaround_s: float
 
     def address(self, offset: int = 0) -> str:
         return f"127.0.0.1:{self.port + offset}"
@@ -77,6 +78,7 @@ async def serve(trial: Trial, ready: threading.Event) -> None:
         serving_steps(trial.address(1), own, server.worker.step),
         serving(trial.address(), own, handlers, Limits(1 << 24, 600, 2 * trial.devices, 600), server.admit),
     ):
+        gc.freeze()
         ready.set()
         await asyncio.Future()
 
@@ -102,6 +104,7 @@ def run_devices(trial: Trial, legs: range) -> None:
         while True:
             try:
                 stamp = link.call(address, calls.FORWARD, request, 600).stamp
+                time.sleep(trial.turnaround_s)
                 link.call(address, calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=gradient), 600)
                 request.stamp.step += 1
             except Refused as refusal:
@@ -121,7 +124,7 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
         tree, legs = Tree(credentials), range(1 + index, 1 + trial.devices, CLUSTERS)
         for number in itertools.count(1):
             worker = Worker("split", trial.address(1), [LegProgress(leg, counted.get(leg, 0), 0) for leg in legs])
-            step = Step(f"c{index}", 1, 0, number, number, weights, False, trial.window_s, PATIENCE_S)
+            step = Step(f"c{index}", 1, 0, number, number, weights, False, WINDOW_S, PATIENCE_S)
             (total,) = await tree.gather(step, [worker])
             counted.update({each.leg: counted.get(each.leg, 0) + 1 for each in total.passes})
             steps.append(len(total.passes) * layout_of(trial.examples).tokens)
@@ -139,17 +142,17 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
-@click.option("--devices", default=600)
-@click.option("--examples", default=4, help="In one device's pass, of 80 tokens each.")
+@click.option("--devices", default=450)
+@click.option("--examples", default=16, help="In one device's pass, of 80 tokens each.")
 @click.option("--light", is_flag=True, help="Four bits, and a gradient at the cut for one pass in four.")
 @click.option("--gpu-tflops", default=float("inf"), help="The useful rate of the GPU that is stood in for.")
-@click.option("--window", default=3.0, help="Seconds for which a step takes forward passes.")
+@click.option("--turnaround", default=0.0, help="Seconds that a device lets pass between a prediction and its gradient.")
 @click.option("--seconds", default=30.0)
-def main(devices: int, examples: int, light: bool, gpu_tflops: float, window: float, seconds: float) -> None:
+def main(devices: int, examples: int, light: bool, gpu_tflops: float, turnaround: float, seconds: float) -> None:
     os.environ.update(HUGE_PAGES | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"})
     spawn = multiprocessing.get_context("spawn")
     with tempfile.TemporaryDirectory() as folder, free_ports() as port:
-        trial, ready = Trial(Path(folder), port, devices, examples, light, gpu_tflops, window), spawn.Event()
+        trial, ready = Trial(Path(folder), port, devices, examples, light, gpu_tflops, turnaround), spawn.Event()
         (trial.folder / "config.json").write_text(json.dumps(CONFIG))
         Authority.create(trial.folder / "keys")
         shares = [range(1 + first, 1 + devices, DEVICE_PROCESSES) for first in range(DEVICE_PROCESSES)]
@@ -166,6 +169,7 @@ def main(devices: int, examples: int, light: bool, gpu_tflops: float, window: fl
             for process in filter(spawn.Process.is_alive, [*fleets, server]):
                 process.kill()
     options = {"devices": devices, "examples": examples, "light": light, "gpu_tflops": str(gpu_tflops)}
+    options["turnaround_s"] = turnaround
     click.echo(json.dumps(options | figures))
 
 
