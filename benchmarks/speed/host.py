@@ -3,8 +3,8 @@
     python -m benchmarks.speed.host [--light] [--gpu-tflops N]
 
 The real split server runs in a process of its own, with `stand_in.py` for its engine. Devices call it over TLS, each on
-its own connection, and send the same tensors again and again without computing. This process steps its clusters as their
-aggregators would, with the weights going out and the sum coming back each time. There is no store and no coordinator.
+its own connection, and send the same tensors again and again without computing. This process steps its clusters as
+their aggregators would: the weights go out and the sum comes back each time. There is no store and no coordinator.
 """
 
 import asyncio
@@ -146,9 +146,7 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
 @click.option("--examples", default=16, help="In one device's pass, of 80 tokens each.")
 @click.option("--light", is_flag=True, help="Four bits, and a gradient at the cut for one pass in four.")
 @click.option("--gpu-tflops", default=float("inf"), help="The useful rate of the GPU that is stood in for.")
-@click.option(
-    "--turnaround", default=0.0, help="Seconds that a device lets pass between a prediction and its gradient."
-)
+@click.option("--turnaround", default=0.0, help="A device's seconds from a prediction to its gradient.")
 @click.option("--seconds", default=30.0)
 def main(devices: int, examples: int, light: bool, gpu_tflops: float, turnaround: float, seconds: float) -> None:
     os.environ.update(HUGE_PAGES | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"})

@@ -1,8 +1,8 @@
 """A stand-in for a GPU's server half at Llama 3.2 1B's widths, which costs its host what the real one would.
 
 The host's own work is done at full size: joining and slicing the wire's bytes, packing, the weights and the sum, and a
-copy of all that would cross the bus. The issuing is the real `GpuHalf`'s, compiled, on a model of as many layers that is
-as narrow as can be. Its arithmetic takes the place of the kernels' launches. The GPU's time is a sleep.
+copy of all that would cross the bus. The issuing is the real `GpuHalf`'s, compiled, on a model of as many layers that
+is as narrow as can be. Its arithmetic takes the place of the kernels' launches. The GPU's time is a sleep.
 """
 
 import time

@@ -34,7 +34,8 @@ class DeviceHalf:
             order_R = np.random.default_rng(seed).permutation(directions)
             version = {key: Factors(a[order_R], b[order_R]) for key, (a, b) in version.items() if key[0] < cut}
         run = kernels.for_model(base.config, exact, sparing=True)
-        self._stack = Stack(Start(base, version, rank, is_steady=True), range(cut), run)
+        start = Start(base, version, rank, is_steady=base.config.is_small)  # a large one gains too little
+        self._stack = Stack(start, range(cut), run)
         self._sum = np.zeros_like(self._stack.parameters)
 
     def forward(self, batch: Batch, keep_graph: bool = True) -> Floats:
