@@ -116,6 +116,7 @@ def test_the_bulk_the_tail_and_the_busy_share(tmp_path):
         script.now += wait_s
         script.leg(name, cluster, examples)
     script.publish(cluster)
+    script.note("big", "handed", cluster=cluster, version=1, to_use=True)
     emulation = script.write(tmp_path, nights=1, slow=frozenset({"slow"})) / "emulation.json"
     measured = json.loads(emulation.read_text())
     measured["nights"][0]["split_busy"] = [(4, 4, 8), (8, 11, 16), (10, 11, 20)]

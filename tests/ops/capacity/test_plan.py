@@ -71,5 +71,6 @@ def test_a_report_gives_the_servers_rate(tmp_path):
 
 
 def test_impossible_inputs_are_refused_with_what_to_do():
+    assert "scanner lacks the memory" in said("--model", "1b", "--cut", 8)
     assert "give a --cut below" in said("--cut", 99)
     assert "give --scanners" in said("--scanners", 0, "--tablets", 0, "--boxes", 0)

@@ -102,7 +102,7 @@ def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(co
     script.publish("c1")
     view = console_of(script).overview()
     assert view.examples_left / view.examples_per_s < 1
-    assert view.ends_in_s == pytest.approx(100) and "1 slow device will be the last" in view.outlook
+    assert view.ends_in_s == pytest.approx(100) and "end waiting for 1 device" in view.outlook
     script.assign("slow", "c1")
     script.now += 5
     assert console_of(script).overview().ends_in_s == pytest.approx(95)

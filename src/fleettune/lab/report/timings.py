@@ -84,7 +84,7 @@ class Timings:
             progress_at, is_queueing = max(progress_at, t), False
 
         for event in events:
-            if event.event == "handed":
+            if event.event == "handed" and event.leg is not None:  # a release is handed with no leg
                 self._waits["slot"].add(event.t, [1000 * max(0.0, event.t - free_at)])
                 handed_at = event.t
                 if is_queueing and event.t - progress_at >= SHORTEST_STALL_S:

@@ -9,7 +9,7 @@ import click
 from click.core import ParameterSource
 
 from fleettune.errors import UserError
-from fleettune.ops.capacity.device_kinds import LINKS, SLOWDOWN
+from fleettune.ops.capacity.device_kinds import LINKS, MEMORY_MB, SLOWDOWN
 from fleettune.ops.status.words import duration, percent
 
 if TYPE_CHECKING:
@@ -87,6 +87,7 @@ def plan(**given: Any) -> None:
 
 
 def _fleet(given: dict[str, Any]) -> Iterator["Devices"]:
+    from fleettune.device.memory import SHARE
     from fleettune.ops.capacity.limits import Devices
 
     slow = round(given["scanners"] * given["slow"])
@@ -96,9 +97,10 @@ def _fleet(given: dict[str, Any]) -> Iterator["Devices"]:
         ("tablet", given["tablets"], 1),
         ("box", given["boxes"], 1),
     ):
-        rtt_ms, mbit_s = given[f"{kind.removeprefix('slow ')}_link"]
+        make = kind.removeprefix("slow ")
+        rtt_ms, mbit_s = given[f"{make}_link"]
         pace = given["device_gflops"] * 1e9 / slowdown, slowdown * rtt_ms / 1000, mbit_s * _MBIT / slowdown
-        yield Devices(kind, number, *pace, is_slow=slowdown > 1)
+        yield Devices(kind, number, SHARE * MEMORY_MB[make] * 2**20, *pace, is_slow=slowdown > 1)
 
 
 def _tokens_a_split_second(report: Path) -> float:
@@ -117,10 +119,11 @@ def _describe(night: "Projection", window_s: float, assumed: dict[str, Any]) -> 
     fits = "fits in" if binding.seconds <= window_s else "is longer than"
     yield f"The limit that binds is the {night.binds}. It {fits} the window of {duration(window_s)}."
     yield f"For a shorter night, {binding.remedy}."
-    yield f"\n  {'':16}{'devices':>9}{'plan':>7}{'mean day':>13}{'in window':>11}{'MB each':>10}"
+    yield f"\n  {'':16}{'devices':>9}{'rank':>6}{'plan':>7}{'mean day':>13}{'in window':>11}{'MB each':>10}"
     for kind, cost in night.kinds.items():
         times = f"{duration(cost.seconds):>13}{percent(cost.share_in_window):>11}"
-        yield f"  {kind:16}{cost.devices:>9,}{'light' if cost.is_light else 'full':>7}{times}{cost.bytes / 1e6:>10,.1f}"
+        plan = f"{cost.rank:>6}{'light' if cost.is_light else 'full':>7}"
+        yield f"  {kind:16}{cost.devices:>9,}{plan}{times}{cost.bytes / 1e6:>10,.1f}"
     if assumed:
         yield "\nAssumed, since they were not given:"
     for option, value in assumed.items():

@@ -2,6 +2,5 @@
 
 MEMORY_MB = {"scanner": 1024, "tablet": 8192, "box": 24576}
 LINKS = {"scanner": (80, 5), "tablet": (30, 30), "box": (5, 200)}  # round trip in ms, Mbit/s
-SCANNER_RANK = 4
 SLOWDOWN = 10
 SIZE_SPREAD = 0.5  # of the logarithm of a device's number of examples

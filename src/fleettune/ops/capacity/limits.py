@@ -5,17 +5,21 @@ from dataclasses import dataclass
 from statistics import NormalDist
 from typing import NamedTuple
 
+from fleettune.errors import UserError
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
-from fleettune.model.footprint import device_flops, server_flops, version_bytes
+from fleettune.model.footprint import device_bytes, device_flops, server_flops, version_bytes
 from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import Recipe
-from fleettune.ops.capacity.device_kinds import SCANNER_RANK, SIZE_SPREAD
+from fleettune.model.tokens import DEFAULT_LIMIT
+from fleettune.ops.capacity.device_kinds import SIZE_SPREAD
+from fleettune.wire.tensors import max_positions
 
 BUSY_SHARE = 0.85
 WINDOW_SHARE = 0.75
 """Servers are counted so as to finish in this share of the window."""
+LEAST_RANK = 4
 LEG_PASSES = 32
 FEWEST_VERSIONS = 32
 """A cluster's in one night. A store with room for more gets more, up to one a second."""
@@ -29,6 +33,8 @@ class Devices(NamedTuple):
 
     kind: str
     number: int
+    memory_bytes: float
+    """What each gives to training."""
     flops_per_s: float
     round_trip_s: float
     bytes_per_s: float
@@ -92,6 +98,7 @@ class DeviceCost:
     """The night of a device with the mean number of examples, if it never waits for a server."""
 
     devices: int
+    rank: int
     is_light: bool
     seconds: float
     share_in_window: float
@@ -119,7 +126,7 @@ def project(fleet: list[Devices], work: Work, site: Site) -> Projection:
     limits = {
         "servers": Limit(server_s / servers, why, "add split servers"),
         "links": _links(kinds, work, site, kinds[slowest].seconds / work.passes, server_s / servers),
-        "store": _store(passes, work, site),
+        "store": _store(kinds, work, site),
         "slowest device": Limit(
             LONG_DAY * kinds[slowest].seconds,
             f"a {slowest} with {LONG_DAY:.1f} times the mean examples, as one in a hundred has",
@@ -132,14 +139,24 @@ def project(fleet: list[Devices], work: Work, site: Site) -> Projection:
 
 def _cost(group: Devices, work: Work, site: Site) -> DeviceCost:
     is_light = group.is_slow or _pass_bytes(work, Codec.INT8, 0) > LIGHT_ABOVE_BYTES * Recipe.batch
+    rank = _rank(group, work)
     codec, skips = (Codec.INT4, LIGHT_SKIPS) if is_light else (Codec.INT8, 0)
     own_layers = packed_size(work.config, range(work.cut), Recipe.version_rank, Codec.HALF)
-    moved = _pass_bytes(work, codec, skips) + (own_layers + _update_bytes(work)) / LEG_PASSES
-    computing_s = work.positions * device_flops(work.config, work.cut, SCANNER_RANK, skips) / group.flops_per_s
+    moved = _pass_bytes(work, codec, skips) + (own_layers + _update_bytes(work, rank)) / LEG_PASSES
+    computing_s = work.positions * device_flops(work.config, work.cut, rank, skips) / group.flops_per_s
     pass_s = computing_s + 2 * group.round_trip_s + moved / group.bytes_per_s
     seconds = work.passes * (pass_s + work.server_flops / site.server_flops_per_s)
     share = min(1.0, site.window_s / seconds)
-    return DeviceCost(group.number, is_light, seconds, share, share * work.passes * moved)
+    return DeviceCost(group.number, rank, is_light, seconds, share, share * work.passes * moved)
+
+
+def _rank(group: Devices, work: Work) -> int:
+    """It doubles with the memory that the device has beyond its least need."""
+    positions = max_positions(Recipe.batch, max(DEFAULT_LIMIT, work.prompt + work.completion))
+    least = device_bytes(work.config, work.cut, LEAST_RANK, Recipe.version_rank, positions)
+    if times := int(group.memory_bytes / least):
+        return min(LEAST_RANK << times.bit_length(), Recipe.version_rank)
+    raise UserError(f"A {group.kind} lacks the memory for a whole pass: lower --cut or --tokens.")
 
 
 def _pass_bytes(work: Work, codec: Codec, skips: int) -> float:
@@ -150,8 +167,8 @@ def _pass_bytes(work: Work, codec: Codec, skips: int) -> float:
     return (full + skips * skipped) / (1 + skips)
 
 
-def _update_bytes(work: Work) -> int:
-    return packed_size(work.config, range(work.cut), SCANNER_RANK, Codec.INT8)
+def _update_bytes(work: Work, rank: int) -> int:
+    return packed_size(work.config, range(work.cut), rank, Codec.INT8)
 
 
 def _links(kinds: dict[str, DeviceCost], work: Work, site: Site, step_s: float, serving_s: float) -> Limit:
@@ -166,8 +183,9 @@ def _links(kinds: dict[str, DeviceCost], work: Work, site: Site, step_s: float, 
     )
 
 
-def _store(passes: float, work: Work, site: Site) -> Limit:
-    updates = passes / LEG_PASSES * _update_bytes(work)
+def _store(kinds: dict[str, DeviceCost], work: Work, site: Site) -> Limit:
+    a_leg_each = sum(cost.devices * cost.share_in_window * _update_bytes(work, cost.rank) for cost in kinds.values())
+    updates = work.passes / LEG_PASSES * a_leg_each
     versions = work.clusters * FEWEST_VERSIONS * version_bytes(work.config, Recipe.version_rank)
     why = f"{updates / 1e9:,.1f} GB of updates, and {versions / 1e9:,.1f} GB for {FEWEST_VERSIONS} versions a cluster"
     return Limit((updates + versions) / site.store, why, "add store nodes, and raise --store-mb-s")

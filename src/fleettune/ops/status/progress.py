@@ -120,7 +120,7 @@ def _forecast(
     left = {name: state.devices[name].remaining for name in at_work}
     in_leg_s, rates = {leg.assignment.device: now - leg.assigned_at for leg in state.legs.values()}, digest.trends.rates
     ends_s, short, slow = forecast(left, in_leg_s, rates, pace, window_s)
-    tail = f" {plural(slow, 'slow device')} will be the last." if 0 < slow < len(left) / 2 else ""
+    tail = f" It will end waiting for {plural(slow, 'device')}." if 0 < slow < len(left) / 2 else ""
     if unknown := len(left.keys() - rates.keys()):
         tail += f" It may take longer: the speed of {plural(unknown, 'device')} is not known yet."
     if ends_s >= window_s:

@@ -9,6 +9,7 @@ import traceback
 from collections.abc import Callable
 from functools import partial
 
+from fleettune.coordinator.admission.planning import smallest_plan_bytes
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.inventory import Inventory
@@ -23,14 +24,12 @@ from fleettune.lab.emulator.share import Share
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.config import ModelConfig
-from fleettune.model.footprint import device_bytes
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.parts import identity_of
 from fleettune.model.recipe import Recipe
-from fleettune.ops.capacity.device_kinds import MEMORY_MB, SCANNER_RANK
+from fleettune.ops.capacity.device_kinds import MEMORY_MB
 from fleettune.ops.launch.children import die_with
 from fleettune.wire.identity import Authority
-from fleettune.wire.tensors import max_positions
 
 _HEAP_BYTES = 2 << 20
 """The part of the fixed cost that cannot be measured beforehand: connections and their buffers."""
@@ -102,8 +101,7 @@ def _warm(base: BaseModel, token_limit: int) -> None:
 
 def _bytes_per_mb(config: ModelConfig, recipe: Recipe, token_limit: int) -> float:
     """The scale of a workload's `memory_mb`, at which a scanner just fits the smallest plan, whatever the model."""
-    least = device_bytes(config, 1, SCANNER_RANK, recipe.version_rank, max_positions(recipe.batch, token_limit))
-    return _SCANNER_HEADROOM * least / MEMORY_MB["scanner"]
+    return _SCANNER_HEADROOM * smallest_plan_bytes(config, recipe, token_limit) / MEMORY_MB["scanner"]
 
 
 if __name__ == "__main__":
