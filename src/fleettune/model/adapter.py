@@ -9,7 +9,7 @@ from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
 from fleettune.model.config import PROJECTIONS, ModelConfig
 
 VERSION_CODEC = Codec.HALF
-ROW_NORM = 1.6
+ROW_NORM = 1.0
 """The length of each row of a version's `a_RI`. Under one learning rate, it sets how fast `b` learns beside `a`."""
 
 
@@ -41,14 +41,6 @@ def at_rank(adapter: Adapter, config: ModelConfig, rank: int) -> tuple[Adapter, 
 
 def of_layers(adapter: Adapter, layers: range) -> Adapter:
     return {key: factors for key, factors in adapter.items() if key[0] in layers}
-
-
-def change_between(before: Adapter, after: Adapter) -> Adapter:
-    """At twice the rank, as Δb·a + b₀·Δa: no two large terms cancel, so a codec's rounding stays small."""
-    return {
-        key: Factors(np.vstack([a_RI, a_RI - before[key].a_RI]), np.vstack([b_RO - before[key].b_RO, before[key].b_RO]))
-        for key, (a_RI, b_RO) in after.items()
-    }
 
 
 def pack(adapter: Adapter, codec: Codec) -> bytes:
