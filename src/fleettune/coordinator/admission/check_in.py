@@ -120,7 +120,8 @@ class CheckInService:
         own, all_told = left + round(device.pull), round(census.examples.get(cluster or "", 0))
         examples = pass_examples(own, max(all_told, own), census.sizes[cluster], self._planner.recipe)
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
-        return WaitingDevice(name, cluster, plan, urgency(left, device.is_slow), request)
+        fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
+        return WaitingDevice(name, cluster, plan, urgency(left, fitting, device.is_slow), request)
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
         self._queue.enter(waiting)

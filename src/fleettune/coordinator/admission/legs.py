@@ -3,7 +3,7 @@
 import math
 import random
 
-from fleettune.coordinator.admission.planning import SLOW_BATCHES
+from fleettune.coordinator.admission.planning import SLOW_TIMES
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_SERVER = 0.15
@@ -28,9 +28,9 @@ def leg_weight(left: int, pull: float, usual: float) -> float:
     return min(1.0, max(ALLOWANCE_TIMES * usual - pull, math.ulp(usual)) / (left + usual))
 
 
-def urgency(left: int, is_slow: bool) -> int:
-    """The device that needs longest goes first, so that all finish together."""
-    return left * (2 * SLOW_BATCHES if is_slow else 1)
+def urgency(left: int, batch: float, is_slow: bool) -> float:
+    """About how long a device needs, in usual passes. The longest goes first, so that all finish together."""
+    return left / batch * (SLOW_TIMES if is_slow else 1)
 
 
 def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float) -> float:

@@ -20,8 +20,8 @@ LEAST_RANK = 4
 """That of a device which has just enough memory. The rank doubles with the memory, up to the version's."""
 SKIPS = 7
 """On the light plan, the steps that skip the device's own layers after each that trains them."""
-SLOW_BATCHES = 4
-"""How many batches a slow device joins into one pass, to save round trips, if they fit the same memory."""
+SLOW_TIMES = 12
+"""A slow device's pass takes about so many usual ones. It joins as many, if they fit the same memory, to keep up."""
 LIGHT_ABOVE_KB = 200.0
 
 
@@ -49,7 +49,7 @@ class Planner:
         positions, batch = max_positions(size.batch, fitted.token_limit), min(examples, size.batch)
         plan = Plan(self.recipe.cut, size.rank, batch, positions, int(self.codec), "the most that its memory allows")
         if self.codec in (Codec.INT8, Codec.INT4) and is_slow:
-            return Plan(plan.cut, plan.rank, SLOW_BATCHES * batch, positions, Codec.INT4, "light, as it is slow", SKIPS)
+            return Plan(plan.cut, plan.rank, SLOW_TIMES * batch, positions, Codec.INT4, "light, as it is slow", SKIPS)
         if self.codec == Codec.INT8 and self._bytes_an_example(backlog) > 1000 * self.light_above_kb:
             return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, to spare its link", SKIPS)
         return plan

@@ -16,7 +16,7 @@ class WaitingDevice:
     cluster: str | None
     """None until the first clusters are formed."""
     plan: Plan
-    urgency: int
+    urgency: float
     request: pb.CheckInRequest
     reply: asyncio.Future[pb.CheckInReply | None] = field(default_factory=asyncio.Future)
     """None sends the device away, to call again later."""
