@@ -21,6 +21,8 @@ def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, po
     weights = sum(math.prod(shape) for shape in tables + matrices * cut if is_kept(shape))
     tile = 0 if all(map(is_kept, matrices)) else TILE
     leg = cut * (version_rank + 3 * rank) * _direction(config)
+    if config.is_small and rank < version_rank:  # the trained and the frozen directions stay joined, for each way
+        leg += 2 * cut * version_rank * _direction(config)
     # The widest gradient, and a part of a product or else the next tile as it is read.
     in_flight = positions * config.mlp_width + tile + max(min(positions, 256) * config.mlp_width, 3 * tile // 2)
     backward = positions * (cut * _graph(config) + 2 * config.width) + in_flight
