@@ -97,8 +97,8 @@ def _fault(fault: Fault, ledger: lines.Transcript, timings: Timings, takeovers: 
         "for_s": fault.for_s,
         "pause_s": round(max(pauses.values()), 3),
         "pauses_s": {name: round(seconds, 3) for name, seconds in pauses.items()},
-        "without_progress": timings.longest_stalls(fault.t, until),
-        "without_progress_before": timings.longest_stalls(max(opened_at, fault.t - AFTERMATH_S), fault.t, fault.t),
+        "without_progress": timings.stalls.longest(fault.t, until),
+        "without_progress_before": timings.stalls.longest(max(opened_at, fault.t - AFTERMATH_S), fault.t, fault.t),
         "latency_ms": latencies,
     }
 

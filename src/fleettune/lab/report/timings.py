@@ -4,7 +4,7 @@ import math
 from array import array
 from collections.abc import Iterable, Sequence
 from itertools import accumulate
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
@@ -37,14 +37,28 @@ class Waits:
         return {"count": len(ms), "median": median, "p99": p99, "longest": longest}
 
 
-class Stall(NamedTuple):
-    """A stretch in which a device with work to do finished no step and got no acknowledgement."""
+class Stalls:
+    """Stretches in which a device with work to do finished no step and got no acknowledgement."""
 
-    device: str
-    start: float
-    end: float
-    is_queueing: bool
-    """It had handed in its last leg, or had had none, and was waiting for a slot."""
+    def __init__(self) -> None:
+        self._devices: list[str] = []
+        self._rows = array("d")
+
+    def add(self, device: str, start: float, end: float, is_queueing: bool) -> None:
+        """A device is queueing if it waits for a slot, and has lost no leg."""
+        if end - start >= SHORTEST_STALL_S:
+            self._devices.append(device)
+            self._rows.extend((start, end, is_queueing))
+
+    def longest(self, start: float, end: float, cut_at: float = math.inf) -> dict[str, Any]:
+        """Of those that are under way between these times, counted from `start` and up to `cut_at`."""
+        starts, ends, is_queueing = np.asarray(self._rows).reshape(-1, 3).T
+        seconds = (np.minimum(ends, cut_at) - np.maximum(starts, start)) * ((starts <= end) & (ends > start))
+        return {
+            "seconds": round(float(seconds.max(initial=0)), 3),
+            "device": self._devices[seconds.argmax()] if seconds.any() else None,
+            "at_work_s": round(float(seconds[is_queueing == 0].max(initial=0)), 3),
+        }
 
 
 class Timings:
@@ -54,7 +68,7 @@ class Timings:
         self._waits = {name: Waits() for name in ("step", "slot", "check_in", "acknowledgement")}
         self._training: list[tuple[int | None, float]] = []
         self._given_up_at: dict[int | None, float] = {}
-        self._stalls: list[Stall] = []
+        self.stalls = Stalls()
 
     def hear(self, events: Sequence[Event], is_normal: bool) -> None:
         """Takes one device's events of this night."""
@@ -79,17 +93,15 @@ class Timings:
 
         def reach(t: float) -> None:
             nonlocal progress_at, is_queueing
-            if t - progress_at >= SHORTEST_STALL_S:
-                self._stalls.append(Stall(device, progress_at, t, is_queueing))
+            self.stalls.add(device, progress_at, t, is_queueing)
             progress_at, is_queueing = max(progress_at, t), False
 
         for event in events:
             if event.event == "handed" and event.leg is not None:  # a release is handed with no leg
                 self._waits["slot"].add(event.t, [1000 * max(0.0, event.t - free_at)])
                 handed_at = event.t
-                if is_queueing and event.t - progress_at >= SHORTEST_STALL_S:
+                if is_queueing:
                     reach(event.t)
-                is_queueing = False
             elif event.event == "trained":
                 for ms in accumulate(event.step_ms):
                     reach(handed_at + ms / 1000)
@@ -100,17 +112,6 @@ class Timings:
                 free_at = event.t
         if unfinished_at is not None:
             reach(unfinished_at)
-
-    def longest_stalls(self, start: float, end: float, cut_at: float = math.inf) -> dict[str, Any]:
-        """Of the stalls that are under way between those times, the longest of any kind and the longest at work."""
-        found = [
-            (min(stall.end, cut_at) - max(stall.start, start), stall)
-            for stall in self._stalls
-            if stall.start <= end and stall.end > start
-        ]
-        seconds, longest = max(found, default=(0.0, None))
-        at_work_s = max((seconds for seconds, stall in found if not stall.is_queueing), default=0.0)
-        return {"seconds": round(seconds, 3), "device": longest and longest.device, "at_work_s": round(at_work_s, 3)}
 
     def latencies(self, start: float = -math.inf, end: float = math.inf) -> dict[str, dict[str, float] | None]:
         return {name: waits.summary(start, end) for name, waits in self._waits.items()}
