@@ -84,6 +84,14 @@ def test_devices_that_favour_different_labels_are_one_task(devices, favour):
     assert len(fleet.state.centres) == 1
 
 
+def test_a_depot_that_mostly_gives_stock_answers_stays_with_its_task():
+    fleet, rng = days(tasks={"route": 1}, examples=200), Random(0)
+    for name in list(fleet)[:8]:
+        fleet[name] = [(task, (q, a if rng.random() < 0.4 else "Ask the depot.")) for task, (q, a) in fleet[name]]
+    (played := Fleet()).night(fleet)
+    assert len(played.state.centres) == 1 and len(played.state.all_centres) > 1
+
+
 def test_two_labelling_tasks_stay_apart_though_their_devices_favour_labels():
     night = Fleet().night(favouring(LABELS, 28) | favouring(["red", "green", "blue", "black"], 16))
     assert night.together == 1 and night.misplaced == 0

@@ -33,6 +33,8 @@ TELLING = 16
 """A device with fewer examples founds no cluster, and does not choose its own."""
 SAME_FORM = 0.125
 """Centres this close in form are twins: only the pairing tells them apart."""
+NEAR = 0.22
+"""In form, for one task. Measured: a depot of free text is within 0.14 of another, and most tasks are 0.25 apart."""
 
 _STEPS = 64
 """Values are int16, in this many steps to the unit."""

@@ -790,7 +790,7 @@ class Sighting(_message.Message):
     nearest: _builtins.int
     @_builtins.property
     def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """those whose favourite labels are among its answers, if it has favourites"""
+        """if it favours a few answers: those that its other answers are like"""
 
     def __init__(
         self,

@@ -39,8 +39,8 @@ PAIRING_MARGIN = 0.9
 it."""
 MOST_DISPERSION = 2.0
 """Twins form two tight groups. Depots that differ only in their own names form one wider cloud, which is not split."""
-LEAST_LABELS = 0.05
-"""That of 64 equally likely answers. In free text, depots' styles alone can oppose their pairings."""
+TWINS_LABELS = (0.05, 0.22)
+"""The length of the labels of 64 and of 3 equally likely answers. Beyond these, depots' pairings oppose by chance."""
 FEWEST_TWINS = 4
 AXES, SEEDS, REFINEMENTS = 3, 4, 6
 
@@ -67,7 +67,7 @@ def divide(group: Points, fewest: int, most: int) -> list[Points]:
 
 def twins(group: Points) -> list[Points]:
     """The group, or its two sides if they give the same prompts other answers."""
-    if len(group) < 2 * FEWEST_TWINS or not _repeats_answers(group):
+    if len(group) < 2 * FEWEST_TWINS or not _may_be_twins(group):
         return [group]
     # Centring on noised means adds to the pairing's noise, by a different amount on each device. So it is measured.
     strays_N = np.sqrt(np.mean((group.means_ND[:, PAIRING] - mean_of(group, PAIRING)) ** 2, axis=1))
@@ -80,9 +80,10 @@ def twins(group: Points) -> list[Points]:
     return list(max(cuts, key=lambda cut: cut.evidence(PAIRING))) if cuts else [group]
 
 
-def _repeats_answers(group: Points) -> bool:
+def _may_be_twins(group: Points) -> bool:
     labels_H = mean_of(group, LABELS)
-    return bool(labels_H @ labels_H - _width(LABELS) / _precisions(group, LABELS).sum() > LEAST_LABELS**2)
+    square = labels_H @ labels_H - _width(LABELS) / _precisions(group, LABELS).sum()
+    return bool(TWINS_LABELS[0] ** 2 < square < TWINS_LABELS[1] ** 2)
 
 
 class _Bisection(NamedTuple):

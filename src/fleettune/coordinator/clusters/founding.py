@@ -13,12 +13,10 @@ import numpy as np
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
-from fleettune.wire.fingerprint import FORM
+from fleettune.wire.fingerprint import FORM, NEAR
 
-OVERLAPPING = 0.15
+OVERLAPPING = 0.2
 """How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
-NEAR = 0.22
-"""In form. Measured: depots of free text are within 0.14 of another, and most tasks are 0.25 or more apart."""
 NEAR_DECLARED = 0.3
 """For a centre that is the mean of only a few examples."""
 
@@ -86,8 +84,9 @@ def _overlapping(owners: Sequence[str], sightings: Sequence[Sighting]) -> np.nda
     names_C = np.array([owner or index for index, owner in enumerate(owners)], str)
     groups_GC = np.unique(names_C)[:, None] == names_C
     while len(groups_GC) > 1:
-        seen_GG, asked_GG = (groups_GC @ (each + each.T) @ groups_GC.T for each in (seen_CC, asked_CC))
-        shares_GG = np.triu(seen_GG / np.maximum(asked_GG, 1), 1)
+        seen_GG, asked_GG = (groups_GC @ each @ groups_GC.T for each in (seen_CC, asked_CC))
+        shares_GG = seen_GG / np.maximum(asked_GG, 1)
+        np.fill_diagonal(shares_GG, 0)
         if shares_GG.max() < OVERLAPPING:
             break
         one, other = np.unravel_index(shares_GG.argmax(), shares_GG.shape)

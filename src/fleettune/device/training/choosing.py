@@ -37,11 +37,19 @@ def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) 
     return nearest_cluster(sketcher.mean(examples), centres)
 
 
-def overlaps(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
+def favouring(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
     """The centres that favour any of these labels."""
     favoured_CH = centres_CD[:, wire.LABELS]
     is_favourite_LC = label_directions(labels_L) @ favoured_CH.T > FAVOURITE * np.linalg.norm(favoured_CH, axis=1)
     return np.flatnonzero(is_favourite_LC.any(axis=0)).tolist()
+
+
+def like(rare_EF: np.ndarray, centres_CD: np.ndarray) -> list[int]:
+    """The centres that are near the examples whose answers occur once: free text, beside a few stock answers."""
+    if len(rare_EF) < wire.TELLING:
+        return []
+    apart_C = np.linalg.norm(centres_CD[:, wire.FORM] - rare_EF.mean(axis=0, dtype=np.float32), axis=1)
+    return np.flatnonzero(apart_C < wire.NEAR).tolist()
 
 
 class Chooser:
@@ -104,11 +112,14 @@ class Chooser:
         """None for a run that is no evidence of a task: it is short, or has only one answer."""
         # The examples beside a change may be of the other task.
         start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
-        labels_L, counts_L = np.unique(self._labels_E[start:stop][: wire.MOST_EXAMPLES], return_counts=True)
-        if counts_L.sum() < wire.TELLING or len(labels_L) == 1:
+        labels_E = self._labels_E[start:stop][: wire.MOST_EXAMPLES]
+        labels_L, firsts_L, counts_L = np.unique(labels_E, return_index=True, return_counts=True)
+        if len(labels_E) < wire.TELLING or len(labels_L) == 1:
             return None
-        has_favourites = counts_L.max() >= FAVOURED * counts_L.sum()
-        return pb.Sighting(nearest=nearest, overlaps=overlaps(labels_L, centres_CD) if has_favourites else [])
+        if counts_L.max() < FAVOURED * len(labels_E):
+            return pb.Sighting(nearest=nearest)
+        rare_EF = self._forms_EF[start + firsts_L[counts_L == 1]]
+        return pb.Sighting(nearest=nearest, overlaps={*favouring(labels_L, centres_CD), *like(rare_EF, centres_CD)})
 
     def _mean(self, run: Run, first: int) -> np.ndarray:
         """The form is the whole run's. The pairing is that of the next examples, since no run ends where it changes."""
