@@ -69,4 +69,5 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Operating](operating.md): restarts, restores and monitors.
 - [The console](console.md): one way to draw, for the report and the dashboard.
+- [Seeing a night](seeing-a-night.md): who answers `status`, what the report measures, and a map that was made up.
 - [Libraries](libraries.md): HTTP/2, charts and the supervisor, each measured beside the libraries that could replace it.
