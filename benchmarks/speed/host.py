@@ -149,7 +149,7 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
 @click.option("--turnaround", default=0.0, help="A device's seconds from a prediction to its gradient.")
 @click.option("--seconds", default=30.0)
 def main(devices: int, examples: int, light: bool, gpu_tflops: float, turnaround: float, seconds: float) -> None:
-    os.environ.update(HUGE_PAGES | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"})
+    os.environ.update(HUGE_PAGES | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"} | os.environ)
     spawn = multiprocessing.get_context("spawn")
     with tempfile.TemporaryDirectory() as folder, free_ports() as port:
         trial, ready = Trial(Path(folder), port, devices, examples, light, gpu_tflops, turnaround), spawn.Event()
