@@ -89,7 +89,7 @@ def run_server(trial: Trial, ready: threading.Event) -> None:
 
 def run_devices(trial: Trial, legs: range) -> None:
     authority, layout = Authority.load(trial.folder / "keys"), layout_of(trial.examples)
-    codec, skips = (Codec.INT4, 3) if trial.light else (Codec.INT8, 0)
+    codec, skips = (Codec.INT4, 7) if trial.light else (Codec.INT8, 0)
     noise = np.random.default_rng(0).standard_normal((layout.positions, CONFIG["hidden_size"]), np.float32)
     (hidden, columns), gradient = encode_activations(noise, codec), encode(noise[: layout.answer_positions], codec)
 
@@ -144,7 +144,7 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--devices", default=450)
 @click.option("--examples", default=16, help="In one device's pass, of 80 tokens each.")
-@click.option("--light", is_flag=True, help="Four bits, and a gradient at the cut for one pass in four.")
+@click.option("--light", is_flag=True, help="Four bits, and a gradient at the cut for one pass in eight.")
 @click.option("--gpu-tflops", default=float("inf"), help="The useful rate of the GPU that is stood in for.")
 @click.option("--turnaround", default=0.0, help="A device's seconds from a prediction to its gradient.")
 @click.option("--seconds", default=30.0)
