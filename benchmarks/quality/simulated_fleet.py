@@ -31,6 +31,8 @@ from fleettune.model.tokens import Encoder
 class Setup:
     model: str = ""
     workers: int = 1
+    replicas: int = 1
+    """More than one share the workers, and are averaged for each version."""
     seed: int = 0
     rank: int = Recipe.version_rank
     cut: int = Recipe.cut

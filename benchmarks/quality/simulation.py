@@ -131,29 +131,38 @@ class Cluster:
 
     def restart(self) -> None:
         config, cut = self.base.config, self.setup.cut
-        self.replica = replica.Replica(config, self.version, cut, self.tokens, self.recipe.rate)
+        self.replicas = [
+            replica.Replica(config, self.version, cut, self.tokens, self.recipe.rate)
+            for _ in range(self.setup.replicas)
+        ]
         self.merge = merge.Merge(config, adapter.of_layers(self.version, range(cut)), self.tokens)
-        self.slow_parameters = self.replica.parameters.copy()
+        self.slow_parameters = self.replicas[0].parameters.copy()
 
     def train(self, orders: list[list[tuple]], slow: bool) -> None:
-        for worker, pipe, own in zip(self.workers, self.pipes, orders, strict=True):
-            worker.upper[:] = self.slow_parameters if slow else self.replica.parameters
+        count = len(self.replicas)
+        for index, (worker, pipe, own) in enumerate(zip(self.workers, self.pipes, orders, strict=True)):
+            worker.upper[:] = self.slow_parameters if slow else self.replicas[index % count].parameters
             pipe.send(own)
             own.clear()
         tokens, passes, updates = zip(*(pipe.recv() for pipe in self.pipes), strict=True)
-        started, gradient = time.thread_time(), sum(worker.gradient for worker in self.workers)
+        started = time.thread_time()
+        for index, each in enumerate(self.replicas):
+            gradient = sum(worker.gradient for worker in self.workers[index::count])
+            (each.add_slow_step if slow else each.step)(gradient, sum(tokens[index::count]), sum(passes[index::count]))
         if slow:
-            self.replica.add_slow_step(gradient, sum(tokens), sum(passes))
-            self.slow_parameters = self.replica.parameters.copy()
+            self.slow_parameters = self.replicas[0].parameters.copy()
         else:
-            self.replica.step(gradient, sum(tokens), sum(passes))
             self.steps, self.step_s = self.steps + 1, self.step_s + time.thread_time() - started
         for change, examples in (update for own in updates for update in own):
             self.merge.add(change, examples, 1.0)
 
     def publish(self) -> None:
-        self.merge.finish(self.replica.rate, self.replica.tokens)
-        self.version, self.tokens = self.merge.version | self.replica.published(), self.replica.tokens
+        first, mean = self.replicas[0], np.mean([each.parameters for each in self.replicas], axis=0)
+        for each in self.replicas:
+            each.parameters[:] = mean
+        published = np.mean([muon.flatten(each.published()) for each in self.replicas], axis=0)
+        self.merge.finish(first.rate, first.tokens)
+        self.version, self.tokens = self.merge.version | muon.unflatten(published, first.published()), first.tokens
         for worker in self.workers:
             worker.lower[:] = muon.flatten(self.merge.version)
 

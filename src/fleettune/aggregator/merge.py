@@ -13,7 +13,7 @@ from fleettune.model.probe import SIZE, probe
 
 MOST_EXAMPLES = 1024
 """An update's size is the root of its examples, up to this many, whatever its device sent."""
-SPEED = 0.03
+SPEED = 0.1
 """How far these layers move for each token, against the replica's. Their gradients are a leg old."""
 LONGEST_STEP = 0.01
 MEMORY = 0.002

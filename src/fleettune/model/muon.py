@@ -8,7 +8,8 @@ import numpy as np
 
 from fleettune.model.arrays import Adapter, Factors, Floats
 
-BLOCK = 128
+BLOCK, SMALL_BLOCK, MANY_COLUMNS = 128, 32, 1 << 15
+"""A step's time grows with the block. An adapter with many columns gets the small one."""
 REFRESH_STEPS = 20
 DECAY = 0.98
 FLOOR = 1e-3
@@ -37,7 +38,8 @@ class Muon:
         self._layers = len({layer for layer, _ in adapter})
         shapes = [x.shape for factors in list(adapter.values())[: len(adapter) // self._layers] for x in factors]
         self._rank, self._ends = shapes[0][0], np.cumsum([rank * width for rank, width in shapes])[:-1]
-        self._factors = [_Whitener(self._layers, *shape) for shape in shapes]
+        is_large = self._layers * sum(width for _, width in shapes) > MANY_COLUMNS
+        self._factors = [_Whitener(self._layers, *shape, SMALL_BLOCK if is_large else BLOCK) for shape in shapes]
         self._steps = 0
 
     def observe(self, gradient: Floats) -> None:
@@ -63,8 +65,8 @@ class Muon:
 class _Whitener:
     """One factor of every layer: the covariance of its gradient's rows, and of each block of its columns."""
 
-    def __init__(self, layers: int, rank: int, width: int) -> None:
-        self._block = block = max(size for size in range(1, BLOCK + 1) if width % size == 0)
+    def __init__(self, layers: int, rank: int, width: int, widest: int) -> None:
+        self._block = block = max(size for size in range(1, widest + 1) if width % size == 0)
         self._rows_LRR, self._row_root_LRR = np.tile(np.eye(rank, dtype=np.float32), (2, layers, 1, 1))
         shape = 2, layers, width // block, 1, 1
         self._columns_LNBB, self._column_root_LNBB = np.tile(np.eye(block, dtype=np.float32), shape)

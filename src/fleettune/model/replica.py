@@ -35,9 +35,9 @@ class Replica:
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
         self._optimizer = Muon(self._shapes)
         self._momentum, self._mean = np.zeros_like(self.parameters), self.parameters.copy()
-        self._steps = self._own_tokens = 0
+        self._steps = self._own_tokens = self._quick_tokens = 0
         self._usual_tokens = 1.0
-        """The size of the step that the average token was in. A long tail of small steps hardly moves it."""
+        """The size of the quick lane's step that its average token was in. A long tail of small steps hardly moves it."""
 
     @property
     def rate(self) -> float:
@@ -48,7 +48,8 @@ class Replica:
     def step(self, gradient: Floats, tokens: int, passes: int) -> None:
         """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""
         if tokens > 0:
-            self._steps += 1
+            self._steps, self._quick_tokens = self._steps + 1, self._quick_tokens + tokens
+            self._usual_tokens += tokens / self._quick_tokens * (tokens - self._usual_tokens)
             self._optimizer.observe(gradient)
             self._momentum *= MOMENTUM
             self._momentum += gradient
@@ -57,6 +58,8 @@ class Replica:
     def add_slow_step(self, gradient: Floats, tokens: int, passes: int) -> None:
         """Merges the one step of a slow replica, whose gradient was computed at earlier parameters."""
         if tokens > 0:
+            if not self._steps:
+                self._usual_tokens = tokens
             self._move(gradient, tokens, SLOW_WEIGHT)
 
     def published(self) -> Adapter:
@@ -66,7 +69,6 @@ class Replica:
     def _move(self, gradient: Floats, tokens: int, weight: float) -> None:
         self.tokens += tokens
         self._own_tokens += tokens
-        self._usual_tokens += tokens / self._own_tokens * (tokens - self._usual_tokens)
         # Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one.
         length = self.rate * min(tokens, math.sqrt(tokens * self._usual_tokens))
         self.parameters -= (
