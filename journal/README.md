@@ -64,6 +64,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.
 - [Outages and clocks](outages-and-clocks.md): two ways in which a round closed with hours left.
 - [The morning](the-morning.md): held-back examples, which nights are held, and an honest forecast.
+- [The release gate](release-gate.md): one vote for each device, a changed answer told from shuffled labels, and fetching.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Operating](operating.md): restarts, restores and monitors.

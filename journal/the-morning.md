@@ -1,5 +1,7 @@
 # The morning: releasing a version that nobody central can check
 
+The four-night wait, `deserted`, inherited releases and the emulator's exemption have been removed: see [the release gate](release-gate.md).
+
 **The problem.** A night of wrong labels took the held-out loss from 0.003 to 3.0, and was exported under a green dashboard. The
 training loss had fallen as usual, and the operator has no examples. [Releases](../docs/releases.md) says what was built.
 

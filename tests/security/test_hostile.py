@@ -262,7 +262,9 @@ async def test_any_request_to_measure_or_fetch_a_version_gets_an_answer(rig):
     ticket = pb.EvaluationTicket(device="eve", versions=versions, server="split-1", codec=codec, expires_at=1e18)
     evaluate = pb.EvaluateRequest(ticket=Seal(rig.authority.seal_key).sign(ticket), version=head.number, examples=256)
     predict = pb.PredictRequest(version=head.number, lengths=[5, 7], answers=[2, 1], hidden=noise(12, codec, 1.0))
-    measure = pb.MeasureRequest(round=1, version=head.number, nights=[1], losses=[1], released_losses=[1])
+    measure = pb.MeasureRequest(
+        round=1, version=head.number, nights=[1], losses=[1], released_losses=[1], base_losses=[1]
+    )
     for address, call, good, reasons in (
         (eve.coordinator, calls.MEASURE, measure, {"not_finite"}),
         (eve.coordinator, calls.ADAPTER, pb.AdapterRequest(sha256=bytes.fromhex(head.weights[-64:]), offset=1), set()),
