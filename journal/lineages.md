@@ -1,5 +1,7 @@
 # Lineages: making `revoke` and `rollback` final
 
+A rollback's reach into other clusters has been removed: see [the release gate](release-gate.md).
+
 **The problem.** A device trained on false answers and held its update until the round had closed. The operator revoked it and
 rolled back, as the runbook said. When the next round opened, the carried update was merged alone, at full weight. Both commands
 had changed the present, and neither had looked at what was still on its way.
