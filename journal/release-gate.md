@@ -48,6 +48,17 @@ link with the prompt. Two different learnable mistakes on two nights running sti
 - **`deserted`.** An unmeasured version is never released, and the next night's review covers it.
 - **A hold at the next round's opening**, which muted what had been carried meanwhile. It now happens with the verdict, and mutes nothing.
 
+## Two wrong guesses, found by ten nights through the real commands
+
+`benchmarks/quality/ten_nights.py` judges each morning by what twelve devices have fetched.
+
+1. *A task is new if its parent's adapter is nearer to the base model's loss than to the new version's.* I expected other labels for the
+   same prompts to cost the old adapter about 3, against the base model's 7.8. They cost 5.9, since it is so sure, which would have passed
+   a night of wrong labels as a new task. The fingerprint knows better: a new task has another form, and other labels make a twin.
+2. *Holding a bad night undoes it.* The shuffled night also founded a twin cluster, on the word of two of the task's eight devices. Its
+   version was held, but it stayed, devices fell into either at random, and a later rollback reached only some of them
+   (the first run in `benchmarks/results/ten-nights.jsonl`). A twin whose first night is noise is now retired with the verdict.
+
 ## Devices with two tasks
 
 They held back their newest examples, so a task that always comes first was never measured. Spreading the sample evenly would need

@@ -14,6 +14,7 @@ from fleettune.ledger import records as r
 from fleettune.ledger.releases import is_drawn
 from fleettune.ledger.state import Measuring, Version
 from fleettune.ops.transcript import lines
+from fleettune.wire.fingerprint import decode_centres, encode_centre
 from tests.support.scripted import Script
 
 GOOD, GUESS, BAD, UNTRAINED = 0.1, 0.6, 2.0, 6.0
@@ -114,14 +115,26 @@ def test_a_change_is_released_on_its_second_night_and_noise_never(nights, tmp_pa
     assert not fleet.breaches(tmp_path)
 
 
-@pytest.mark.parametrize(("labels", "outcome"), [("new", "held"), ("shuffled", "held"), ("other", "changed")])
-def test_a_new_cluster_is_released_at_once_only_for_a_new_task(labels, outcome, tmp_path):
+@pytest.mark.parametrize(
+    ("is_twin", "labels", "outcomes"),
+    [
+        (True, "new", ["held", "changed"]),
+        (True, "shuffled", ["held", "held"]),
+        (False, "other", ["changed", "released"]),
+        (False, "shuffled", ["held", "changed"]),
+    ],
+)
+def test_a_new_cluster_is_released_at_once_only_for_a_new_kind_of_work(is_twin, labels, outcomes, tmp_path):
     fleet = Fleet()
     fleet.night("old")
     good, fleet.home = fleet.cluster.released, fleet.found("c1")
-    assert fleet.night(labels) == outcome
-    if outcome == "held":
+    centre_D = decode_centres(fleet.state.clusters["c1"].centres)[0]
+    fleet.cluster.centres = [encode_centre(centre_D if is_twin else -centre_D)]
+    assert fleet.night(labels) == outcomes[0]
+    assert fleet.cluster.reviews[-1].is_noise == (is_twin and labels == "shuffled")
+    if outcomes[0] == "held":
         assert not fleet.cluster.released.number and fleet.cluster.head.weights == good.weights
+    assert fleet.night(labels) == outcomes[1]
     assert not fleet.breaches(tmp_path)
 
 

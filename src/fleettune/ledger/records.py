@@ -336,6 +336,8 @@ class Review(msgspec.Struct, frozen=True):
     scores: Scores | None = None
     dissent: str = ""
     """How the devices' measurements disagree with the evaluation set."""
+    is_noise: bool = False
+    """It is held because the night's answers had no link with their prompts."""
     set_aside: int = 0
     """Acknowledged examples that a hold keeps out of later versions. The rules count them."""
 

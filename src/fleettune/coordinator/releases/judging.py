@@ -11,7 +11,8 @@ from fleettune.coordinator.releases.votes import consensus, is_higher
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import Loss, Measurement, Outcome, Review, Scores
 from fleettune.ledger.releases import KEPT_REVIEWS
-from fleettune.ledger.state import Measuring, State
+from fleettune.ledger.state import Cluster, Measuring, State
+from fleettune.wire.fingerprint import FORM, SAME_FORM, decode_centres
 
 LOSS_TOLERANCE = 0.05
 MATCH_TOLERANCE = 0.02
@@ -22,6 +23,7 @@ MOST_KINDS = 8
 class Verdict(NamedTuple):
     outcome: Outcome
     why: str
+    is_noise: bool = False
 
 
 class Evaluated(NamedTuple):
@@ -72,11 +74,18 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     cluster, night, earlier = state.clusters[name], state.round.number, history(state, name)
     assert cluster.measuring
     reports = [report for _, report in cluster.measuring.reports if cluster.measuring.has_quorum]
-    trusted, is_first = trusted_nights(earlier), not cluster.released.number
+    trusted = trusted_nights(earlier)
     losses = _losses(reports, night, trusted)
     if losses:
         was_held = [each.outcome for each in earlier if each.outcome != "unmeasured"][-1:] == ["held"]
-        verdict = _by_devices(reports, night, trusted, losses, is_first, was_held and not cluster.is_rolled_back)
+        verdict = _by_devices(
+            reports,
+            night,
+            trusted,
+            losses,
+            _is_new_kind_of_work(state, cluster),
+            was_held and not cluster.is_rolled_back,
+        )
     elif not settings.held_back:
         verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     elif not (cluster.measuring.released.number or cluster.measuring.awaited or reports):
@@ -91,8 +100,16 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
             dissent = f"the devices would have {'held' if devices.outcome == 'held' else 'released'} it: {devices.why}"
         if devices.outcome == "changed" and verdict.outcome == "released":
             verdict = verdict._replace(outcome="changed")
-    head = cluster.head
-    return Review(name, night, head.number, head.weights, *verdict, len(reports), losses, scores, dissent)
+    head, (outcome, why, is_noise) = cluster.head, verdict
+    return Review(name, night, head.number, head.weights, outcome, why, len(reports), losses, scores, dissent, is_noise)
+
+
+def _is_new_kind_of_work(state: State, cluster: Cluster) -> bool:
+    """It has had no release, and was founded for examples of another form than its parent's."""
+    if cluster.released.number or not cluster.parent:
+        return False
+    own_CF, parents_PF = (decode_centres(each.centres)[:, FORM] for each in (cluster, state.clusters[cluster.parent]))
+    return bool(np.linalg.norm(own_CF[:, None] - parents_PF, axis=2).min(initial=np.inf) > SAME_FORM)
 
 
 def _by_evaluation_set(evaluated: Evaluated) -> Verdict:
@@ -120,23 +137,22 @@ def _by_devices(
     night: int,
     trusted: Collection[int],
     losses: dict[str, Loss],
-    is_first: bool,
+    is_new_work: bool,
     was_held: bool,
 ) -> Verdict:
     def on(group: str, examples: str) -> str:
         loss = losses[group]
         return (
             f"its loss on {loss.examples} {examples} examples is {loss.loss:.3f}, "
-            f"and that of the {'model in use' if is_first else 'released version'} {loss.released_loss:.3f}"
+            f"and that of the model in use {loss.released_loss:.3f}"
         )
 
     def rises(nights: Collection[int]) -> list[np.ndarray]:
         return [np.subtract(each.losses, each.released_losses)[np.isin(each.nights, [*nights])] for each in reports]
 
     tonight = [(each, _of(each, each.losses, [night])) for each in reports if night in each.nights]
-    base = consensus(np.array([np.mean(each.base_losses) for each, _ in tonight])) if tonight else np.inf
     if tonight and consensus(np.array([np.mean(own_E - each.base_losses) for each, own_E in tonight])) > 0:
-        new = losses["tonight"].loss
+        new, base = losses["tonight"].loss, consensus(np.array([np.mean(each.base_losses) for each, _ in tonight]))
         return Verdict("held", f"its loss on tonight's examples is {new:.3f}, and that of the base model {base:.3f}")
     if is_higher(rises([night]), LOSS_TOLERANCE):
         return Verdict("held", on("tonight", "of tonight's held-back"))
@@ -146,10 +162,11 @@ def _by_devices(
     # Tonight's answers contradict earlier ones. They are noise, or a mistake, or the new truth.
     contradiction = on("earlier", "of earlier nights' held-back")
     swapped = [each.swapped_losses - own_E for each, own_E in tonight if each.swapped_losses]
-    if not tonight or (swapped and not is_higher(swapped, 0.0)):
-        return Verdict("held", f"{contradiction}, and tonight's answers fit other prompts as well as their own")
-    is_untaught = losses["tonight"].released_loss > (base + losses["tonight"].loss) / 2
-    if 2 * sum(len(each_E) > 0 for each_E in earlier) < len(reports) or (is_first and is_untaught):
+    is_noise = not tonight or (bool(swapped) and not is_higher(swapped, 0.0))
+    if is_noise and not (tonight and is_new_work and was_held):  # a hard task may take nights to show its link
+        why = f"{contradiction}, and tonight's answers fit other prompts as well as their own"
+        return Verdict("held", why, is_noise=not is_new_work)
+    if is_new_work or 2 * sum(len(each_E) > 0 for each_E in earlier) < len(reports):
         return Verdict("changed", f"the task is new to most of its devices, and {on('tonight', 'held-back')}")
     if was_held:
         return Verdict("changed", "the right answers have changed, since two nights running contradict earlier ones")

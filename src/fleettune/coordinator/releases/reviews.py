@@ -8,7 +8,7 @@ from typing import NoReturn
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import Marker
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import Reviewed
+from fleettune.ledger.records import Retire, Reviewed
 from fleettune.ledger.state import Cluster, Measuring, Version
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
@@ -27,12 +27,16 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
             if blob:
                 marks = [await marker.mark(blob, version) for version in (head, measuring.released, Version(0, 0))]
                 evaluated = judging.Evaluated(blob, *marks) if len(marks[0].losses_E) else None
-            while (cluster := state.clusters[name]).measuring and cluster.head.weights == head.weights and leads():
+            while state.clusters.get(name) is cluster and cluster.measuring and leads():
+                if cluster.head.weights != head.weights:
+                    break
                 now, ends_at = ledger.now(), state.round.ends_at
                 if judging.has_heard_enough(cluster.measuring, began_at, now, settings.measure_s, ends_at):
                     verdict = judging.review(state, name, settings, evaluated)
                     log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
                     await ledger.propose(Reviewed(verdict))
+                    if verdict.is_noise and cluster.parent and not (cluster.released.number or cluster.label):
+                        await ledger.propose(Retire(name, "it was founded by a night of shuffled answers"))
                 await asyncio.sleep(0.1)
         except (StoreUnavailable, BlobMissing) as error:
             log.warning("cannot review %s yet: %s", name, error)

@@ -184,7 +184,9 @@ def _happenings(
             yield lines.Named(cluster, label, **place)
         case records.Reviewed(records.Review(cluster)):
             facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
-            yield lines.Review(**{name: facts[name] for name in facts.keys() - {"round", "weights"}}, **place)
+            yield lines.Review(
+                **{name: facts[name] for name in facts.keys() - {"round", "weights", "is_noise"}}, **place
+            )
         case records.Release(cluster, version):
             yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
 
