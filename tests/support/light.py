@@ -19,7 +19,7 @@ from h2.exceptions import H2Error
 from h2.settings import SettingCodes
 
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.servers import KEEP_LINE_S, LONGEST_PAUSE_S, _crowd_pauses
+from fleettune.device.servers import CROWD_HEAD_START, KEEP_LINE_S, pause_s
 from fleettune.device.training.fingerprint import fingerprint
 from fleettune.device.training.gradient import Sketcher
 from fleettune.model.adapter import Factors, initial_adapter, of_layers, pack
@@ -169,15 +169,18 @@ class Light:
 
     async def insist(self, addresses: list[str], call: Call, request):
         """With a real device's pauses."""
-        crowd_pauses = _crowd_pauses(first_s=4.0 if call.role == "coordinator" else 0.25)
+        crowds = CROWD_HEAD_START if call.role == "coordinator" else 0
         for failures in range(100):
+            earlier_crowds = crowds
             for address in addresses:
                 try:
                     return await self.call(address, call, request)
                 except TryAgain as error:
                     if isinstance(error, Crowded):
-                        await self.rest(next(crowd_pauses))
-            await self.rest(random.uniform(0.5, 1) * min(0.2 * 2**failures, LONGEST_PAUSE_S))
+                        await self.rest(pause_s(crowds))
+                        crowds += 1
+            if crowds == earlier_crowds:
+                await self.rest(pause_s(failures))
         raise TryAgain(f"nobody answers {call.name}")
 
     async def rest(self, seconds: float) -> None:

@@ -90,7 +90,7 @@ class Servers:
 
     def back_off(self, failures: int) -> None:
         """Two of these never come between one call and the next, so the longest is what a recovery costs."""
-        self.rest(random.uniform(0.5, 1) * min(0.2 * 2 ** min(failures, 10), LONGEST_PAUSE_S))
+        self.rest(pause_s(failures))
 
     @property
     def _coordinator(self) -> str:
@@ -123,6 +123,10 @@ class Servers:
             if crowds == earlier_crowds:
                 self.back_off(failures)
             failures += 1
+
+
+def pause_s(failures: int) -> float:
+    return random.uniform(0.5, 1) * min(0.2 * 2 ** min(failures, 10), LONGEST_PAUSE_S)
 
 
 def _timeout_s(failures: int) -> float:
