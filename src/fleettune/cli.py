@@ -26,6 +26,7 @@ COMMANDS = {
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.ops.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("name", "release", "ask"), "fleettune.ops.operator.commands.adapters"),
+    **dict.fromkeys(("task", "retire"), "fleettune.ops.operator.commands.tasks"),
     **dict.fromkeys(("backup", "restore", "scrub", "trim", "vouch"), "fleettune.ops.operator.commands.store"),
     "evaluation-set": "fleettune.ops.operator.commands.evaluation_set",
     "rebase": "fleettune.ops.operator.commands.store",

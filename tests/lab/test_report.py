@@ -32,11 +32,12 @@ def nights(tmp_path):
     script.leg("whole", cluster, 16)
     script.leg("late", cluster, 10)
     late = script.assign("late", cluster)
+    late_update = script.train(late, 20)
     script.close()
     script.now += 0.5
     script.publish(cluster)
     script.now += 100
-    script.hand_in(late, script.train(late, 20))
+    script.hand_in(late, late_update)
 
     script.open()
     script.report_backlog("whole", 8, cluster)
@@ -115,6 +116,7 @@ def test_the_bulk_the_tail_and_the_busy_share(tmp_path):
         script.now += wait_s
         script.leg(name, cluster, examples)
     script.publish(cluster)
+    script.note("big", "handed", cluster=cluster, version=1, to_use=True)
     emulation = script.write(tmp_path, nights=1, slow=frozenset({"slow"})) / "emulation.json"
     measured = json.loads(emulation.read_text())
     measured["nights"][0]["split_busy"] = [(4, 4, 8), (8, 11, 16), (10, 11, 20)]

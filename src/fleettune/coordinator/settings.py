@@ -21,6 +21,8 @@ class Settings:
     """How long a night may take. Its round closes a little sooner, to leave time for measuring and releasing."""
     idle_call_s: float = 10.0
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
+    discover_tasks: bool = True
+    """Found a cluster for devices whose work is like no cluster's. Without it, they join the nearest."""
     held_back: int = 8
     """The most of a night's examples that a device keeps back to measure with. With 0, every version is released."""
     download_mb_s: float = 100.0

@@ -3,10 +3,12 @@
 import math
 from dataclasses import dataclass
 
+import numpy as np
+
+from fleettune.model.arrays import Floats
+
 PASSES_A_STEP = 64
 """About how many devices' passes meet in one step, in a cluster that has that many."""
-MEMORY_A_DIRECTION = 128 << 20
-"""A device trains one of the version's directions for this many bytes of its memory."""
 
 
 @dataclass(frozen=True)
@@ -31,9 +33,13 @@ def pass_examples(left: int, cluster_left: int, cluster_devices: int, recipe: Re
     return max(1, min(round(usual * left * devices / max(cluster_left, 1)), recipe.batch, left))
 
 
-def device_rank(memory_bytes: int, recipe: Recipe) -> int:
-    """The directions that a device with this much memory in all trains."""
-    return max(1, min(memory_bytes // MEMORY_A_DIRECTION, recipe.version_rank))
+def pass_length(gradient_AD: Floats, examples: int, longest_head_row: float) -> float:
+    """The length to which a pass's gradient is scaled: its error at the head, and at most the root of its examples.
+
+    So a pass that was answered well pulls little. If all pulled alike, small passes would teach the model to be
+    certain of its likeliest answer.
+    """
+    return min(math.sqrt(examples), len(gradient_AD) * float(np.linalg.norm(gradient_AD)) / longest_head_row)
 
 
 def update_rank(rank: int) -> int:

@@ -3,21 +3,22 @@
 import math
 import random
 
-from fleettune.coordinator.admission.planning import SLOW_BATCHES
+from fleettune.coordinator.admission.planning import SLOW_TIMES
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
+PASSES_A_SERVER = 0.15
 ALLOWANCE_TIMES = 4
 """However much it trains, a device pulls on a replica in one night as this many usual devices' examples at most."""
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
 
 
-def leg_examples(left: int, batch: int, is_first: bool) -> int:
+def leg_examples(left: int, batch: int, servers: int) -> int:
     """Half of what is left, within limits, so that a cluster's devices take turns and its last legs are short.
 
-    A device's very first leg is short too, since it may turn out to be slow.
+    Each leg costs two records and an update. So with very many split servers, legs lengthen to keep those few.
     """
-    passes = SHORTEST_PASSES if is_first else min(max(left / batch / 2, SHORTEST_PASSES), LONGEST_PASSES)
+    passes = max(min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, servers * PASSES_A_SERVER)
     examples = batch * round(passes * random.uniform(0.8, 1.2))  # or legs that began together would end together
     return left if left < 1.5 * examples else examples
 
@@ -27,9 +28,9 @@ def leg_weight(left: int, pull: float, usual: float) -> float:
     return min(1.0, max(ALLOWANCE_TIMES * usual - pull, math.ulp(usual)) / (left + usual))
 
 
-def urgency(left: int, is_slow: bool) -> int:
-    """The device that needs longest goes first, so that all finish together."""
-    return left * (2 * SLOW_BATCHES if is_slow else 1)
+def urgency(left: int, batch: float, is_slow: bool) -> float:
+    """About how long a device needs, in usual passes. The longest goes first, so that all finish together."""
+    return left / batch * (SLOW_TIMES if is_slow else 1)
 
 
 def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float) -> float:

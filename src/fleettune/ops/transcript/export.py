@@ -11,7 +11,7 @@ import msgspec
 
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Leg, Saved, State, Version
+from fleettune.ledger.state import Leg, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
 from fleettune.store.snapshots import oldest_first, starting_state
@@ -29,6 +29,7 @@ _Origin = tuple[str, int] | None
 
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
+    records.Declare: "start",
     records.Publish: "merge",
     records.Republish: "republish",
     records.Rollback: "rollback",
@@ -129,7 +130,7 @@ def _saved(
     state: State, record: records.Update | records.Refusal, answer: Answer, place: _Place
 ) -> Iterator[lines.Update]:
     for name, cluster in state.clusters.items():
-        if isinstance(saved := cluster.pending.get(record.leg), Saved) and saved.update is record:
+        if (saved := cluster.pending.get(record.leg)) and saved.update is record:
             assignment, work = saved.leg.assignment, saved.update.work
             yield lines.Update(
                 update=saved.leg.update_id,
@@ -168,6 +169,10 @@ def _happenings(
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)
+        case records.Declare(label=label, cluster=cluster):
+            founded = [name for name in state.clusters if name not in heads]
+            yield lines.Regrouped(founded, [], f"the operator declared the task {label}", state.centres, **place)
+            yield lines.Named(cluster or founded[0], label, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
@@ -207,6 +212,8 @@ def _versions(
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
             if record.replica:
                 line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
+        elif isinstance(record, records.Declare) and record.start:
+            line.imported = record.start.probe
         elif name in pending:
             # An update whose blobs a backup lacks is lost, not muted, and the audit must go on saying so.
             gone = [leg for leg in pending[name] if leg not in cluster.pending]

@@ -29,26 +29,11 @@ KERNEL(normalize_gradient) {
     return NULL;
 }
 
-/* One factor. Its rows' mean squares come first, and then its columns'. */
-KERNEL(step_factor) {
-    const Matrix values = arguments[0], gradient = arguments[1], squares = arguments[2];
-    const float blend = *arguments[3].values, rate = *arguments[4].values;
-    const float epsilon = *arguments[5].values, floor = *arguments[6].values;
-    const Index rank = values.rows, width = values.columns;
-    REQUIRE(alike(values, gradient) && has_shape(squares, 1, rank + width));
-    SCRATCH(scales, 1, rank + width);
-    float *by_row = scales.values, *by_column = memset(by_row + rank, 0, 4 * width), *columns = squares.values + rank;
-    for (Index i = 0; i < rank; i++) {
-        squares.values[i] += blend * (dot(row(gradient, i), row(gradient, i), width) / width - squares.values[i]);
-        const float scale = by_row[i] = 1 / (sqrtf(squares.values[i]) + epsilon);
-        EACH(j, width) by_column[j] += (scale * row(gradient, i)[j]) * (scale * row(gradient, i)[j]);
-    }
-    EACH(j, width) {
-        columns[j] += blend * (by_column[j] / rank - columns[j]);
-        by_column[j] = rate / sqrtf(columns[j] + floor);
-    }
-    for (Index i = 0; i < rank; i++)
-        EACH(j, width) row(values, i)[j] -= row(gradient, i)[j] * by_row[i] * by_column[j];
+KERNEL(add_scaled) {
+    const Matrix x = arguments[0], sum = arguments[2];
+    const float scale = *arguments[1].values;
+    REQUIRE(alike(x, sum));
+    EACH(j, x.rows * x.columns) sum.values[j] += scale * x.values[j];
     return NULL;
 }
 
@@ -58,13 +43,16 @@ KERNEL(step_factor) {
     DO(normalize, "rrnw")            \
     DO(normalize_gradient, "rrnrrw") \
     DO(attend, "rrrrrrnnwwww")       \
-    DO(step_factor, "wrwnnnn")       \
     DO(encode_blocks, "rnW")         \
     DO(decode_blocks, "Rnw")         \
     DO(operand, "rw")                \
     DO(pack, "rw")                   \
     DO(multiply, "rrrw")             \
-    DO(multiply_adapted, "rrrrrww")  \
+    DO(pack_upright, "rww")          \
+    DO(multiply_adapted, "rrrrrrww") \
+    DO(rotate_back, "w")             \
+    DO(add_scaled, "rnw")            \
+    DO(encode_half, "rW")            \
     DO(sum_outer, "rrw")             \
     DO(gate, "rrnnww")               \
     DO(gate_gradient, "rrnnww")      \
