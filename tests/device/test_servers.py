@@ -28,5 +28,5 @@ def test_a_device_is_back_within_one_pause_of_a_crowds_end_however_long_it_laste
     for _ in range(100):
         slept.clear()
         servers = Servers(Mock(call=answer), ADDRESSES, "device")
-        servers.hello() if call is calls.HELLO else servers.hand_in(pb.HandInRequest(), ADDRESSES, 0)
+        servers.hello() if call is calls.HELLO else servers.hand_in(pb.HandInRequest(), ADDRESSES)
         assert crowded_s <= sum(slept) <= crowded_s + LONGEST_PAUSE_S

@@ -80,7 +80,9 @@ class Intake:
     async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:
         receipt = self._context.seal.verify(request.receipt, pb.Receipt, device)
         try:
-            answer = self._ledger.state.answers.get(receipt.leg) or await _to_the_end(self._decide(receipt, request))
+            answer = self._ledger.state.answers.get(receipt.leg) or await self._to_the_end(
+                self._decide(receipt, request)
+            )
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
         if answer.reason:
@@ -118,12 +120,15 @@ class Intake:
             change = unpack_device_update(self._context.base.config, leg.assignment.plan, factors)
         return change, probe(change).astype("<f4").tobytes()
 
+    async def _to_the_end(self, deciding: Awaitable[Answer]) -> Answer:
+        """Finishes even if the device hangs up, or it could store any number of blobs for a leg that is never answered.
 
-async def _to_the_end(deciding: Awaitable[Answer]) -> Answer:
-    """Finishes even if the device hangs up. Otherwise it could store any number of blobs for a leg that is never
-    answered."""
-    task = asyncio.ensure_future(deciding)
-    try:
-        return await asyncio.shield(task)
-    finally:
-        await asyncio.gather(task, return_exceptions=True)
+        Without the store there is nothing to finish, and the device should not be kept from another aggregator.
+        """
+        task = asyncio.ensure_future(deciding)
+        try:
+            return await asyncio.shield(task)
+        finally:
+            if not self._context.store.is_in_reach:
+                task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
