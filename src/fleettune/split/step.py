@@ -32,7 +32,7 @@ class WorkerStep:
         self._stirred = asyncio.Event()
         self._unserved: list[Slot] = []
         self._taken: list[Exchange] = []
-        self._graph_bytes = 0
+        self._held_bytes = 0
         self.passes: list[CountedPass] = []
         """Those that are in the half's sum."""
 
@@ -53,7 +53,7 @@ class WorkerStep:
                         break
             return await self._thread.compute(half.take_sum) if self.passes else None
         finally:
-            self._pool.working_bytes -= self._graph_bytes
+            self._hold(-self._held_bytes)
             late = Refused(Reason.LATE_GRADIENT, f"step {step.number} has closed: send the activations again")
             for exchange in self._taken:
                 if not exchange.prediction.done():
@@ -100,16 +100,16 @@ class WorkerStep:
         return group
 
     async def _forward(self, half: ServerHalf, backward: asyncio.TaskGroup) -> bool:
-        """Returns whether there is memory for more. Without it, this group's graph is worked out a second time."""
+        """Returns whether there is memory for more. A graph that does not fit is worked out a second time."""
         if not (group := self._take_group(half.group_positions)):
             return True
-        passes, context, step = [exchange.work for exchange in group.values()], self._context, self._step
+        passes, config, step = [exchange.work for exchange in group.values()], self._context.base.config, self._step
         positions = sum(each.layout.positions for each in passes)
-        size = footprint.graph_bytes(context.base.config, context.recipe.cut, positions)
-        has_room = self._pool.has_room_for(size)
-        self._graph_bytes += size * has_room
-        self._pool.working_bytes += size * has_room
-        predictions, activations = await self._thread.compute(half.forward, passes, has_room)
+        size = footprint.pass_bytes(config, positions)
+        graph_bytes = footprint.graph_bytes(config, self._context.recipe.cut, positions)
+        has_room, keep_graph = self._pool.has_room_for(size), self._pool.has_room_for(size + graph_bytes)
+        self._hold(held := size + graph_bytes * keep_graph)
+        predictions, activations = await self._thread.compute(half.forward, passes, keep_graph)
         for (slot, exchange), prediction in zip(group.items(), predictions, strict=True):
             if isinstance(prediction, BadTensor):
                 exchange.prediction.set_exception(refusal_of(prediction))
@@ -118,10 +118,14 @@ class WorkerStep:
                 stamp = slot.stamp
                 stamp.replica, stamp.replica_step = step.replica, step.number
                 slot.await_gradient(exchange, pb.ForwardReply(stamp=stamp, **prediction._asdict()))
-        backward.create_task(self._backward(half, group, activations))
+        backward.create_task(self._backward(half, group, activations, held))
         return has_room
 
-    async def _backward(self, half: ServerHalf, group: Group, activations: Activations) -> None:
+    def _hold(self, size: int) -> None:
+        self._held_bytes += size
+        self._pool.working_bytes += size
+
+    async def _backward(self, half: ServerHalf, group: Group, activations: Activations, held_bytes: int) -> None:
         await asyncio.wait([exchange.gradient for exchange in group.values()], timeout=self._step.patience_s)
         for exchange in group.values():
             if not exchange.gradient.done():
@@ -129,6 +133,7 @@ class WorkerStep:
         gradients = [exchange.gradient.result() for exchange in group.values()]
         weights = [self._weight(slot, exchange) for slot, exchange in group.items()]
         results = await self._thread.compute(half.backward, activations, gradients, weights)
+        self._hold(-held_bytes)
         for (slot, exchange), result in zip(group.items(), results, strict=True):
             if isinstance(result, BadTensor):
                 exchange.result.set_result(refusal_of(result))
