@@ -1,7 +1,5 @@
 """A run of layers in training: a copy of a version's top directions, and the passes that give their gradient."""
 
-from typing import Any
-
 import numpy as np
 
 from fleettune.model.adapter import Adapter, Factors
@@ -14,9 +12,6 @@ from fleettune.model.projection import Sink, Start
 
 
 class Stack:
-    arrays: Any = np
-    """The library whose arrays the parameters and their gradient are."""
-
     def __init__(self, start: Start, layers: range, run: Kernels) -> None:
         self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
         self.parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
