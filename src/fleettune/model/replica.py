@@ -37,7 +37,7 @@ class Replica:
         self._momentum, self._mean = np.zeros_like(self.parameters), self.parameters.copy()
         self._steps = self._own_tokens = self._quick_tokens = 0
         self._usual_tokens = 1.0
-        """The size of the quick lane's step that its average token was in. A long tail of small steps hardly moves it."""
+        """The size of the step that the quick lane's average token was in. A tail of small steps hardly moves it."""
 
     @property
     def rate(self) -> float:
