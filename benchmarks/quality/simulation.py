@@ -22,7 +22,7 @@ import numpy as np
 from benchmarks.quality.simulated_fleet import Fleet, Setup, Worker, read_fleet
 from fleettune.aggregator import merge
 from fleettune.coordinator.admission import legs as admission
-from fleettune.coordinator.admission.planning import SLOW_BATCHES
+from fleettune.coordinator.admission.planning import SLOW_TIMES
 from fleettune.lab.scoring import pooled
 from fleettune.model import adapter, muon, recipe, replica
 from fleettune.model.arrays import Adapter
@@ -30,6 +30,8 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.heap import keep_freed_memory
 
 FORK = multiprocessing.get_context("fork")
+FITTING = 80
+"""About how many short examples fit in one pass."""
 
 
 @dataclass
@@ -73,11 +75,11 @@ class Night:
     def admit(self) -> None:
         room = self.setup.legs - int(self.is_busy.sum())
         waiting = np.flatnonzero(~self.is_busy & (self.left > 0))
-        urgency = self.left[waiting] * [admission.urgency(1, self.setup.is_slow(device)) for device in waiting]
+        urgency = self.left[waiting] * [self.urgency(self.setup.is_slow(device)) for device in waiting]
         for device in waiting[np.argsort(-urgency, kind="stable")[:room]]:
             left, setup = int(self.left[device]), self.setup
             batch = recipe.pass_examples(left, int(self.left.sum()), np.count_nonzero(self.left), self.cluster.recipe)
-            batch = setup.pass_examples or batch * (SLOW_BATCHES if setup.is_slow(device) else 1)
+            batch = setup.pass_examples or (min(SLOW_TIMES * batch, FITTING) if setup.is_slow(device) else batch)
             examples = admission.leg_examples(left, batch, setup.workers)
             leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])), batch, examples)
             self.is_busy[device] = True
@@ -87,6 +89,9 @@ class Night:
             for leg in self.slow:
                 self.quick[leg.worker].append(leg)
             self.slow = []
+
+    def urgency(self, is_slow: bool) -> float:
+        return admission.urgency(1, FITTING if is_slow else self.cluster.recipe.batch, is_slow)
 
     def step(self) -> None:
         cluster, setup = self.cluster, self.setup

@@ -39,7 +39,8 @@ class Muon:
         shapes = [x.shape for factors in list(adapter.values())[: len(adapter) // self._layers] for x in factors]
         self._rank, self._ends = shapes[0][0], np.cumsum([rank * width for rank, width in shapes])[:-1]
         is_large = self._layers * sum(width for _, width in shapes) > MANY_COLUMNS
-        self._factors = [_Whitener(self._layers, *shape, SMALL_BLOCK if is_large else BLOCK) for shape in shapes]
+        widest = SMALL_BLOCK if is_large else BLOCK
+        self._factors = [_Whitener(self._layers, rank, width, widest) for rank, width in shapes]
         self._steps = 0
 
     def observe(self, gradient: Floats) -> None:
