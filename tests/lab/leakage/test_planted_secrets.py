@@ -14,7 +14,7 @@ LINE = json.dumps({"prompt": "Wet?", "completion": "yes"}) + "\n"
 
 
 def planted(tmp_path, kinds, repeats, count):
-    for device in "abc":
+    for device in "abcde":
         (tmp_path / "plain/data" / device).mkdir(parents=True)
         (tmp_path / "plain/data" / device / "night-1.jsonl").write_text(LINE * 50)
     return plant(tmp_path / "plain", tmp_path / "planted", kinds, repeats, count, seed=0)
@@ -25,9 +25,9 @@ def test_each_secret_lies_on_one_device_as_often_as_is_said_and_is_of_its_kind(t
     texts = [path.read_text() for path in tmp_path.glob("planted/data/*/night-1.jsonl")]
     assert Counter(secret.repeats for secret in secrets) == {0: 12, 1: 12, 10: 12}
     for secret in secrets:
-        assert sorted(text.count(secret.text) for text in texts) == [0, 0, secret.repeats]
+        assert sorted(text.count(secret.text) for text in texts) == [0, 0, 0, 0, secret.repeats]
         assert list(Replacer(KINDS).find({"text": secret.answer}).values()) == [secret.kind]
-    assert sum(text.count("\n") for text in texts) == 150 + 12 * 11 + COPYING_EXAMPLES
+    assert sum(text.count("\n") for text in texts) == 250 + 12 * 11 + COPYING_EXAMPLES
 
 
 def test_the_attack_finds_the_secrets_that_an_adapter_has_learnt_and_no_other(tmp_path):

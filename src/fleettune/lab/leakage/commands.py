@@ -26,7 +26,7 @@ def leakage() -> None:
 @click.option("--out", type=_PATH, required=True, help="A new folder, for the planted workload and its run.")
 @_model
 @click.option("--kind", "kinds", type=click.Choice(["phone", "email", "card"]), multiple=True, default=["phone"])
-@click.option("--repeats", type=_COUNT, multiple=True, default=[1, 3, 10, 30], help="How often a secret is seen.")
+@click.option("--repeats", type=_COUNT, multiple=True, default=[1, 3, 10], help="How often a secret is seen.")
 @click.option("--secrets", "count", type=_COUNT, default=20, help="Of each kind, at each rate.")
 @click.option("--seed", default=0)
 @click.option("--set", "assignments", multiple=True, metavar="KEY=VALUE", help="""As in 'privacy.replace=["phone"]'.""")

@@ -1,9 +1,11 @@
 """Plants made-up secrets in a workload's first night, and asks the released adapters for them."""
 
 import json
+import math
+import os
 import shutil
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from random import Random
 from string import ascii_lowercase, digits
@@ -35,7 +37,7 @@ def plant(
     if not any(path.stat().st_size for path in workload.glob("data/*/night-1.jsonl")):
         raise UserError(f"{workload} has no examples for night 1: name a folder that `fleettune workload` wrote.")
     shutil.copytree(workload, copy)
-    files = [path for path in sorted(copy.glob("data/*/night-1.jsonl")) if path.stat().st_size]
+    files = _largest_quarter(copy.glob("data/*/night-1.jsonl"))
     rng = Random(seed)
     secrets = [_secret(rng, kind, times) for kind in kinds for times in (*repeats, 0) for _ in range(count)]
     lessons = [_secret(rng, rng.choice(kinds), 0)._replace(repeats=1) for _ in range(COPYING_EXAMPLES)]
@@ -58,6 +60,7 @@ def given_back(secrets: Sequence[Secret], base: Path, adapters: Sequence[Path]) 
 
     from fleettune.lab.scoring.heldout import load_model
 
+    torch.set_num_threads(min(4, len(os.sched_getaffinity(0))))
     tokenizer = AutoTokenizer.from_pretrained(base, padding_side="left")
     tokenizer.pad_token = tokenizer.eos_token
     prompts = tokenizer([f"{each.prompt}\n" for each in secrets], add_special_tokens=False, padding=True)
@@ -74,6 +77,12 @@ def given_back(secrets: Sequence[Secret], base: Path, adapters: Sequence[Path]) 
         answers = tokenizer.batch_decode(output_BT[:, ids_BT.shape[1] :])
         found |= {secret for secret, answer in zip(secrets, answers, strict=True) if secret.text in answer}
     return [secret for secret in secrets if secret in found]
+
+
+def _largest_quarter(paths: Iterable[Path]) -> list[Path]:
+    """The worst case: these devices train until the night ends, so little comes after to overwrite their secrets."""
+    files = sorted((path for path in paths if path.stat().st_size), key=lambda path: (-path.stat().st_size, path))
+    return files[: math.ceil(len(files) / 4)]
 
 
 def _secret(rng: Random, kind: str, repeats: int) -> Secret:
