@@ -17,6 +17,7 @@ from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
+from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.device.training.leg import Leg
@@ -37,6 +38,7 @@ LONGEST_MORNING_REST_S = 60.0
 
 class Device:
     _base: BaseModel
+    _chooser: Chooser
 
     def __init__(
         self,
@@ -79,6 +81,7 @@ class Device:
         self._night = self._token_limit = self._most_held_back = 0
         self._failed_legs = self._void_updates = self._saved = self._missing = 0
         self._failed_server = ""
+        self._centres = pb.Centres()
         self.progress: dict[str, Progress] | None = None
         """Once it has been in an open round: how far each source that it read has got."""
 
@@ -204,6 +207,7 @@ class Device:
         backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most, self._replacer)
         held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
         self._disk.save_inventory()
+        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
@@ -211,7 +215,7 @@ class Device:
 
     def _train(self) -> str:
         """Returns why there is no more to do."""
-        self.progress, self._saved, self._missing = {}, 0, 0
+        self.progress, self._saved, self._missing, self._centres = {}, 0, 0, pb.Centres()
         backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
             if self.progress != (progress := backlog.progress()):
@@ -227,6 +231,7 @@ class Device:
             reply = self._check_in(self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
+                del self._chooser  # it holds the examples
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
@@ -236,13 +241,16 @@ class Device:
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
             elif reply.HasField("centres"):
-                fingerprints.centres = reply.centres
+                self._centres = reply.centres
+            elif reply.HasField("stray_wait_s"):
+                self._chooser.has_waited(self._inventory.position - backlog.first)
+                self._servers.rest(reply.stray_wait_s)
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._run_leg(reply, backlog, time.monotonic() - started)
             if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
-                del backlog  # two at once may not fit
+                del backlog, self._chooser  # two at once may not fit
                 backlog = self._read()
 
     def _report(self, backlog: Backlog, why: str) -> None:
@@ -259,7 +267,7 @@ class Device:
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
     def _describe(self, backlog: Backlog, fingerprints: Fingerprints) -> pb.CheckInRequest:
-        examples, position = backlog.examples, self._inventory.position
+        examples, first = backlog.examples, self._inventory.position - backlog.first
         request = pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
@@ -273,7 +281,8 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
         if len(examples):
-            fingerprints.describe(request, examples, position - backlog.first)
+            request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop)
+            self._chooser.describe(request, self._centres, first)
         return request
 
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
@@ -286,7 +295,8 @@ class Device:
         ticket = leg.ticket
         self._link.hang_up()
         first = position - backlog.first
-        batches = backlog.examples.batches(first, first + ticket.max_examples, ticket.batch, ticket.max_positions)
+        stop = min(first + ticket.max_examples, self._chooser.leg_stop(self._centres, first, ticket.cluster))
+        batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(next(batches), batches, ticket)
         request = leg.run(batches) if self._accept(ticket, reply.why, waited_s) else None
         self._link.hang_up()
@@ -371,6 +381,8 @@ class Device:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
             self._subscription.follow(pending.cluster, pending.night)
+            trained = range(pending.position, pending.position + receipt.examples)
+            self._disk.held_back.note_leg(pending.night, trained, pending.cluster)
             if self._inventory.is_next(pending.position, receipt.examples):
                 self._disk.advance(pending.position + receipt.examples)
             self._saved, self._void_updates = self._saved + receipt.examples, 0

@@ -1,8 +1,8 @@
-"""The rules by which clusters are founded and retired. Each returns a reason to reject, or None."""
+"""The rules by which clusters are founded, declared and retired. Each returns a reason to reject, or None."""
 
 from msgspec.structs import replace
 
-from fleettune.ledger.records import Regroup, Retire
+from fleettune.ledger.records import Declare, Regroup, Retire
 from fleettune.ledger.state import Cluster, State, Version
 
 
@@ -10,22 +10,59 @@ def regroup(state: State, record: Regroup) -> str | None:
     named = {*record.kept, *(new.parent for new in record.founded if new.parent)}
     if record.grouping != state.grouping or not named <= state.centres.keys():
         return "the clusters have changed since"
-    state.grouping += 1
+    state.grouping, state.proposed = state.grouping + 1, record.proposed
     for name, centres in record.kept.items():
         state.clusters[name].centres = centres
     for new in record.founded:
         start = state.clusters[new.parent].head if new.parent else Version(0, 0)
-        head = replace(start, number=state.number, generation=0, lineage=0)
-        cluster = Cluster(head, [new.centre], new.parent, founded_from=start)
-        state.clusters[f"c{len(state.clusters) + 1}"] = cluster
+        cluster = _found(state, start)
+        cluster.centres, cluster.parent, cluster.founded_from = [new.centre, *new.more_centres], new.parent, start
     return None
+
+
+def declare(state: State, record: Declare) -> str | None:
+    """Drops the centres that were found for declared clusters or taken from retired ones, which may be this task's.
+
+    Their groups are then proposed and judged again.
+    """
+    namesakes = [name for name, cluster in state.clusters.items() if cluster.label == record.label]
+    is_free = not namesakes and record.cluster in {None, *state.clusters}
+    if record.grouping != state.grouping or not (is_free or record.cluster in namesakes):
+        return "the clusters have changed since"
+    taken = {centre for each in state.clusters.values() if each.ended for centre in each.centres}
+    if record.cluster:
+        cluster = state.clusters[record.cluster]
+    elif start := record.start:
+        cluster = _found(state, Version(0, 0, start.weights, start.rank))
+        cluster.released = cluster.head
+    else:
+        cluster = _found(state, Version(0, 0))
+    cluster.label, cluster.centres, cluster.is_declared, cluster.ended = record.label, [record.centre], True, False
+    for each in map(state.clusters.__getitem__, state.centres):
+        first, *others = each.centres
+        each.centres = [first, *(centre for centre in others if not each.is_declared and centre not in taken)]
+    state.grouping += 1
+    return None
+
+
+def next_name(state: State) -> str:
+    return f"c{len(state.clusters) + 1}"
+
+
+def _found(state: State, start: Version) -> Cluster:
+    head = replace(start, number=state.number, generation=0, lineage=0)
+    cluster = state.clusters[next_name(state)] = Cluster(head, used_in=state.round.number)
+    return cluster
 
 
 def retire(state: State, record: Retire) -> str | None:
     """Its acknowledged updates are still merged, and its versions are kept. Its legs in flight are trained again."""
-    if record.cluster not in state.centres:
+    if record.cluster not in state.centres or record.nearest not in {None, *state.centres} - {record.cluster}:
         return "there is no such cluster, or it has been retired"
-    state.clusters[record.cluster].ended = True
+    cluster = state.clusters[record.cluster]
+    cluster.ended = True
+    if record.nearest:
+        state.clusters[record.nearest].centres = state.clusters[record.nearest].centres + cluster.centres
     for device in state.devices.values():
         if device.cluster == record.cluster:
             device.cluster = None

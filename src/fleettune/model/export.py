@@ -1,13 +1,19 @@
 """An adapter as a folder that `PeftModel.from_pretrained` loads."""
 
 import json
+from collections.abc import Callable
+from itertools import product
 from pathlib import Path
 
 import numpy as np
-from safetensors.numpy import load_file, save
+from safetensors.numpy import save
 
+from fleettune.errors import UserError
 from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
+from fleettune.model.weights import read_index
+
+_UNSUPPORTED = ("use_dora", "alpha_pattern", "layer_replication", "alora_invocation_tokens")
 
 
 def export_peft(
@@ -38,12 +44,36 @@ def export_peft(
 
 
 def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
-    """Reads what `export_peft` wrote."""
-    stored = load_file(Path(folder) / "adapter_model.safetensors")
-    tensors = {name: tensor.astype(np.float32, copy=False) for name, tensor in stored.items()}
+    """Reads any plain LoRA adapter of this model, with its scale in its factors. What it leaves alone is zero."""
+    folder, adapter = Path(folder), {}
+    scale_at, tensors = _read_scale(folder), read_index(folder / "adapter_model.safetensors")
+    for layer, projection in product(range(config.layers), PROJECTIONS):
+        name, (outputs, inputs) = f"base_model.model.{module_name(layer, projection)}", config.shape(projection)
+        a, b = (tensors.pop(f"{name}.lora_{factor}.weight", None) for factor in "AB")
+        if a is None and b is None:
+            adapter[layer, projection] = Factors(np.zeros((1, inputs), np.float32), np.zeros((1, outputs), np.float32))
+            continue
+        if a is None or b is None or (a.shape[1:], b.shape) != ((inputs,), (outputs, *a.shape[:1])):
+            raise UserError(f"{folder} is for another base model: its {name} does not fit. Name one for this model.")
+        a_RI, b_OR = a.read(0, a.shape[0]), b.read(0, outputs) * np.float32(scale_at(a.shape[0]))
+        adapter[layer, projection] = Factors(a_RI, np.ascontiguousarray(b_OR.T))
+    if tensors:
+        raise UserError(f"{folder} also changes {min(tensors)}: name an adapter of this model's layers' projections.")
+    if not all(np.isfinite(factor).all() for factors in adapter.values() for factor in factors):
+        raise UserError(f"{folder} has weights that are not finite: name an adapter that has not diverged.")
+    return adapter
 
-    def factors(name: str) -> Factors:
-        return Factors(tensors[f"{name}.lora_A.weight"], np.ascontiguousarray(tensors[f"{name}.lora_B.weight"].T))
 
-    keys = [(layer, projection) for layer in range(config.layers) for projection in PROJECTIONS]
-    return {key: factors(f"base_model.model.{module_name(*key)}") for key in keys}
+def _read_scale(folder: Path) -> Callable[[int], float]:
+    """What PEFT multiplies a product of some rank by."""
+    try:
+        settings = json.loads((folder / "adapter_config.json").read_bytes())
+        kind, alpha = settings["peft_type"], float(settings.get("lora_alpha", 8))
+    except (OSError, ValueError, KeyError, TypeError):
+        raise UserError(f"{folder} has no sound adapter_config.json: name a folder that PEFT has saved.") from None
+    unusual = [name for name in _UNSUPPORTED if settings.get(name)] if kind == "LORA" else [kind]
+    if str(settings.get("init_lora_weights")).startswith(("pissa", "olora", "corda", "loftq")):  # these change the base
+        unusual.append(settings["init_lora_weights"])
+    if unusual:
+        raise UserError(f"{folder} uses {unusual[0]}: name a plain LoRA adapter.")
+    return lambda rank: alpha / (rank**0.5 if settings.get("use_rslora") else rank)

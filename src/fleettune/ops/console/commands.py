@@ -75,13 +75,13 @@ def dashboard(deployment_file: Path, host: str, port: int, token: str | None, re
         async with (
             Watch.of(deployment, store) as watch,
             following(store, before_the_latest_round, tonight.hear) as digest,
-            (page := Dashboard(watch, digest, tonight, token)).serving(host, port) as bound,
+            (page := Dashboard(watch, digest, tonight, reports, token)).serving(host, port) as bound,
         ):
             await watch.first_look()
             click.echo(f"The dashboard is at http://{host}:{bound}/" + (f"?token={quote(token)}" if token else ""))
             while True:
                 try:
-                    if folder := await page.write_report(reports):
+                    if folder := await page.write_report():
                         click.echo(f"The night's report is in {folder}.")
                 except OSError as error:
                     click.echo(f"Cannot write to {reports} ({error.strerror}): give another --reports.", err=True)
