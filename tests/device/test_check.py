@@ -10,7 +10,7 @@ from fleettune.cli import main
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.sources import MAX_DOCUMENT_BYTES, folder_sources
+from fleettune.device.examples.sources import MAX_DOCUMENT_BYTES, folder_sources, with_tasks
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.shapes import parse_example
 
@@ -113,6 +113,11 @@ def test_files_are_found_at_any_depth_and_in_any_form_of_json(tmp_path):
     found = json.loads(check(tmp_path, "--json", code=1))
     assert (found["usable"], found["broken"], found["passed_over"]) == (7, {}, ["notes.md"])
     assert sorted(why.split()[2] for why in found["unreadable"]) == ["huge.json", "table.csv"]
+    sources = with_tasks(folder_sources(tmp_path), {"day.*": "chat", "2027/*": "route"})
+    assert {each.name: each.task for each in sources if each.task} == {
+        "2027/01/06/day.json.gz": "chat",
+        "2027/01/05/DAY.JSONL": "route",
+    }
 
 
 def test_an_empty_folder_fails_the_check(tmp_path):

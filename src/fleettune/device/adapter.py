@@ -54,7 +54,8 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
         disk = Disk(state)
         servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
         adapters = Adapters(servers, ModelConfig.load(state / "model"), state, Limits())
-        released = adapters.update(task, lambda offer: disk.record_fetch(disk.notes.spending[0], offer))
+        with disk.erasing_if_revoked():
+            released = adapters.update(task, lambda offer: disk.record_fetch(disk.notes.spending[0], offer))
         if base:
             settings = released.folder / "adapter_config.json"
             changed = json.loads(settings.read_bytes()) | {"base_model_name_or_path": base}

@@ -6,6 +6,8 @@ import os
 import re
 import shutil
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -16,6 +18,7 @@ from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.inventory import Inventory
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
+from fleettune.wire.refusals import Reason, Refused
 
 HISTORY_BYTES = 4 << 20
 HELD_BACK_FILE = "held-back.json"
@@ -94,6 +97,16 @@ class Disk:
         if self.notes.model != identity:
             self.notes.model = identity
             self.save_notes()
+
+    @contextmanager
+    def erasing_if_revoked(self) -> Iterator[None]:
+        """Erases the held-back examples if a server says that this device is not, or no longer, one of the fleet."""
+        try:
+            yield
+        except Refused as refusal:
+            if refusal.reason == Reason.NOT_ENROLLED:
+                self.held_back.erase()
+            raise
 
     def save_notes(self) -> None:
         replace_file(self._notes, json.dumps(asdict(self.notes)).encode())

@@ -88,11 +88,8 @@ class Device:
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
         try:
-            return self._take_part(after)
-        except Refused as refusal:
-            if refusal.reason == Reason.NOT_ENROLLED:
-                self._disk.held_back.erase()
-            raise
+            with self._disk.erasing_if_revoked():
+                return self._take_part(after)
         except Stopped:
             self._save_notes()
             raise
@@ -134,7 +131,8 @@ class Device:
         """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
         try:
             while self._notes.clusters and hasattr(self, "_base"):
-                hello = self._hello()
+                with self._disk.erasing_if_revoked():
+                    hello = self._hello()
                 if (hello.reviewed or hello.round != self._night) and not (in_turn and hello.fetch_in_s):
                     return self._subscription.fetch(hello, self._base.config)
                 if not hello.held_back:

@@ -1,6 +1,7 @@
 """A real device replaces secrets, forgets, and stops when it is told to."""
 
 import json
+import shutil
 import threading
 
 import pytest
@@ -61,6 +62,8 @@ def test_no_secret_is_computed_on_or_kept_and_a_revoked_device_keeps_nothing(sit
         assert night(site, trainer, calls(160)) == (152, 152) and len(held_back(folder)) == 2
 
         site.run("revoke", "desk")
+        twin = shutil.copytree(folder, site.folder / "twin", symlinks=True)
+        assert "revoked" in site.run("fetch", "--state", twin, code=1) and not held_back(twin)
         with pytest.raises(UserError, match="revoked"):
             trainer.train("day", calls(160))
     assert not list(folder.glob("held-back*"))

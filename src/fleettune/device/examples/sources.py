@@ -50,11 +50,13 @@ def folder_sources(folder: Path) -> list[Source]:
 
 
 def with_tasks(sources: Iterable[Source], tasks: Mapping[str, str]) -> list[Source]:
-    """`tasks` maps patterns such as chat-*.jsonl to names. The first that matches a source's name counts."""
-    return [
-        replace(source, task=next((task for pattern, task in tasks.items() if fnmatch(source.name, pattern)), ""))
-        for source in sources
-    ]
+    """`tasks` maps patterns such as chat-*.jsonl to names. The first that matches a file's path or its name counts."""
+
+    def task_of(path: str) -> str:
+        matching = (each for each in tasks if fnmatch(path, each) or fnmatch(Path(path).name, each))
+        return next((tasks[pattern] for pattern in matching), "")
+
+    return [replace(source, task=task_of(source.name)) for source in sources]
 
 
 def files_in(folder: Path) -> list[Path]:
