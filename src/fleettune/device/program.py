@@ -3,7 +3,7 @@
 import logging
 import random
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import chain, groupby, takewhile
 from pathlib import Path
 
@@ -12,6 +12,7 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.held_back import places_in_earlier_runs
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
@@ -32,8 +33,6 @@ from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
-
-LONGEST_MORNING_REST_S = 60.0
 
 
 class Device:
@@ -130,14 +129,9 @@ class Device:
     def morning(self, in_turn: bool = True) -> None:
         """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
         try:
-            while self._notes.clusters and hasattr(self, "_base"):
+            if hasattr(self, "_base"):
                 with self._disk.erasing_if_revoked():
-                    hello = self._hello()
-                if (hello.reviewed or hello.round != self._night) and not (in_turn and hello.fetch_in_s):
-                    return self._subscription.fetch(hello, self._base.config)
-                if not hello.held_back:
-                    return None
-                self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_MORNING_REST_S))
+                    self._subscription.stay_for(self._night, self._hello, self._base.config, in_turn)
         finally:
             self._link.hang_up()
 
@@ -202,13 +196,25 @@ class Device:
         held, sources = self._disk.held_back, self._sources(self._night)
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
-        backlog = Backlog(self._inventory, sources, encoder(self._base.folder, self._token_limit), most, self._replacer)
-        held.add(self._night, backlog.first, [backlog.held_back[index] for index in range(len(backlog.held_back))])
+        backlog = self._queue(sources, most)
+        if places := places_in_earlier_runs(self._chooser.runs, most):  # only a reading shows where its tasks change
+            last_run, share = self._chooser.runs[-1], most // (len(places) + 1)
+            del backlog, self._chooser
+            backlog = self._queue(sources, share, {index for place in places.values() for index in place})
+            self._disk.record(self._night, "held_back_from_runs", runs=len(places) + 1)
+            held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places, last_run)
+        else:
+            held.add(self._night, backlog.first, backlog.held_back.some(0, most))
         self._disk.save_inventory()
-        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
+        return backlog
+
+    def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
+        encoding = encoder(self._base.folder, self._token_limit)
+        backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
+        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
         return backlog
 
     def _train(self) -> str:

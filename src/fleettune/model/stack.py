@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from fleettune.model.adapter import Adapter, Factors, change_between
+from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
@@ -44,7 +44,7 @@ class Stack:
             for outer, out in zip(outers, gradients[key], strict=True):
                 self._run.sum_outer(*outer, out)
 
-        return self._backward(graphs, gradient_TD, write), gradient
+        return self._backward(graphs, gradient_TD, write), self._run.rotate_back(gradient)
 
     def backward_unsummed(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, list[Outer]]:
         """The same, but each factor's gradient is left for the caller to sum over whichever positions it likes."""
@@ -64,9 +64,8 @@ class Stack:
 
     def write(self, parameters: Floats) -> None:
         self.parameters[:] = parameters
-
-    def change(self) -> Adapter:
-        return change_between(self._start, self._trained)
+        for layer in self._layers:
+            layer.forget_factors()
 
     def as_factors(self, flat: Floats) -> Adapter:
         adapter, offset = {}, 0
