@@ -5,6 +5,10 @@ The route travels in the TLS server name, as in `split-3.split.fleettune`. A pro
 
 import random
 import socket
+import time
+
+_timed_out_at: dict[str, float] = {}
+"""By IP address."""
 
 
 def tls_name(address: str, role_name: str) -> str:
@@ -16,14 +20,22 @@ def tls_name(address: str, role_name: str) -> str:
 def dial(address: str, timeout_s: float) -> socket.socket:
     """Connects to one of the host's IP addresses, giving each `timeout_s`.
 
-    They are tried in random order, so that devices spread over the proxies and get past one that hangs.
+    The order is random, so that devices spread over the proxies, except that the latest to time out comes last.
     """
     host, _, port = address.rpartition("@")[2].rpartition(":")
     found = [str(each[4][0]) for each in socket.getaddrinfo(host.strip("[]"), None, type=socket.SOCK_STREAM)]
     random.shuffle(found)
+    found.sort(key=lambda ip: _timed_out_at.get(ip, 0.0), reverse=True)
     while True:
         try:
-            return socket.create_connection((found.pop(), int(port)), timeout_s)
-        except OSError:
+            return socket.create_connection((ip := found.pop(), int(port)), timeout_s)
+        except OSError as error:
+            if isinstance(error, TimeoutError):
+                note_timeout(ip)
             if not found:
                 raise
+
+
+def note_timeout(ip: str) -> None:
+    """A proxy that hangs still accepts connections, so only a caller can tell."""
+    _timed_out_at[ip] = time.monotonic()

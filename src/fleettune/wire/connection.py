@@ -18,7 +18,7 @@ from urllib.parse import unquote
 from hpack import Decoder, HPACKError
 
 from fleettune.wire import frames
-from fleettune.wire.addresses import dial, tls_name
+from fleettune.wire.addresses import dial, note_timeout, tls_name
 from fleettune.wire.frames import frame
 from fleettune.wire.traffic import SocketMeter, Traffic
 
@@ -59,12 +59,15 @@ class Connection:
         self.address = address
         self._traffic, self._counted = traffic, (0, 0)
         self._server_name = server_name
+        self._ip = ""
         try:
             with dial(address, min(dial_s, _until(deadline))) as plain:
+                self._ip = plain.getpeername()[0]
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 plain.settimeout(min(SILENCE_S, _until(deadline)))
                 self._socket = tls.wrap_socket(plain, server_hostname=tls_name(address, server_name))
         except TimeoutError:
+            note_timeout(self._ip)
             raise Silence("it did not pick up") from None
         self._decoder, self._received, self._due = Decoder(), bytearray(), bytearray(_OPENING)
         self._meter = SocketMeter(self._socket)
@@ -77,6 +80,9 @@ class Connection:
     def call(self, path: str, message: bytes, deadline: float) -> Response:
         try:
             return self._exchange(path, message, deadline)
+        except TimeoutError:
+            note_timeout(self._ip)
+            raise
         except (HPACKError, struct.error, ValueError) as error:
             raise ConnectionError(f"the connection broke ({error})") from None
         finally:

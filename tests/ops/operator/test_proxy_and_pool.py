@@ -5,11 +5,14 @@ import signal
 import socket
 import ssl
 import subprocess
+import time
 
 import psutil
 import pytest
 
 from fleettune.wire import addresses
+from fleettune.wire.connection import Connection
+from fleettune.wire.traffic import Traffic
 from tests.support.proxy import HAPROXY, needs_haproxy, proxied_site, start_proxy
 from tests.support.site import Site, until
 
@@ -160,7 +163,8 @@ def test_the_configuration_is_valid_for_named_hosts_and_follows_the_file(tmp_pat
     )
 
 
-def test_a_device_dials_each_address_of_a_name_and_favours_none(monkeypatch):
+def test_a_device_dials_each_address_of_a_name_until_one_hangs(monkeypatch):
+    monkeypatch.setattr(addresses, "_timed_out_at", {})
     with socket.create_server(("127.0.0.1", 0)) as one:
         port, resolve = one.getsockname()[1], socket.getaddrinfo
         several = [each for last in (3, 2, 1) for each in resolve(f"127.0.0.{last}", None, type=socket.SOCK_STREAM)]
@@ -170,8 +174,12 @@ def test_a_device_dials_each_address_of_a_name_and_favours_none(monkeypatch):
             lambda host, *rest, **how: several if host == "fleet" else resolve(host, *rest, **how),
         )
         with socket.create_server(("127.0.0.2", port)):
-            reached = set()
-            for _ in range(40):
+
+            def reached():
                 with addresses.dial(f"split-1@fleet:{port}", 60) as connection:
-                    reached.add(connection.getpeername()[0])
-    assert reached == {"127.0.0.1", "127.0.0.2"}
+                    return connection.getpeername()[0]
+
+            assert {reached() for _ in range(40)} == {"127.0.0.1", "127.0.0.2"}
+            with pytest.raises(TimeoutError):  # neither ever answers a handshake
+                Connection(f"127.0.0.2:{port}", "split", ssl.create_default_context(), time.monotonic() + 1, Traffic())
+            assert {reached() for _ in range(40)} == {"127.0.0.1"}

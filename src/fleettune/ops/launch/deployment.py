@@ -237,12 +237,12 @@ class Deployment(_Section):
 
     @model_validator(mode="after")
     def _is_in_range(self) -> Self:
-        """A setting whose default is a positive count or amount must be positive too, unless 0 turns it off."""
+        """A setting must be positive, unless its default is 0 or 0 turns it off."""
         for section in ("coordinator", "aggregator", "split"):
             for name, value in vars(settings := getattr(self, section)).items():
                 if name == "held_back":
                     continue
-                if type(value) in (int, float) and value <= 0 < (getattr(type(settings), name, None) or 0):
+                if type(value) in (int, float) and value <= 0 and getattr(type(settings), name, None) != 0:
                     raise ValueError(f"{section}.{name} is {value}: make it greater than 0")
         for name, value in vars(self.recipe).items():
             if type(value) in (int, float) and value < (least := int(type(value) is int)):
