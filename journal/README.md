@@ -65,8 +65,10 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.
 - [Outages and clocks](outages-and-clocks.md): two ways in which a round closed with hours left.
 - [The morning](the-morning.md): held-back examples, which nights are held, and an honest forecast.
+- [The release gate](release-gate.md): one vote for each device, a changed answer told from shuffled labels, and fetching.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Operating](operating.md): restarts, restores and monitors.
 - [The console](console.md): one way to draw, for the report and the dashboard.
+- [Seeing a night](seeing-a-night.md): who answers `status`, what the report measures, and a map that was made up.
 - [Libraries](libraries.md): HTTP/2, charts and the supervisor, each measured beside the libraries that could replace it.

@@ -1,12 +1,14 @@
-"""Readies what a split server computes on: a GPU if it may take one and one is free, or else its core."""
+"""Readies what a split server computes on: its core, or a GPU of its own."""
 
+import gc
 import logging
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
-from fleettune.model.adapter import Adapter
+from fleettune.errors import UserError
+from fleettune.model.adapter import Adapter, initial_adapter
 from fleettune.model.gpu.claim import claim_gpu
 from fleettune.model.server_half import ServerHalf, longest_row, warm_up
 from fleettune.split.settings import Settings
@@ -19,7 +21,7 @@ NewHalf = Callable[[Adapter, int, bool], ServerHalf]
 
 
 class Hardware(NamedTuple):
-    """The core or GPU that this server computes on: how to make a server half there."""
+    """The core or GPU that this server computes on, as a way to make server halves there."""
 
     new_half: NewHalf
     longest_head_row: float
@@ -27,14 +29,19 @@ class Hardware(NamedTuple):
 
 def prepare(context: Context, settings: Settings) -> tuple[Hardware, Settings]:
     """With a GPU, the settings that come back give its free memory as the budget."""
-    gpu, number = None, claim_gpu() if settings.gpu else None
-    if number is not None:
-        from fleettune.model.gpu.engine import Gpu
+    new_half: NewHalf = partial(ServerHalf, context.base)
+    if settings.gpu:
+        number = claim_gpu()
+        try:
+            from fleettune.model.gpu.engine import Gpu
+            from fleettune.model.gpu.half import GpuHalf
 
-        gpu = Gpu(context.base, f"cuda:{number}")
+            gpu = Gpu(context.base, f"cuda:{number}")
+        except (AssertionError, RuntimeError) as error:  # the first is what a build without CUDA raises
+            raise UserError(f"PyTorch cannot use GPU {number} ({error}): mend that, or unset split.gpu.") from error
+        gc.freeze()  # or each full collection would walk all of PyTorch, while every call waits
+        new_half = partial(GpuHalf, gpu)
         settings = replace(settings, budget_mb=settings.budget_mb or gpu.spare_bytes() >> 20)
         log.info("serving on a GPU", extra={"gpu": number, "budget_mb": settings.budget_mb})
-    elif settings.gpu:
-        log.info("serving on a core: PyTorch is not installed, or no GPU with bfloat16 is free")
-    warm_up(context.base, context.recipe.version_rank, gpu, context.recipe.cut)
-    return Hardware(partial(ServerHalf, context.base, gpu=gpu), longest_row(context.base.head)), settings
+    warm_up(new_half(initial_adapter(context.base.config, context.recipe.version_rank), context.recipe.cut, False))
+    return Hardware(new_half, longest_row(context.base.head)), settings

@@ -4,12 +4,18 @@ import ctypes
 import socket
 from importlib.util import find_spec
 
+from fleettune.errors import UserError
+
 _CAPABILITY_MAJOR, _FIRST_WITH_BFLOAT16 = 75, 8
 
 
-def claim_gpu() -> int | None:
+def claim_gpu() -> int:
     """The number of a GPU that is this process's until it ends."""
-    for number, address in enumerate(_bus_addresses() if find_spec("torch") else ()):
+    if not any(addresses := _bus_addresses()):
+        raise UserError("split.gpu is set, but the NVIDIA driver shows no GPU with bfloat16: add one, or unset it.")
+    if not find_spec("torch"):
+        raise UserError("split.gpu is set, but PyTorch is not installed: run `pip install 'fleettune[gpu]'`.")
+    for number, address in enumerate(addresses):
         if address:
             with socket.socket(socket.AF_UNIX) as lock:
                 try:
@@ -18,7 +24,7 @@ def claim_gpu() -> int | None:
                     continue
                 lock.detach()
                 return number
-    return None
+    raise UserError("split.gpu is set, but every GPU is taken: run only one split server for each GPU.")
 
 
 def _bus_addresses() -> list[bytes | None]:
