@@ -87,11 +87,8 @@ class Device:
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
         try:
-            return self._take_part(after)
-        except Refused as refusal:
-            if refusal.reason == Reason.NOT_ENROLLED:
-                self._disk.held_back.erase()
-            raise
+            with self._disk.erasing_if_revoked():
+                return self._take_part(after)
         except Stopped:
             self._save_notes()
             raise
@@ -133,7 +130,8 @@ class Device:
         """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
         try:
             if hasattr(self, "_base"):
-                self._subscription.stay_for(self._night, self._hello, self._base.config, in_turn)
+                with self._disk.erasing_if_revoked():
+                    self._subscription.stay_for(self._night, self._hello, self._base.config, in_turn)
         finally:
             self._link.hang_up()
 
