@@ -22,7 +22,7 @@ import numpy as np
 from benchmarks.quality.simulated_fleet import Fleet, Setup, Worker, read_fleet
 from fleettune.aggregator import merge
 from fleettune.coordinator.admission import legs as admission
-from fleettune.coordinator.admission.planning import SLOW_BATCHES
+from fleettune.coordinator.admission.planning import SLOW_TIMES
 from fleettune.lab.scoring import pooled
 from fleettune.model import adapter, muon, recipe, replica
 from fleettune.model.arrays import Adapter
@@ -30,6 +30,8 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.heap import keep_freed_memory
 
 FORK = multiprocessing.get_context("fork")
+FITTING = 80
+"""About how many short examples fit in one pass."""
 
 
 @dataclass
@@ -73,11 +75,11 @@ class Night:
     def admit(self) -> None:
         room = self.setup.legs - int(self.is_busy.sum())
         waiting = np.flatnonzero(~self.is_busy & (self.left > 0))
-        urgency = self.left[waiting] * [admission.urgency(1, self.setup.is_slow(device)) for device in waiting]
+        urgency = self.left[waiting] * [self.urgency(self.setup.is_slow(device)) for device in waiting]
         for device in waiting[np.argsort(-urgency, kind="stable")[:room]]:
             left, setup = int(self.left[device]), self.setup
             batch = recipe.pass_examples(left, int(self.left.sum()), np.count_nonzero(self.left), self.cluster.recipe)
-            batch = setup.pass_examples or batch * (SLOW_BATCHES if setup.is_slow(device) else 1)
+            batch = setup.pass_examples or (min(SLOW_TIMES * batch, FITTING) if setup.is_slow(device) else batch)
             examples = admission.leg_examples(left, batch, setup.workers)
             leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])), batch, examples)
             self.is_busy[device] = True
@@ -87,6 +89,9 @@ class Night:
             for leg in self.slow:
                 self.quick[leg.worker].append(leg)
             self.slow = []
+
+    def urgency(self, is_slow: bool) -> float:
+        return admission.urgency(1, FITTING if is_slow else self.cluster.recipe.batch, is_slow)
 
     def step(self) -> None:
         cluster, setup = self.cluster, self.setup
@@ -131,29 +136,38 @@ class Cluster:
 
     def restart(self) -> None:
         config, cut = self.base.config, self.setup.cut
-        self.replica = replica.Replica(config, self.version, cut, self.tokens, self.recipe.rate)
+        self.replicas = [
+            replica.Replica(config, self.version, cut, self.tokens, self.recipe.rate)
+            for _ in range(self.setup.replicas)
+        ]
         self.merge = merge.Merge(config, adapter.of_layers(self.version, range(cut)), self.tokens)
-        self.slow_parameters = self.replica.parameters.copy()
+        self.slow_parameters = self.replicas[0].parameters.copy()
 
     def train(self, orders: list[list[tuple]], slow: bool) -> None:
-        for worker, pipe, own in zip(self.workers, self.pipes, orders, strict=True):
-            worker.upper[:] = self.slow_parameters if slow else self.replica.parameters
+        count = len(self.replicas)
+        for index, (worker, pipe, own) in enumerate(zip(self.workers, self.pipes, orders, strict=True)):
+            worker.upper[:] = self.slow_parameters if slow else self.replicas[index % count].parameters
             pipe.send(own)
             own.clear()
         tokens, passes, updates = zip(*(pipe.recv() for pipe in self.pipes), strict=True)
-        started, gradient = time.thread_time(), sum(worker.gradient for worker in self.workers)
+        started = time.thread_time()
+        for index, each in enumerate(self.replicas):
+            gradient = sum(worker.gradient for worker in self.workers[index::count])
+            (each.add_slow_step if slow else each.step)(gradient, sum(tokens[index::count]), sum(passes[index::count]))
         if slow:
-            self.replica.add_slow_step(gradient, sum(tokens), sum(passes))
-            self.slow_parameters = self.replica.parameters.copy()
+            self.slow_parameters = self.replicas[0].parameters.copy()
         else:
-            self.replica.step(gradient, sum(tokens), sum(passes))
             self.steps, self.step_s = self.steps + 1, self.step_s + time.thread_time() - started
         for change, examples in (update for own in updates for update in own):
             self.merge.add(change, examples, 1.0)
 
     def publish(self) -> None:
-        self.merge.finish(self.replica.rate, self.replica.tokens)
-        self.version, self.tokens = self.merge.version | self.replica.published(), self.replica.tokens
+        first, mean = self.replicas[0], np.mean([each.parameters for each in self.replicas], axis=0)
+        for each in self.replicas:
+            each.parameters[:] = mean
+        published = np.mean([muon.flatten(each.published()) for each in self.replicas], axis=0)
+        self.merge.finish(first.rate, first.tokens)
+        self.version, self.tokens = self.merge.version | muon.unflatten(published, first.published()), first.tokens
         for worker in self.workers:
             worker.lower[:] = muon.flatten(self.merge.version)
 
