@@ -32,7 +32,7 @@ from fleettune.lab.emulator.sizing import free_ports
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.codec import Codec, encode, encode_activations, encode_flat
-from fleettune.model.heap import HUGE_PAGES, keep_freed_memory
+from fleettune.model.heap import MANY_ARENAS, keep_freed_memory
 from fleettune.model.recipe import Recipe
 from fleettune.split.hardware import Hardware
 from fleettune.split.server import SplitServer
@@ -149,7 +149,7 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
 @click.option("--turnaround", default=0.0, help="A device's seconds from a prediction to its gradient.")
 @click.option("--seconds", default=30.0)
 def main(devices: int, examples: int, light: bool, gpu_tflops: float, turnaround: float, seconds: float) -> None:
-    os.environ.update(HUGE_PAGES | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"} | os.environ)
+    os.environ.update(MANY_ARENAS | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"} | os.environ)
     spawn = multiprocessing.get_context("spawn")
     with tempfile.TemporaryDirectory() as folder, free_ports() as port:
         trial, ready = Trial(Path(folder), port, devices, examples, light, gpu_tflops, turnaround), spawn.Event()

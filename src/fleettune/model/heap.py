@@ -4,6 +4,8 @@ import ctypes
 
 HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1"}
 """For the environment of a process that takes steps. Only the first arena grows by huge pages."""
+MANY_ARENAS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
+"""For a GPU's host, whose threads run on several cores at once, and would wait for one arena's lock."""
 ONE_ARENA = {"GLIBC_TUNABLES": "glibc.malloc.arena_max=1"}
 """For a process that keeps freed memory and has a pool of threads. Otherwise each new thread keeps its own."""
 

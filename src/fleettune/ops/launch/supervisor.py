@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from fleettune.errors import UserError
-from fleettune.model.heap import HUGE_PAGES, ONE_ARENA
+from fleettune.model.heap import HUGE_PAGES, MANY_ARENAS, ONE_ARENA
 from fleettune.ops.launch.children import Child
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.logs import LOG_FILE
@@ -33,13 +33,15 @@ class Supervised:
         self.server = server
         self.folder = deployment.folder(server)
         self.command: Sequence[object] = ["fleettune.ops.launch.serve", deployment_file, server.name]
+        is_on_a_gpu = server.role == "split" and deployment.split.gpu
+        self._environment = MANY_ARENAS if is_on_a_gpu else _ENVIRONMENTS.get(server.role, {})
         self.child: Child | None = None
         self.crashes = 0
         self.wanted = asyncio.Event()
         self.wanted.set()
 
     async def keep_running(self) -> NoReturn:
-        pause_s, environment = 0.1, _ENVIRONMENTS.get(self.server.role, {})
+        pause_s, environment = 0.1, self._environment
         while True:
             await self.wanted.wait()
             self.folder.mkdir(parents=True, exist_ok=True)
