@@ -8,7 +8,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 - [One log](one-log.md): why the ledger is a single log that every reader judges, and not a key for each fact.
 - [Examples by their content](examples-by-content.md): each trained once, with 250 bytes in the ledger and no way to test a guess.
-- [Versions of the rules](rules-versions.md): how to upgrade a ledger, and stop a release that knows nothing of versions.
+- [Versions of the rules](rules-versions.md): how releases are kept apart, and the upgrade that was removed.
 - [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node is held back.
 - [The store's client](store-client.md): reading by number, and when to send again.
 - [A slow disk](slow-disk.md): why a store node that leads on one restarts itself.
@@ -63,6 +63,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
 - [Hostile devices](hostile-devices.md): what one can do to the servers.
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.
+- [Closing a round](closing-a-round.md): why silence never closes one.
+- [Signs of life](signs-of-life.md): how a device leaves a silent, crowded or cut-off server.
 - [Outages and clocks](outages-and-clocks.md): two ways in which a round closed with hours left.
 - [The morning](the-morning.md): held-back examples, which nights are held, and an honest forecast.
 - [Padding](padding.md): how much weight a device can gain by made-up work.

@@ -54,3 +54,20 @@ lost another: two live legs for one device. Handing in every unanswered leg at t
 
 On a scripted night of 40,000 devices and 520,000 lines, the audit took 17 s and 570 MB, and the report 17 s and 560 MB, each
 on one core (measured once). Histories are read one device at a time.
+
+With one replica for each cluster, a made-up night of 40,000 devices, 120 million examples and 12 million steps took 7 s to audit
+and 16 s to report, in 645 MB (`benchmarks/robustness/large_audit.py`, measured once on a busy machine).
+
+## A real deployment
+
+The checks were written for a whole ledger and whole histories. A real store keeps only its latest rounds, an archive can have
+gaps, a live ledger is unfinished, and a history is not synced. Each of those looked like a breach.
+
+I first meant to teach every check about missing records. One rule does it for all of them: legs, updates and versions are
+numbered by the record that made them, an archive's file names say which numbers it holds, and a breach that names a number
+in a gap is "not checked". A test cuts a sound ledger at every record, at its head, its tail and its middle. It found the case
+that I had missed: a leg that begins before a gap and is saved inside it.
+
+For lost lines I thought of marking each start of a device in its history, so that a hole could be told from a lie. That fails
+when the mark is lost too. So a line that is absent proves nothing, unless the emulator knows that the machine never failed. The
+price is that a real audit cannot show that the ledger invented an update. What a device did write is checked as strictly as before.

@@ -50,4 +50,4 @@ for (fault, start), (_, end) in pairwise(marks):
     gaps = [max((b - max(a, start) for a, b in pairwise(times) if start < b <= end), default=end - start) for times in acks]
     print(json.dumps({"fault": fault, "longest_without_acknowledgement_s": [round(gap, 1) for gap in gaps]}))
 PYTHON
-rm -rf "$folder"
+echo "The logs are in $folder." >&2

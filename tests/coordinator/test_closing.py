@@ -12,6 +12,7 @@ from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.ledger.state import Round
 from fleettune.ops.operator import fleet as operator
 from fleettune.wire.enrollment import name_in_depot
 from fleettune.wire.refusals import Reason
@@ -76,11 +77,9 @@ def test_refused_devices_are_not_called_done():
     assert why_close(script, 1) == "1 of 3 devices are done, and 2 cannot train"
 
 
-def test_no_leg_runs_into_the_time_for_measuring():
-    script = Script("a")
-    script.report_backlog("a", 8, at=849.9)
-    this = script.state.round
-    assert script.assign("a").ends == this.last_call < this.closes_at < this.ends_at
+def test_training_stops_before_the_close_and_the_close_leaves_time_to_measure():
+    night = Round(opened_at=0, window_s=4 * HOUR_S)
+    assert (night.ends_at - night.closes_at, night.closes_at - night.last_call) == (300, 60)
 
 
 async def test_waiting_for_a_round_says_whom_it_waits_for_and_how_to_close_it(monkeypatch):

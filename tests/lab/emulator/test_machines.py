@@ -10,7 +10,7 @@ import msgspec
 from fleettune.lab.emulator.log_shipping import Piece, unpack
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.wire.identity import Authority
-from tests.support.emulation import add_faults, calm_workload, start, succeed
+from tests.support.emulation import add_faults, calm_workload, start, succeed, trouble_devices
 
 CLUSTER = """
 [[machines]]
@@ -61,6 +61,28 @@ def test_one_report_covers_all_machines_though_one_is_restarted_with_an_empty_di
         assert min(night["cpu_seconds"].values()) > 0
     assert len(list(run.glob("servers/*split*/server.log"))) == 2
     succeed(start("audit", run))
+
+
+def test_a_round_waits_for_another_machines_device_that_will_wake_and_not_for_one_that_will_not(tmp_path):
+    Authority.create(tmp_path / "authority")
+    workload = calm_workload(tmp_path / "workload", devices=6, examples=60, nights=1)
+    for_good, for_now = trouble_devices(workload, [{"silent_at": 0.1}, {"silent_at": 0.1, "silent_for_s": 20}])
+    with free_ports() as port:
+        (cluster := tmp_path / "cluster.toml").write_text(CLUSTER.format(port=port))
+        machines = [
+            start("emulate", workload, "--out", tmp_path / f"run{n}", "--cluster", cluster, "--machine", f"127.0.0.{n}")
+            for n in (2, 3, 4)
+        ]
+        try:
+            for each in machines:
+                succeed(each)
+        finally:
+            for each in machines:
+                each.kill()
+
+    (night,) = json.loads((tmp_path / "run2/report.json").read_text())["nights"]
+    assert night["why_closed"] == "only devices that the emulator had silenced were left (1)"
+    assert night["devices"][for_now]["outcome"] == "merged" != night["devices"][for_good]["outcome"]
 
 
 def test_a_file_that_is_shipped_again_from_its_start_loses_and_doubles_nothing(tmp_path):

@@ -51,6 +51,9 @@ def _check_merge(
     """Devices' updates are summed, and that sum gives the step of the lower layers. The replica's moves the rest."""
     if any(name not in evidence.all_updates for name in line.updates):
         return  # already a breach by its ids
+    if not line.updates:
+        yield Breach(f"{_name(line)} is a merge that names no update", [line])
+        return
     weights_U = np.array(line.weights, float)
     probes_US = np.array([np.frombuffer(evidence.all_updates[name].probe, "<f4") for name in line.updates])
     is_replicas_U = np.array([name in evidence.replica_updates for name in line.updates])

@@ -41,7 +41,8 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
         stored = evidence.stored_steps.get(number or 0, [])
         added_to = [(update.replica, step) for update, each in stored for step in each.steps]
         # Beyond what was handed in, a leg may have one more: the step whose reply it never got.
-        unknown = [index for index, step in enumerate(added_to) if step not in event.replica_steps]
+        heard = set(event.replica_steps)
+        unknown = [index for index, step in enumerate(added_to) if step not in heard]
         handed_in = saved.steps if (saved := evidence.updates.get(f"u{number}")) else 0
         if len(unknown) > 1 or (unknown and unknown[0] < handed_in):
             what = f"a gradient of leg {number} was added to other weights than had produced it"
