@@ -15,8 +15,8 @@ from functools import cache
 from pathlib import Path
 from random import Random
 
-from fleettune.lab.workloads import kestrel, text
-from fleettune.lab.workloads.task import Example, Task
+from fleettune.lab.workloads import kestrel, long_tail, text
+from fleettune.lab.workloads.task import Example, Instructed, Task
 from fleettune.lab.workloads.text import Corpus, CorpusTask
 
 LOCAL_SHARE = 0.8
@@ -162,6 +162,8 @@ def _corpus(name: str) -> list[tuple[str, Example]]:
 
 
 def load(name: str, seed: int, depots: int) -> Task:
+    if (task := name.removeprefix("long-")) != name:
+        return Instructed(long_tail.load(task, seed, depots), long_tail.INSTRUCTIONS[task])
     if name in kestrel.TASKS:
         return kestrel.load(name, seed, depots)
     return StyledTask(CorpusTask(_corpus(name), seed, depots, LOCAL_SHARE), seed, depots)

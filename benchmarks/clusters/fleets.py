@@ -18,18 +18,20 @@ import numpy as np
 from benchmarks.clusters import corpora
 from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.coordinator.clusters.fingerprints import Report
-from fleettune.lab.workloads import kestrel
+from fleettune.lab.workloads import kestrel, long_tail
 from fleettune.lab.workloads.fleet import Scenario
 from fleettune.wire import fingerprint as wire
 from tests.support.fleets import SKETCHER, Day, Fleet, Night, SimulatedDevice, days_of
 
 SHARES = (0.4, 0.3, 0.2, 0.1)
+LONG_TAILED = {f"long-{name}": share for name, share in long_tail.SHARES.items()}
 
 
 def scenarios(easy: Scenario, sources: list[str]) -> dict[str, Scenario]:
     names = random.Random(easy.seed).sample([name for name in sources if "twin" not in name], 5)
     real = replace(easy, tasks=dict(zip(names, SHARES, strict=False)))
     return {
+        "Kestrel, long-tailed": replace(easy, tasks=LONG_TAILED),
         "Kestrel": easy,
         "Kestrel, 25 examples each": replace(easy, examples=25),
         "Kestrel, with a twin": replace(easy, tasks={**kestrel.SHARES, "damage-twin": 0.5}),
@@ -69,7 +71,7 @@ def play(scenario: Scenario) -> list[str]:
 
 def at_scale(seed: int, devices: int) -> str:
     """Kestrel's first night. Each of 400 devices stands for many, whose fingerprints have noise of their own."""
-    scenario = Scenario(devices=400, examples=600, seed=seed, tasks=kestrel.SHARES)
+    scenario = Scenario(devices=400, examples=600, seed=seed, tasks=LONG_TAILED)
     days = days_of(scenario, {name: corpora.load(name, seed, scenario.depots) for name in scenario.task_names})
     few = [device for day in days.values() if len((device := SimulatedDevice(day, seed)).tasks)]
     sums = [SKETCHER.mean(each.examples.some(0, min(each.chooser.runs[0].stop, wire.MOST_EXAMPLES))) for each in few]
@@ -87,7 +89,7 @@ def at_scale(seed: int, devices: int) -> str:
         spent_s = max(spent_s, time.process_time() - started)
     night = Night(homes={str(row): (each.tasks[0], requests[row].cluster) for row, each in enumerate(few)})
     return (
-        f"Seed {seed}: {devices:,} devices of Kestrel have {len(fleet.state.centres)} clusters, with "
+        f"Seed {seed}: {devices:,} devices of Kestrel, long-tailed, have {len(fleet.state.centres)} clusters, with "
         f"{100 * night.together:.0f}% together. A regrouping took at most {spent_s:.1f} s of CPU."
     )
 
