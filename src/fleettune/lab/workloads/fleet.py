@@ -38,6 +38,7 @@ class Scenario:
     drift_night: int = 1
     broken: float = 0.05
     heldout: int = 1000
+    declare: bool = False
 
     @property
     def task_names(self) -> list[str]:

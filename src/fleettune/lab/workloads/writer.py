@@ -34,6 +34,11 @@ def write_workload(
     for name, task in tasks.items():
         examples = task.heldout(Random(f"{scenario.seed}/heldout/{name}"), scenario.heldout)
         (folder / "heldout" / f"{name}.jsonl").write_bytes(b"".join(map(_line, examples)))
+    for name, task in tasks.items() if scenario.declare else ():
+        rng = Random(f"{scenario.seed}/declared/{name}")
+        examples = [example for depot in range(scenario.depots) for example in task.examples(rng, depot, 8)]
+        (folder / "tasks").mkdir(exist_ok=True)
+        (folder / "tasks" / f"{name}.jsonl").write_bytes(b"".join(map(_line, examples)))
     (folder / "canaries.txt").write_text("".join(f"{_canary(scenario, index)}\n" for index in range(CANARIES)))
     _write_table(folder / "devices.csv", [member.columns() for member in members])
     _write_table(folder / "truth.csv", [row for member in members for row in _truth(member)])
