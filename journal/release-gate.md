@@ -59,6 +59,17 @@ link with the prompt. Two different learnable mistakes on two nights running sti
    version was held, but it stayed, devices fell into either at random, and a later rollback reached only some of them
    (the first run in `benchmarks/results/ten-nights.jsonl`). A twin whose first night is noise is now retired with the verdict.
 
+The next two runs founded such twins on ordinary nights too, so the first may have been chance as well. The share of 30 draws of the
+fingerprints' noise in which a group was parted, at 192 examples a device:
+
+| Fewest on a side, margin | One task of 8 | of 12 | of 16 | of 24 | Twins, 4 + 4 | 8 + 8 | 12 + 12 | 30 + 30 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4, 0.9 (before) | 0.23 | 0.13 | 0.07 | 0 | 0.27 | 0.57 | 0.53 | 0.87 |
+| 4, 1.0 | 0.03 | 0.03 | 0 | 0 | 0.07 | 0.17 | 0.17 | 0.53 |
+| **12, 0.9** | 0 | 0 | 0 | 0 | 0 | 0 | 0.13 | 0.87 |
+
+A task in pieces is the dearer mistake, and a small fleet's operator can name twins.
+
 ## Devices with two tasks
 
 They held back their newest examples, so a task that always comes first was never measured. Spreading the sample evenly would need

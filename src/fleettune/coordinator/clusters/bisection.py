@@ -41,7 +41,8 @@ MOST_DISPERSION = 2.0
 """Twins form two tight groups. Depots that differ only in their own names form one wider cloud, which is not split."""
 TWINS_LABELS = (0.05, 0.22)
 """The length of the labels of 64 and of 3 equally likely answers. Beyond these, depots' pairings oppose by chance."""
-FEWEST_TWINS = 4
+FEWEST_TWINS = 12
+"""On each side. With four, noise parted one task of eight devices about as often as it parted real twins."""
 AXES, SEEDS, REFINEMENTS = 3, 4, 6
 
 
