@@ -21,6 +21,7 @@ import runpy
 from fleettune.device.program import Device
 
 Device.night = lambda self, after: bytearray(int(float(self._kind) * self._memory_bytes))
+Device.morning = lambda self, in_turn: None
 runpy.run_module("fleettune.lab.emulator.devices.fork_server", run_name="__main__")
 """
 
@@ -40,7 +41,7 @@ def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_pa
     with subprocess.Popen(
         [sys.executable, "-c", GREEDY_FORK_SERVER, *arguments], pass_fds=status_table.descriptors
     ) as fork_server:
-        while fork_server.poll() is None and not (status_table.rows["finished"] | status_table.rows["exit_code"]).all():
+        while fork_server.poll() is None and not (status_table.rows["stopped"] | status_table.rows["exit_code"]).all():
             time.sleep(0.05)
         status_table.announce(Stage(1, Phase.SETTLED))
     status_table.close()
