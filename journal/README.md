@@ -44,7 +44,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [One fast path](one-fast-path.md): int8 primitives for every model, against PyTorch and Flower; shared text.
 - [Around the step](around-the-step.md): Python, the allocator and handshakes, and a whole night's speed.
 - [Real size](real-size.md): a scanner's memory and bytes at 1B, int4, and why steps do not overlap.
-- [The GPU](gpu.md): a small engine for shared halves; tested on a CPU, and its speed projected.
+- [Many passes in one product](many-passes.md): small passes at the cost of full ones, each scaled apart; folding the factors.
+- [The GPU](gpu.md): an engine for many passes at once, tested on a CPU; what its host can feed it.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.

@@ -38,6 +38,7 @@ A layer's logic is in `layer.py`, in Python, for every family. It calls a dozen 
   gate and its up as a pair of bfloat16, a graph is under half of float32's.
 - **Nothing is folded.** A version's directions used to be added into a copy of each small matrix. A shared server half changes
   them at every step, so now the frozen matrices are packed once for good, and the factors in each call.
+  (With one replica they are packed once a step, and small ones [are folded again](many-passes.md).)
 - **Packed matrices are files**, named by the hash of their weights and mapped by every process: one copy for a machine. A device
   gives each back to the page cache after use, so it holds one matrix at a time, as it did before.
 - **The head** takes out every word that holds over 1/32 of the probability so far, and does it in float32. A fixed number

@@ -48,7 +48,7 @@ from fleettune.wire.serving import Limits, serving
 from fleettune.wire.steps import LegProgress, Step, Worker
 from fleettune.wire.tree import Tree, serving_steps
 
-CLUSTERS, DEVICE_PROCESSES, BUDGET_MB, WARM_UP_S, WINDOW_S, PATIENCE_S = 3, 2, 110_000, 20, 3, 30
+CLUSTERS, DEVICE_PROCESSES, BUDGET_MB, WARM_UP_PASSES, WINDOW_S, PATIENCE_S = 3, 2, 110_000, 2, 3, 30
 
 
 class Trial(NamedTuple):
@@ -130,7 +130,9 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
             steps.append(len(total.passes) * layout_of(trial.examples).tokens)
 
     clusters = asyncio.gather(*map(step_cluster, range(CLUSTERS)))
-    await asyncio.sleep(WARM_UP_S)
+    async with asyncio.timeout(300):  # until every device has connected, and the server's heap has grown
+        while len(counted) < trial.devices or min(counted.values()) < WARM_UP_PASSES:
+            await asyncio.sleep(0.1)
     first, cpu_s = len(steps), sum(server.cpu_times()[:2])
     with suppress(TimeoutError):
         await asyncio.wait_for(clusters, seconds)
