@@ -71,6 +71,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The release gate](release-gate.md): one vote for each device, a changed answer told from shuffled labels, and fetching.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
 - [Leakage](leakage.md): what a curious split server can rebuild.
+- [Planted secrets](planted-secrets.md): phone numbers that an adapter gives back, and replacing them on the device.
 - [Operating](operating.md): restarts, restores and monitors.
 - [The console](console.md): one way to draw, for the report and the dashboard.
 - [Seeing a night](seeing-a-night.md): who answers `status`, what the report measures, and a map that was made up.
