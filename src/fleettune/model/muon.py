@@ -14,7 +14,6 @@ REFRESH_STEPS = 20
 DECAY = 0.98
 FLOOR = 1e-3
 """Added to each variance, as a share of their mean, so that a direction with next to no gradient is not blown up."""
-POWER = 0.5
 NEWTON_SCHULZ = 3.4445, -4.7750, 2.0315
 ITERATIONS = 5
 
@@ -84,7 +83,7 @@ class _Whitener:
     def refresh(self, layers: slice) -> None:
         if len(self._rows_LRR[layers]):
             self._row_root_LRR[layers] = _inverse_root(self._rows_LRR[layers], 0.25)
-            self._column_root_LNBB[layers] = _inverse_root(self._columns_LNBB[layers], POWER)
+            self._column_root_LNBB[layers] = _inverse_root(self._columns_LNBB[layers], 0.5)
 
     def direction(self, gradient_LRW: Floats) -> Floats:
         gradient_LRW = _normalized(gradient_LRW)

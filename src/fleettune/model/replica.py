@@ -18,7 +18,6 @@ AGE_POWER = 0.25
 RECENCY_TONIGHT, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the replica's own tokens, and of all tokens so far."""
 SLOW_WEIGHT = 1.0
-SMALL_POWER = 1
 
 
 class Replica:
@@ -70,10 +69,9 @@ class Replica:
         self.tokens += tokens
         self._own_tokens += tokens
         # Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one.
-        length = self.rate * min(tokens, math.sqrt(tokens * self._usual_tokens))
-        self.parameters -= (
-            weight * length * min(1.0, max(self._steps, 1) / WARM_STEPS) * self._optimizer.direction(gradient)
-        )
-        forgetting = RECENCY_TONIGHT * tokens / self._own_tokens + RECENCY_EVER * tokens / self.tokens
-        forgetting *= min(1.0, tokens / self._usual_tokens) ** SMALL_POWER
+        length = weight * self.rate * min(tokens, math.sqrt(tokens * self._usual_tokens))
+        self.parameters -= length * min(1.0, max(self._steps, 1) / WARM_STEPS) * self._optimizer.direction(gradient)
+        # A small step is of few devices, whose data may be unlike the fleet's, so it hardly enters the mean.
+        counted = tokens * min(1.0, tokens / self._usual_tokens)
+        forgetting = counted * (RECENCY_TONIGHT / self._own_tokens + RECENCY_EVER / self.tokens)
         self._mean += -math.expm1(-forgetting) * (self.parameters - self._mean)
