@@ -1,5 +1,7 @@
 # The merge's arithmetic
 
+This describes what [one recipe](one-recipe.md) has replaced, and that code has been removed.
+
 `learning.md` is about which step learns most. This is about computing it exactly, quickly and in flat memory.
 
 ## Stack, then cut

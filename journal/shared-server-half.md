@@ -1,5 +1,7 @@
 # Devices share the server half
 
+This describes what [one recipe](one-recipe.md) has replaced, and that code has been removed.
+
 **The problem.** In the first design (`f504c53`) every leg trained a private copy of the whole adapter, and a version was their mean.
 A rare fact that one leg in 74 had seen was diluted 74 times, and each version cost the store one server half for every leg, so
 there were few versions. On Python source, 3,200 devices with 2.9 million examples ended worse than 30,000 examples trained in one place.

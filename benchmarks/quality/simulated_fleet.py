@@ -60,6 +60,9 @@ class Setup:
     """The passes in which a quick scanner does not train its own layers, for each in which it does."""
     scanner_rank: int = 32
     restarts: int = 0
+    """How often in a night the replica is made anew, as after a failure."""
+    keeps_replica: bool = False
+    """From night to night, which the product does not."""
     attack: str = ""
     """Of one device in a hundred. `tail`: wrong labels after all others have finished. `lower`: harmful updates."""
     pass_scaling: str = "error"

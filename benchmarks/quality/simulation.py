@@ -57,7 +57,8 @@ class Night:
 
     def run(self) -> None:
         cluster, setup, total = self.cluster, self.setup, self.left.sum()
-        cluster.restart()
+        if not (setup.keeps_replica and cluster.tokens):
+            cluster.restart()
         marks = [share * total for share in (0.5, 0.2) if not cluster.losses]
         restarts = [total * (index + 1) / (setup.restarts + 1) for index in range(setup.restarts)]
         while self.left.any():
@@ -189,7 +190,7 @@ def simulate(base: BaseModel, fleet: Fleet, setup: Setup) -> dict:
         Night(cluster, honest).run()
         cluster.look(f"night {number}")
     if setup.attack == "tail":
-        cluster.setup, cluster.restart = replace(setup, pass_examples=1, slow=0), lambda: None
+        cluster.setup = replace(setup, pass_examples=1, slow=0, keeps_replica=True)
         Night(cluster, [own[: None if setup.is_hostile(n) else 0] for n, own in enumerate(rows)]).run()
         cluster.look("after the tail")
     examples = sum(len(own) for rows in nights for own in rows)

@@ -17,7 +17,7 @@ WARM_STEPS = 10
 AGE_POWER = 0.25
 RECENCY_TONIGHT, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the replica's own tokens, and of all tokens so far."""
-SLOW_WEIGHT = 1.0
+SLOW_WEIGHT = 0.5
 
 
 class Replica:
