@@ -7,7 +7,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Coroutine
-from contextlib import asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any, NoReturn, TypeVar
 
 from fleettune.errors import UserError
@@ -28,6 +28,7 @@ from fleettune.split.worker import Worker
 from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, announce, beat
+from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -66,9 +67,16 @@ async def run(context: Context, settings: Settings) -> None:
         calls.EVALUATE: server.evaluator.evaluate,
         calls.PREDICT: server.evaluator.predict,
     }
+    reach = StoreReach(context.store, server.admit)
+
+    def admit(device: str, call: calls.Call) -> AbstractAsyncContextManager[object]:
+        """Only a beginning reads the store, so a leg that is under way can go on without it."""
+        return (reach.admit if call in (calls.OPEN, calls.EVALUATE) else server.admit)(device, call)
+
     async with (
+        running(reach.watch()),
         serving_steps(context.peer_listen, context.credentials, server.worker.step),
-        serving(context.listen, context.credentials, handlers, limits, server.admit),
+        serving(context.listen, context.credentials, handlers, limits, admit),
         running(server.tidy(), announce(context.store, server.describe), coordinators.keep_checking_rules()),
     ):
         await context.stopping.wait()

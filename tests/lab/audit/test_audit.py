@@ -46,8 +46,9 @@ def eventful_run() -> Script:
     script.publish(second)
     refused, late = script.assign("c", first), script.assign("b", first)
     script.hand_in(refused, script.train(refused, 8), r.Refusal(refused.number, Reason.NOT_FINITE, "NaN"))
+    update = script.train(late, 8)
     script.close()
-    script.hand_in(late, script.train(late, 8))
+    script.hand_in(late, update)
     kept = script.state.clusters[first].head.number
     script.open()
     script.publish(first)

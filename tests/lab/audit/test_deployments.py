@@ -25,9 +25,10 @@ def three_nights() -> Script:
             script.leg("a", cluster, 8)
             script.publish(cluster)
         late = script.assign("b", cluster) if night < 3 else None
+        update = late and script.train(late, 8)
         script.close()
         if late:
-            script.hand_in(late, script.train(late, 8))
+            assert script.hand_in(late, update).carried
     return script
 
 
