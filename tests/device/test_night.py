@@ -44,7 +44,7 @@ async def test_every_example_is_merged_once_and_the_round_closes(tmp_path):
         state = servers.ledger.state
         await servers.until(lambda: state.settled)
 
-        assert state.round.why_closed == "every device is done"
+        assert state.round.why_closed == "2 of 4 devices are done, and 2 cannot train"
         assert {name: state.devices[name].position for name in sizes} == sizes
         assert sum(cluster.trained for cluster in state.clusters.values()) == 220
         assert [line["reason"] for line in history(servers, "tiny", "refused")] == ["too_small"]

@@ -94,10 +94,8 @@ def scale(vector, factor):
     vector[:] = [factor * value for value in vector]
 
 
-def publish_something_else(script):
-    sums = merge(script, -1).arithmetic
-    sums.residual = [residual + version for residual, version in zip(sums.residual, sums.version, strict=True)]
-    scale(sums.version, 0)
+def sum_of_devices(script):
+    return next(x for x in script.lines if type(x) is lines.Version and x.arithmetic and len(x.updates) > 1)
 
 
 def train_the_same_examples(script):
@@ -141,25 +139,22 @@ FAULTS = [
     (1, "other examples than were sent", lambda s: change(line(s, lines.Update), examples=15)),
     (1, "does not have", lambda s: event(s, "b", "read").update(usable=31)),
     (1, "count the same examples", train_the_same_examples),
-    (1, "not that of the updates", lambda s: change(merge(s), weights=[0.25, 0.25, 0.25, 0.5])),
+    (1, "not that of the updates", lambda s: change(sum_of_devices(s), weights=[0.5, 1.0])),
     (1, "not that of the updates", lambda s: change(merge(s).arithmetic, sum=[None] * 64)),
-    (1, "no weight", lambda s: change(merge(s), weights=[0.25, 0.25, 0.25, 0.0])),
-    (1, "velocity is not that of the sums", lambda s: scale(merge(s, 1).arithmetic.velocity, -2)),
-    (1, "velocity is not that of the sums", lambda s: scale(merge(s, -1).arithmetic.velocity, 1.001)),
-    (1, "its momentum is", lambda s: change(merge(s, 1).arithmetic, momentum=-2.0)),
-    (1, "not its parent plus", lambda s: change(merge(s, 1).arithmetic, momentum=0.501)),
+    (1, "no weight", lambda s: change(sum_of_devices(s), weights=[0.5, 0.0])),
+    (1, "not its parent plus", lambda s: scale(sum_of_devices(s).arithmetic.step, 1.001)),
+    (1, "names no update", lambda s: change(merge(s), updates=[], weights=[])),
     (1, "steps were in replicas' updates", lambda s: line(s, lines.ReplicaUpdate).legs[0].steps.pop()),
     (1, "more than one update of a replica", lambda s: line(s, lines.ReplicaUpdate).legs[0].steps.append(0)),
     (1, "had saved already", split_a_step_between_two_updates),
     (1, "names no step", lambda s: change(line(s, lines.ReplicaUpdate), legs=[])),
-    (1, "another device, cluster or server", lambda s: change(line(s, lines.ReplicaUpdate).legs[0], device="c")),
-    (1, "a replica's update more than once", lambda s: change(merge(s), weights=[2.0] * 4)),
+    (1, "another device or cluster", lambda s: change(line(s, lines.ReplicaUpdate).legs[0], device="c")),
+    (1, "its replica's update exactly once", lambda s: change(merge(s), weights=[2.0])),
     (1, "merged with a revoked device's work", revoke_and_merge),
     (1, "holds no revoked device's work", lambda s: change(line(s, lines.Revoked), device="b")),
     (1, "trained on discarded weights", merge_across_a_rollback),
     (3, "added to other weights", lambda s: change(line(s, lines.ReplicaUpdate), replica=1)),
     (1, "not its parent plus", lambda s: scale(merge(s, -1).arithmetic.version, 1.001)),
-    (1, "cut off more", publish_something_else),
     (1, "new weights but no updates", lambda s: change(line(s, lines.Version, cause="republish"), blob="other")),
     (2, "went from version", lambda s: change(merge(s, -1), version=2)),
     (2, "started on an older", lambda s: change(line(s, lines.Leg, -1), version=merge(s).version)),
@@ -169,7 +164,7 @@ FAULTS = [
     (3, "another leg, version or step", lambda s: event(s, "a", "trained")["applied"][0].__setitem__(1, 1)),
     (3, "another leg, version or step", lambda s: event(s, "a", "trained")["applied"][0].__setitem__(2, 1)),
     (3, "another device or version", lambda s: s.server_log[0].update(version=1)),
-    (3, "other steps than its server", lambda s: s.server_log[0].update(steps=3)),
+    (3, "more steps than its server", lambda s: s.server_log[0].update(steps=1)),
     (3, "sent again, and accepted", lambda s: inject(s, what="replay", answer="accepted")),
     (4, "as if in time", call_it_in_time),
     (4, "no later round merged it", lambda s: s.lines.remove(line(s, lines.Version, night=2))),
