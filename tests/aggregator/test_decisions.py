@@ -1,60 +1,24 @@
-"""When a cycle ends, who owns a cluster, and which blobs are garbage."""
+"""Who is slow, who owns a cluster, and which blobs are garbage."""
 
-from fleettune.aggregator.cycle import choose_owners, end_of_cycle
-
+from fleettune.aggregator import lanes
+from fleettune.aggregator.owner import choose_owners
 from fleettune.aggregator.sweep import garbage
-from fleettune.ledger.records import CloseRound, OpenRound, Takeover
+from fleettune.ledger.records import Takeover
 from tests.support.states import Script
 
 
-def ends(script: Script, now: float) -> bool:
-    return end_of_cycle(script.state, "c1", list(script.state.clusters["c1"].pending.values()), now) is not None
+def test_usual_devices_share_a_lane_even_when_half_of_those_seen_are_slow():
+    normal = [0.01] * 5 + [0.04] * 20 + [0.15 + index / 400 for index in range(64)]
+    for slow in 11, 89:
+        usual_s = lanes.usual_turnaround_s(normal + [2.0] * slow)
+        assert {lanes.lane_for(each, usual_s) for each in normal} == {0}
+        assert lanes.lane_for(2.0, usual_s) == 1
 
 
-def test_a_cycle_ends_when_its_busy_replicas_are_in_and_never_waits_for_a_slow_device():
-    script = Script("a", "b", "slow", "new")
-    a, b = script.assign("a"), script.assign("b", server="s1")
-    script.assign("slow", leg_s=40, server="s2", is_slow=True)
-    script.assign("new", at=9, server="s3")
-    script.write(script.replica_update(a), at=9)
-    assert not ends(script, 9) and not ends(script, 10.1)
-    script.write(script.replica_update(b), at=10.1)
-    assert ends(script, 10.1)
-
-
-def test_a_silent_server_costs_only_the_grace():
-    script = Script("a", "b")
-    a, _ = script.assign("a"), script.assign("b", server="s1")
-    script.write(script.replica_update(a), at=10)
-    assert not ends(script, 12.4)
-    assert ends(script, 12.6)
-
-
-def test_a_late_update_waits_for_the_running_cycle_but_not_past_the_close():
-    script = Script("a", "slow")
-    a, slow = script.assign("a"), script.assign("slow", leg_s=15)
-    script.hand_in(a, at=10)
-    script.publish("c1", at=10)
-    script.assign("a", at=10.2)
-    script.hand_in(slow, at=15)
-    assert not ends(script, 18)
-    script.write(CloseRound(1, ""), at=18)
-    assert ends(script, 18)
-
-
-def test_a_replicas_blob_is_kept_until_it_is_merged_or_can_never_be():
-    script = Script("a")
-    leg = script.assign("a")
-    script.write(merged := script.replica_update(leg))
-    script.publish("c1", at=1)
-    script.write(pending := script.replica_update(leg))
-    keys = [merged.factors, pending.factors, unrecorded := script.replica_update(leg).factors]
-    assert garbage(script.state, keys) == [merged.factors]
-    for night in 2, 3:
-        assert unrecorded not in garbage(script.state, keys)
-        script.write(CloseRound(night - 1, ""))
-        script.write(OpenRound(night, 1000))
-    assert garbage(script.state, keys) == [merged.factors, unrecorded]
+def test_every_device_finds_a_lane_that_waits_for_it_and_a_cluster_of_slow_ones_has_none_slow():
+    for turnaround_s in 0.0, 0.3, 0.31, 2.4, 19, 150:
+        assert turnaround_s < lanes.patience_s(lanes.lane_for(turnaround_s, 0.1), 0.1)
+    assert lanes.lane_for(20, lanes.usual_turnaround_s([15, 20, 25])) == 0
 
 
 def test_a_living_owner_keeps_its_cluster_and_a_dead_ones_go_to_the_least_busy():
@@ -81,11 +45,12 @@ def test_only_what_the_ledger_has_finished_with_is_garbage():
         "half.999.not-seen-yet",
         "state.2.x",
     ]
-    live += ["version-c1.1.weights", "version-c1.2.weights", "version-c1.3.about-to-be-published"]
+    head = script.state.clusters["c1"].head
+    live += [still_open.version.weights, head.weights, f"version-c1.{head.generation + 1}.about-to-be-published"]
     dead = [
         f"half.{merged.number}.x",
         f"half.{replaced.number}.x",
-        "version-c1.1.rival",
+        "version-c1.1.weights",
         "version-c1.2.rival",
     ]
     assert sorted(garbage(script.state, live + dead)) == sorted(dead)

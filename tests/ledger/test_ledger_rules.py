@@ -18,7 +18,7 @@ from fleettune.wire.refusals import Reason
 
 DEVICES = ("a", "b", "c")
 PLAN = r.Plan(1, 4, 8, 512, 2, "")
-SUMS = r.Arithmetic([], 0, [], [], [], 0, 0)
+SUMS = r.Arithmetic([], [], [], 0, 0)
 
 devices = st.sampled_from(DEVICES)
 choices = st.integers(0, 50)
@@ -49,8 +49,8 @@ class Ledgers(RuleBasedStateMachine):
         self.legs = {}
         self.answers = {}
         self.acknowledged = {}
-        self.replicas = {}
         self.stored = defaultdict(int)
+        self.stored_steps = set()
         self.merged = set()
         self.muted = set()
         self.distrusted = set()
@@ -79,8 +79,6 @@ class Ledgers(RuleBasedStateMachine):
             self.observe_leg(verdict)
         elif isinstance(verdict, Answer):
             self.observe_answer(record, verdict)
-        elif isinstance(record, r.ReplicaUpdate):
-            self.observe_replica(record)
         elif isinstance(record, r.Publish):
             self.observe_version(record, before)
         elif isinstance(record, r.Takeover):
@@ -103,20 +101,13 @@ class Ledgers(RuleBasedStateMachine):
                 assert is_distrusted or leg.assignment.cluster != record.cluster
             if is_distrusted:
                 self.distrusted.add(number)
-        for number, update in self.replicas.items():
-            if isinstance(record, r.Revoke):
-                is_distrusted = record.device in {each.device for each in update.legs}
-            else:
-                is_distrusted = self.state.clusters[update.cluster].head != before.clusters[update.cluster].head
-            if is_distrusted:
-                self.distrusted.add(number)
         self.muted = (self.distrusted & self.acknowledged.keys()) - self.merged
 
-    def observe_replica(self, record):
-        assert record not in self.replicas.values()
-        assert not any(each.leg in self.distrusted for each in record.legs)
-        self.replicas[self.state.number], self.acknowledged[self.state.number] = record, self.round + (not self.open)
+    def observe_replica(self, record, before):
+        assert self.open and record.replica >= before.round.opened_in
         for each in record.legs:
+            assert each.leg not in self.distrusted and (each.leg, each.steps) not in self.stored_steps
+            self.stored_steps.add((each.leg, each.steps))
             self.stored[each.leg] += len(each.steps)
 
     def observe_leg(self, leg):
@@ -135,7 +126,7 @@ class Ledgers(RuleBasedStateMachine):
             assert answer.why
             return
         assert isinstance(record, r.Update) and record.leg not in self.distrusted
-        assert self.stored[record.leg] == record.work.steps
+        assert self.stored[record.leg] >= record.work.steps
         assignment = self.legs[record.leg].assignment
         assert answer.carried == (not self.open or assignment.round != self.round)
         examples = set(range(assignment.position, assignment.position + record.work.examples))
@@ -148,8 +139,10 @@ class Ledgers(RuleBasedStateMachine):
         assert record.weights.rpartition("+")[0] == before.clusters[record.cluster].head.weights
         for leg in record.updates:
             assert leg not in self.merged | self.distrusted and self.acknowledged[leg] <= self.round
-            assert (self.replicas.get(leg) or self.legs[leg].assignment).cluster == record.cluster
+            assert self.legs[leg].assignment.cluster == record.cluster
         self.merged.update(record.updates)
+        if record.replica:
+            self.observe_replica(record.replica, before)
 
     @initialize()
     def start(self):
@@ -171,17 +164,20 @@ class Ledgers(RuleBasedStateMachine):
             floor = {"own": self.handed[device], "empty": 0, "ahead of the ledger": self.state.number}[disk]
             where = (device, view.round.number, cluster, position, floor)
             self.propose(r.BacklogReport(device, view.round.number, "", 99, cluster))
-            self.propose(r.Assignment(*where, PLAN, "s", 1, 0.1, 10, 1, 9, f"k{choice % 2}", view.sequence), delayed)
+            self.propose(r.Assignment(*where, PLAN, "s", 1, f"k{choice % 2}", view.sequence), delayed)
 
     @precondition(lambda self: self.legs)
-    @rule(delayed=rarely, choice=st.integers(0, 3), boot=st.integers(1, 2), shared=st.booleans())
-    def store_a_step(self, delayed, choice, boot, shared):
-        first, index = pick(self.legs.values(), choice), len(self.proposed)
-        where = first.assignment.cluster, first.version.lineage
-        group = [leg for leg in self.legs.values() if (leg.assignment.cluster, leg.version.lineage) == where]
-        group = [leg for leg in group if leg.assignment.round == first.assignment.round] if shared else [first]
-        steps = [r.LegSteps(leg.number, leg.assignment.device, 2, [index]) for leg in group]
-        self.propose(r.ReplicaUpdate("s", boot, index, 1, *where, "", 2, steps, b""), delayed)
+    @rule(delayed=rarely, choice=st.integers(0, 3), lag=lags, shared=st.booleans())
+    def store_a_step(self, delayed, choice, lag, shared):
+        """As an owner would, from a head and the legs that it saw with it."""
+        view = self.view(lag)
+        if first := pick(view.legs.values(), choice):
+            name = first.assignment.cluster
+            group = [leg for leg in view.legs.values() if leg.assignment.cluster == name] if shared else [first]
+            steps = [r.LegSteps(leg.number, leg.assignment.device, 2, (len(self.proposed),)) for leg in group]
+            self.propose(
+                self.version(name, view.clusters[name], [], r.ReplicaUpdate(view.number, steps, 9, b"")), delayed
+            )
 
     @precondition(lambda self: self.legs)
     @rule(delayed=rarely, choice=st.integers(0, 3), steps=st.integers(0, 3), refuse=rarely)
@@ -195,7 +191,7 @@ class Ledgers(RuleBasedStateMachine):
         """Assignment and handing in as one move, so that a run of moves gets as far as merges that collide."""
         self.assign(lag, False, device, choice, "own")
         if self.legs:
-            self.store_a_step(False, 0, 1, False)
+            self.store_a_step(False, 0, 0, False)
             self.hand_in(False, 0, 1, False)
 
     @rule(lag=lags, delayed=rarely, choice=choices, leave=st.integers(0, 1), early=rarely)
@@ -221,10 +217,10 @@ class Ledgers(RuleBasedStateMachine):
             self.propose(r.Rollback(name, min(kept.number for kept in cluster.kept.values())))
         self.propose(paused)
 
-    def version(self, name, cluster, legs):
+    def version(self, name, cluster, legs, replica=None):
         weights = f"{cluster.head.weights}+{len(self.proposed)}"
         updates = dict.fromkeys(legs, 1.0)
-        return r.Publish(name, cluster.term, cluster.head.generation, weights, 8, updates, SUMS, 0)
+        return r.Publish(name, cluster.term, cluster.head.generation, weights, 8, updates, SUMS, replica)
 
     @rule(lag=lags, delayed=rarely, choice=choices)
     def take_over(self, lag, delayed, choice):

@@ -1,52 +1,56 @@
-"""How long a leg may keep its slot, and how many devices may keep their connections."""
+"""How long a leg may keep its slot, and how many more legs a server asks for."""
 
+import asyncio
 import time
 
 import pytest
-from fleettune.split.connections import IDLE_S, SPARE_CONNECTIONS, IdleConnections
 
-from fleettune.model.batch import Layout
+from fleettune.model.codec import Codec
 from fleettune.model.recipe import Recipe
+from fleettune.split.demand import TARGET_BUSY, BusyShare, legs_wanted
 from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
-from fleettune.split.slot import Slot
+from fleettune.split.slot import SILENT_S, UNLISTED_S, Slot
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
+from fleettune.wire.steps import LegProgress, Step
 from tests.support.light import CONFIG
 
-PATIENCE_S = 15
 
-
-def pool_of(count: int) -> tuple[SlotPool, list[Slot]]:
-    """Of four slots. Each leg began ten minutes ago, and its device has just called."""
-    pool = SlotPool(CONFIG, Recipe(), Settings(slots=4), 768, on_release=lambda slot: None)
-    terms = {"leg": 1, "batch": 8, "max_examples": 80, "max_positions": 768, "seconds": 2, "patience_s": PATIENCE_S}
-    slots = [pool.admit(pb.Ticket(device=f"d{number}", codec=2, **terms)) for number in range(count)]
+def pool_of(count: int, patience_s: float, lane: int = 0) -> tuple[SlotPool, list[Slot]]:
+    """Of four slots. A step has just named each leg."""
+    pool, step = SlotPool(CONFIG, Recipe(), Settings(slots=4), 768), Step("c", 1, lane, 1, 1, b"", False, 0, patience_s)
+    terms = {"batch": 8, "max_examples": 80, "max_positions": 768, "codec": Codec.INT8}
+    slots = [pool.admit(pb.Ticket(device=f"d{number}", leg=1 + number, **terms)) for number in range(count)]
     for slot in slots:
-        slot.opened_at -= 600
+        slot.hear(step, LegProgress(slot.ticket.leg, 0, 0), asyncio.Event())
     return pool, slots
 
 
-@pytest.mark.parametrize(("legs", "silent_s", "kept"), [(2, 0, 2), (2, PATIENCE_S + 1, 0), (3, 0, 0)])
-def test_a_leg_far_over_its_time_keeps_its_slot_while_it_calls_and_slots_are_plenty(legs, silent_s, kept):
-    pool, _ = pool_of(legs)
-    pool.tidy(time.monotonic() + silent_s, 0.0)
-    assert len(pool.slots) == kept
+@pytest.mark.parametrize(
+    ("legs", "patience_s", "later_s", "kept"),
+    [(2, 600, SILENT_S + 1, 2), (3, 600, SILENT_S - 1, 3), (3, 600, SILENT_S + 1, 0), (2, 0, UNLISTED_S + 1, 0)],
+)
+def test_a_silent_leg_keeps_its_slot_while_steps_name_it_and_slots_are_plenty(legs, patience_s, later_s, kept):
+    pool, _ = pool_of(legs, patience_s)
+    pool.tidy(time.monotonic() + later_s, 0.0)
+    assert len(pool.slots) == len(pool.by_leg) == kept
 
 
-def test_a_leg_far_over_its_time_may_take_its_first_step_and_close_but_no_more():
-    _, (slot,) = pool_of(1)
-    slot.count_step(layout := slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192))
-    assert layout == Layout((9,), (2,))
-    with pytest.raises(Refused, match="may only close"):
+def test_a_slow_device_on_the_full_plan_may_take_one_step_and_then_only_close():
+    _, (slot,) = pool_of(1, 600, lane=1)
+    slot.count_step(slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192).layout)
+    with pytest.raises(Refused, match="light plan"):
         slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)
-    slot.check_close(pb.CloseRequest(stamp=slot.stamp))
 
 
-def test_idle_devices_never_take_all_the_spare_connections():
-    idle = IdleConnections()
-    kept = [number for number in range(1000) if idle.keep(f"d{number}", now=0)]
-    assert 0 < len(kept) < SPARE_CONNECTIONS
-    idle.resume("d0")
-    assert idle.keep("next", now=1) and not idle.keep("another", now=1)
-    assert idle.keep("another", now=IDLE_S + 1)
+def test_a_server_wants_legs_only_while_it_is_idle_has_room_and_keeps_up():
+    assert legs_wanted(0.0, 40, 100, False) > legs_wanted(0.8, 40, 100, False) > 0
+    assert legs_wanted(0.0, 40, 3, False) == 3
+    assert legs_wanted(TARGET_BUSY, 40, 100, False) == legs_wanted(0.0, 40, 100, True) == 0
+
+
+def test_the_busy_share_follows_the_latest_seconds_however_often_it_is_read():
+    seldom, often = BusyShare(0), BusyShare(0)
+    shares = [often.update(tenths / 10, tenths / 20) for tenths in range(1, 101)]
+    assert shares[-1] == pytest.approx(seldom.update(10, 5)) == pytest.approx(0.5, abs=0.01)
