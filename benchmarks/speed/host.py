@@ -32,7 +32,7 @@ from fleettune.lab.emulator.sizing import free_ports
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.codec import Codec, encode, encode_activations, encode_flat
-from fleettune.model.heap import HUGE_PAGES, keep_freed_memory
+from fleettune.model.heap import MANY_ARENAS, keep_freed_memory
 from fleettune.model.recipe import Recipe
 from fleettune.split.hardware import Hardware
 from fleettune.split.server import SplitServer
@@ -48,7 +48,7 @@ from fleettune.wire.serving import Limits, serving
 from fleettune.wire.steps import LegProgress, Step, Worker
 from fleettune.wire.tree import Tree, serving_steps
 
-CLUSTERS, DEVICE_PROCESSES, BUDGET_MB, WARM_UP_S, WINDOW_S, PATIENCE_S = 3, 2, 110_000, 20, 3, 30
+CLUSTERS, DEVICE_PROCESSES, BUDGET_MB, WARM_UP_PASSES, WINDOW_S, PATIENCE_S = 3, 2, 110_000, 2, 3, 30
 
 
 class Trial(NamedTuple):
@@ -89,7 +89,7 @@ def run_server(trial: Trial, ready: threading.Event) -> None:
 
 def run_devices(trial: Trial, legs: range) -> None:
     authority, layout = Authority.load(trial.folder / "keys"), layout_of(trial.examples)
-    codec, skips = (Codec.INT4, 3) if trial.light else (Codec.INT8, 0)
+    codec, skips = (Codec.INT4, 7) if trial.light else (Codec.INT8, 0)
     noise = np.random.default_rng(0).standard_normal((layout.positions, CONFIG["hidden_size"]), np.float32)
     (hidden, columns), gradient = encode_activations(noise, codec), encode(noise[: layout.answer_positions], codec)
 
@@ -130,7 +130,9 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
             steps.append(len(total.passes) * layout_of(trial.examples).tokens)
 
     clusters = asyncio.gather(*map(step_cluster, range(CLUSTERS)))
-    await asyncio.sleep(WARM_UP_S)
+    async with asyncio.timeout(300):  # until every device has connected, and the server's heap has grown
+        while len(counted) < trial.devices or min(counted.values()) < WARM_UP_PASSES:
+            await asyncio.sleep(0.1)
     first, cpu_s = len(steps), sum(server.cpu_times()[:2])
     with suppress(TimeoutError):
         await asyncio.wait_for(clusters, seconds)
@@ -144,12 +146,12 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.option("--devices", default=450)
 @click.option("--examples", default=16, help="In one device's pass, of 80 tokens each.")
-@click.option("--light", is_flag=True, help="Four bits, and a gradient at the cut for one pass in four.")
+@click.option("--light", is_flag=True, help="Four bits, and a gradient at the cut for one pass in eight.")
 @click.option("--gpu-tflops", default=float("inf"), help="The useful rate of the GPU that is stood in for.")
 @click.option("--turnaround", default=0.0, help="A device's seconds from a prediction to its gradient.")
 @click.option("--seconds", default=30.0)
 def main(devices: int, examples: int, light: bool, gpu_tflops: float, turnaround: float, seconds: float) -> None:
-    os.environ.update(HUGE_PAGES | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"})
+    os.environ.update(MANY_ARENAS | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"} | os.environ)
     spawn = multiprocessing.get_context("spawn")
     with tempfile.TemporaryDirectory() as folder, free_ports() as port:
         trial, ready = Trial(Path(folder), port, devices, examples, light, gpu_tflops, turnaround), spawn.Event()
