@@ -1,6 +1,5 @@
 """Promise 1 with a shared server half: what the ledger makes of a replica's update, and of the legs that it names."""
 
-
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.wire.refusals import Reason
