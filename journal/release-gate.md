@@ -70,6 +70,12 @@ fingerprints' noise in which a group was parted, at 192 examples a device:
 
 A task in pieces is the dearer mistake, and a small fleet's operator can name twins.
 
+After that, all ten mornings were right on seed 0 and on a fresh one, at `e7d0137`. The shuffled night left the task's loss at 0.000. The
+changed answers cost 6.3 on their first morning and 0.002 on their second. The new task had its own adapter on its first, at 0.17 and 0.31.
+
+**Cost.** With 200 emulated devices and two split servers on a busy machine, the last verdict came 24 s after the last version, on nights
+of 50 and 68 s. The panel is the same size in any larger fleet.
+
 ## Devices with two tasks
 
 They held back their newest examples, so a task that always comes first was never measured. Spreading the sample evenly would need
