@@ -20,8 +20,6 @@ from tests.support.light import Light, check_in, made_up_half
 from tests.support.rig import Rig
 
 PROCESSES = 4
-PACE = pb.Pace(flops_per_s=2e10, round_trip_s=0.5, bytes_per_s=1e7)
-"""A light device waits its turn in a busy process, and says so. Otherwise too few would start to fill a server."""
 
 _dialling = asyncio.Semaphore(32)
 """A handshake costs the client as much as the server. With too many begun, the client would be what is measured."""
@@ -69,7 +67,7 @@ async def train(device: Light, deployment: Deployment, tally: Counter, delay_s: 
     await asyncio.sleep(delay_s)
     examples = deployment.recipe.batch
     for done in range(legs):
-        leg = await device.get_ticket(check_in(position=done * examples, total=has * examples, pace=PACE))
+        leg = await device.get_ticket(check_in(position=done * examples, total=has * examples))
         await leg.hand_in(leg.update(await leg.train()))
         tally["updates"] += 1
     tally["finished"] += 1

@@ -1,14 +1,17 @@
 """An aggregator that has lost a cluster stops merging it."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from fleettune.aggregator.owner import Owner
 from fleettune.ledger import records as r
+from fleettune.model.recipe import Recipe
 from fleettune.store.follower import Ledger
 from fleettune.store.log import Entry
+from tests.support.light import CONFIG
 from tests.support.states import Script
 
 
@@ -39,15 +42,35 @@ async def test_a_task_that_is_cancelled_just_as_the_ledger_changes_ends(turns):
     assert has_ended
 
 
-async def test_an_owner_ends_with_its_term_even_if_nothing_cancels_it(monkeypatch):
-    script = Script()
+@pytest.mark.parametrize("is_loading", [False, True])
+async def test_an_owner_ends_with_its_term_even_if_nothing_cancels_it(monkeypatch, is_loading):
+    """Nor does it step, if it is deposed while it reads the head: workers would take it for the later replica."""
+    script, loaded, events = Script(), asyncio.Event(), []
     script.write(r.Takeover("c1", "first", 1))
-    monkeypatch.setattr(Owner, "_load", AsyncMock())
-    monkeypatch.setattr(Owner, "_sum_pending", AsyncMock())
-    ledger = Mock(state=script.state, now=lambda: 0.0, changed=AsyncMock())
-    owner = asyncio.create_task(Owner(Mock(), ledger, Mock(), Mock(), "c1", 1).run())
+
+    async def step():
+        events.append("started")
+        try:
+            await asyncio.Future()
+        finally:
+            events.append("stopped")
+
+    async def load(_):
+        await loaded.wait()
+        parent = script.state.clusters["c1"].head.generation
+        return SimpleNamespace(parent=parent, weights={}, stepper=Mock(run=step, has_unstored_steps=False))
+
+    monkeypatch.setattr(Owner, "_load", load)
+    monkeypatch.setattr(Owner, "_stack_pending", AsyncMock())
+    context = Mock(recipe=Recipe(), base=Mock(config=CONFIG))
+    ledger = Mock(state=script.state, propose=AsyncMock())
+    owner = asyncio.create_task(Owner(context, ledger, Mock(), Mock(), Mock(), "c1", 1).run())
+    if not is_loading:
+        loaded.set()
     await asyncio.sleep(0.05)
     assert not owner.done()
     script.write(r.Takeover("c1", "second", 2))
+    loaded.set()
     async with asyncio.timeout(10):
         await owner
+    assert events == ([] if is_loading else ["started", "stopped"])

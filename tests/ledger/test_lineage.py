@@ -23,22 +23,17 @@ def after_an_honest_night() -> tuple[Script, Version]:
 
 
 def muted(script: Script) -> dict[str, str]:
-    """The devices' updates. The replica's update that holds a leg's steps must share its fate."""
     versions = [line for line in script.lines if isinstance(line, lines.Version)]
-    why = {
+    return {
         name: each.why
         for each in versions
         for name, weight in zip(each.updates, each.weights, strict=True)
         if not weight
     }
-    for line in script.lines:
-        if isinstance(line, lines.ReplicaUpdate):
-            assert why.pop(line.update, None) == why.get(f"u{line.legs[0].leg}")
-    return why
 
 
-def waiting(script: Script) -> list[list[str]]:
-    return [saved.devices for saved in script.state.clusters["c1"].pending.values()]
+def waiting(script: Script) -> list[str]:
+    return [saved.device for saved in script.state.clusters["c1"].pending.values()]
 
 
 @pytest.mark.parametrize("order", [("revoke", "rollback"), ("rollback", "revoke")])
@@ -46,13 +41,14 @@ def test_carried_updates_and_legs_in_flight_do_not_outlive_the_two_commands(orde
     script, good = after_an_honest_night()
     script.leg("eve", "c1", 8), script.publish("c1")
     poison, tainted, in_flight = (script.assign(name, "c1") for name in ("eve", "ann", "bob"))
+    updates = {leg.number: script.train(leg, 8) for leg in (poison, tainted, in_flight)}
     script.close()
-    assert all(script.hand_in(leg, script.train(leg, 8)).carried for leg in (poison, tainted))
+    assert all(script.hand_in(leg, updates[leg.number]).carried for leg in (poison, tainted))
 
     for command in order:
         script.propose(r.Revoke("eve") if command == "revoke" else r.Rollback("c1", good.number))
     reasons = {"revoke": "eve was revoked", "rollback": f"c1 was rolled back to version {good.number}"}
-    assert script.hand_in(in_flight, script.train(in_flight, 8)).why == reasons[order[0]]
+    assert script.hand_in(in_flight, updates[in_flight.number]).why == reasons[order[0]]
     assert muted(script) == {poison.update_id: reasons[order[0]], tainted.update_id: reasons["rollback"]}
 
     script.open(), script.publish("c1")
@@ -69,7 +65,7 @@ def test_a_revocation_alone_loses_nothing_of_an_honest_device():
     script.assign("bob", "c1")
     script.propose(r.Revoke("eve"))
     assert list(muted(script)) == [poison.update_id]
-    assert waiting(script) == [["ann"]] * 2 and honest.number in script.state.clusters["c1"].pending
+    assert waiting(script) == ["ann"] and honest.number in script.state.clusters["c1"].pending
     assert script.state.devices["bob"].remaining == 64 and not script.state.legs
 
 
@@ -96,9 +92,5 @@ def test_a_backup_does_not_bring_back_the_update_of_a_device_that_was_revoked_si
     poison, honest = script.leg("eve", "c1", 8), script.leg("ann", "c1", 8)
     script.propose(r.Restored(1, revoked=["eve"]))
     cluster = script.state.clusters["c1"]
-    assert (
-        list(muted(script)) == [poison.update_id]
-        and waiting(script) == [["ann"]] * 2
-        and honest.number in cluster.pending
-    )
+    assert list(muted(script)) == [poison.update_id] and waiting(script) == ["ann"] and honest.number in cluster.pending
     assert cluster.head.lineage > good.lineage

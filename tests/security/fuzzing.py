@@ -5,7 +5,6 @@ What is sound is stated here afresh, from the protocol's page and not from the s
 
 import asyncio
 import itertools
-import math
 import random
 from collections import Counter, defaultdict
 from collections.abc import Callable
@@ -67,7 +66,6 @@ class Fuzzer:
     async def _coordinator(self, each: int) -> None:
         device = await self._enrolled()
         sizes = (await device.insist([device.coordinator], calls.CATALOGUE, pb.CatalogueRequest())).sizes
-        pace = pb.Pace(flops_per_s=1e10, round_trip_s=0.01, bytes_per_s=1e6)
         attacks = (
             (calls.HELLO, pb.HelloRequest(), lambda _: True),
             (calls.CATALOGUE, pb.CatalogueRequest(), lambda _: True),
@@ -76,7 +74,7 @@ class Fuzzer:
                 pb.FetchRequest(part=1, offset=1),
                 lambda r: r.part < len(sizes) and r.offset < sizes[r.part],
             ),
-            (calls.CHECK_IN, check_in(pace=pace), _is_check_in),
+            (calls.CHECK_IN, check_in(), _is_check_in),
         )
         await asyncio.gather(*[self._send(await self._enrolled(), device.coordinator, *one, each) for one in attacks])
 
@@ -136,17 +134,15 @@ class Fuzzer:
         return leg
 
     async def _aggregator(self, each: int) -> None:
-        half = await self._rig.store_server_half()
         for _ in range(each // FOR_EACH_RECEIPT):
             device = await self._enrolled()
-            await self._receipt(device, await self._rig.trained_leg(device.name, half))
+            await self._receipt(device, await self._rig.trained_leg(device.name))
             device.hang_up()
 
     async def _receipt(self, device: Light, good: pb.HandInRequest) -> None:
         def is_sound(request: pb.HandInRequest) -> bool:
             return (
                 _is_same_seal(request.receipt, good.receipt)
-                and request.steps == good.steps
                 and len(request.bookmark) <= 256
                 and _decodes(unpack, request.factors, CONFIG, range(1), 8, Codec.INT8)
             )
@@ -180,10 +176,8 @@ def _is_backward(leg: Leg, request: pb.BackwardRequest) -> bool:
 
 
 def _is_check_in(request: pb.CheckInRequest) -> bool:
-    backlog, pace = request.backlog, request.pace
+    backlog = request.backlog
     if not (request.round and 0 < len(request.kind) <= 32 and len(request.avoid) <= 64 >= len(request.pause)):
-        return False
-    if not all(0 <= value < math.inf for value in (pace.flops_per_s, pace.round_trip_s, pace.bytes_per_s)):
         return False
     if backlog.total == backlog.position:
         return len(request.fingerprint) in (0, fingerprint.SIZE)

@@ -33,7 +33,7 @@ async def test_padded_answers_weigh_no_more_than_honest_ones(rig):
         if isinstance(version, records.Publish) and leg.ticket.leg in version.updates:
             break
     padded, *honest = (version.updates[leg.ticket.leg] for leg, _ in updates.values())
-    assert padded == pytest.approx(min(honest), rel=0.1)  # the rate has moved a little between their tickets
+    assert padded == pytest.approx(min(honest))
 
 
 @with_rig
@@ -53,8 +53,7 @@ async def test_replies_that_are_never_read_count_as_calls(rig):
 
 @with_rig
 async def test_hanging_up_before_the_answer_cannot_fill_the_store(rig):
-    eve, half = rig.light("eve"), await rig.store_server_half()
-    request = await rig.trained_leg("eve", half)
+    eve, request = rig.light("eve"), await rig.trained_leg("eve")
     leg, factors = pb.Receipt.FromString(request.receipt.body).leg, request.factors
     halves = set()
     for attempt in range(250):

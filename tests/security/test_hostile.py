@@ -36,9 +36,6 @@ from tests.support.light import (
 )
 from tests.support.rig import store_answers
 
-USUAL = pb.Pace(flops_per_s=2e10, round_trip_s=0.002, bytes_per_s=1e7)
-GLACIAL = pb.Pace(flops_per_s=1e-30, round_trip_s=3e38, bytes_per_s=1e-30)
-
 
 async def reason_for(call) -> str:
     with pytest.raises(Refused) as refusal:
@@ -104,8 +101,7 @@ async def test_a_device_may_choose_any_live_cluster_and_no_other(rig):
 
 @with_rig
 async def test_a_malformed_open_leaves_an_unused_ticket_good(rig):
-    """A pace that is all but zero buys a ticket of ten minutes or more, which a crowded machine does not outlast."""
-    leg = await rig.light("ann").get_ticket(check_in(total=16, pace=GLACIAL))
+    leg = await rig.light("ann").get_ticket(check_in(total=16))
     sealed, outcomes = leg.opening.ticket, set()
 
     def is_sound(request: pb.OpenRequest) -> bool:
@@ -177,16 +173,16 @@ async def test_a_device_holds_only_a_few_calls_however_many_connections_it_opens
 
 
 @with_rig
-async def test_absurd_claims_stretch_no_cycle_and_take_no_share(rig):
+async def test_absurd_claims_shut_nobody_out_and_take_no_share(rig):
     state, eve = rig.ledger.state, rig.light("eve")
-    await eve.get_ticket(check_in(total=10**7, pace=GLACIAL, memory_bytes=2**64 - 1))
+    await eve.get_ticket(check_in(total=10**7, memory_bytes=2**64 - 1))
     for _ in range(50):
-        await eve.call(eve.coordinator, calls.CHECK_IN, check_in(total=10**7, pace=GLACIAL))
+        await eve.call(eve.coordinator, calls.CHECK_IN, check_in(total=10**7))
     leg = await rig.light("ann").get_ticket(check_in())
-    assert leg.ticket.seconds < 30
-    assert leg.ticket.patience_s < 60
+    assert leg.ticket.weight > 0.99
+    await leg.hand_in(leg.update(await leg.train()))
     await rig.ledger.propose(records.Tick())
-    assert state.clusters["c1"].cycle_s < 30
+    assert state.legs[state.devices["eve"].leg].assignment.weight * 10**7 < 50 * 800
     assert FleetCensus.of(state).examples["c1"] < 50 * 800
 
 
@@ -239,7 +235,7 @@ async def test_any_check_in_that_is_well_formed_gets_an_answer(rig):
     async def pester(name: str) -> None:
         device = rig.light(name)
         for _ in range(6):
-            request = check_in(pace=USUAL, fingerprint=odd_fingerprint(dice))
+            request = check_in(fingerprint=odd_fingerprint(dice))
             for _ in range(dice.randint(1, 3)):
                 spoil_field(request, dice)
             response = await device.send(device.coordinator, calls.CHECK_IN, request.SerializeToString())

@@ -9,16 +9,18 @@ import numpy as np
 import pytest
 import pytest_asyncio
 
+from fleettune.aggregator.lanes import LAST_LANE
 from fleettune.device.training.leg import Leg
 from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack
 from fleettune.model.batch import Batch
-from fleettune.model.codec import Codec, encode
+from fleettune.model.codec import Codec, encode, encode_flat
 from fleettune.split import slot
 from fleettune.store.context import Context
 from fleettune.wire import calls, tree
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
+from fleettune.wire.steps import LegProgress, Step, Worker
 from tests.support.models import random_adapter, random_examples
 from tests.support.owner import ScriptedOwner
 from tests.support.reference import Reference, distance, products
@@ -183,6 +185,25 @@ async def test_a_pass_whose_sum_was_lost_is_taken_again_and_counted_once(bench: 
         receipt = pb.Receipt.FromString((await running).receipt.body)
     assert ([stamp.step for stamp in leg.applied], receipt.steps, receipt.examples) == ([0, 1, 1, 2], 3, 9)
     assert_close(owner.gradient, bench.expected(passes)[1])
+
+
+async def test_an_old_step_that_a_paused_worker_passes_on_sends_no_device_back(bench: Bench):
+    owner, leg = bench.owner(), await bench.opened("haunted")
+    old = Step(owner.cluster, owner.replica, 1, 0, 0, encode_flat(owner.parameters, True), True, 1, 1)
+    await asyncio.gather(owner.step([leg]), bench.step("haunted", forward(leg)))
+    second = asyncio.create_task(bench.step("haunted", forward(leg, 1)))
+    worker = Worker(bench.split.name, bench.split.peer_address, [LegProgress(leg.ticket.leg, 0, 0)])
+    assert not (await owner.tree.gather(old, [worker]))[0].passes
+    async with owner.stepping(leg):
+        assert (await second).stamp.step == 1
+
+
+async def test_a_device_that_was_once_slower_than_any_lane_still_gets_a_step(bench: Bench, monkeypatch):
+    monkeypatch.setattr(slot.Slot, "turnaround_s", 1e6)
+    owner, leg = bench.owner(), await bench.opened("dozed")
+    passing = asyncio.create_task(bench.step("dozed", forward(leg)))
+    assert not (await owner.step([leg], window_s=0.3)).passes
+    assert (await owner.step([leg], lane=LAST_LANE)).passes and (await passing).gradient
 
 
 async def test_an_earlier_owner_gets_nothing_and_a_later_one_ends_its_open_step(bench: Bench):

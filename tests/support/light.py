@@ -244,10 +244,16 @@ class Leg:
         self.predicted = (await self.ask(calls.FORWARD, self.forward(hidden))).stamp
 
     async def step(self, hidden: float = 1.0, gradient: float = GRADIENT) -> None:
-        """If it has gone forward already, the server repeats its reply."""
+        """Adds one to its steps, or goes back to the first that the replica lacks.
+
+        If it has gone forward already, the server repeats its reply.
+        """
         while True:
-            await self.predict(hidden)
             try:
+                await self.predict(hidden)
+                if self.predicted.step < self.stamp.step:
+                    self.stamp.step = self.predicted.step
+                    return
                 await self.ask(calls.BACKWARD, self.backward(gradient))
                 break
             except Refused as refusal:
@@ -257,7 +263,7 @@ class Leg:
 
     async def train(self, steps: int = 1, hidden: float = 1.0, gradient: float = GRADIENT) -> pb.Sealed:
         await self.ask(calls.OPEN, self.opening)
-        for _ in range(steps):
+        while self.stamp.step < steps:
             await self.step(hidden, gradient)
         reply = await self.ask(calls.CLOSE, pb.CloseRequest(stamp=self.stamp))
         self.device.hang_up("split")

@@ -31,11 +31,11 @@ class ScriptedOwner:
         self.steps_of: dict[int, list[int]] = {}
 
     async def step(
-        self, legs: Sequence[Leg], patience_s: float = 120, window_s: float = 120, lose: bool = False
+        self, legs: Sequence[Leg], patience_s: float = 120, window_s: float = 120, lose: bool = False, lane: int = 0
     ) -> Sum:
         workers = [Worker(server.name, server.peer_address, self._progress(legs, server)) for server in self.servers]
         number, weights = next(_numbers), encode_flat(self.parameters, True)
-        step = Step(self.cluster, self.replica, 0, number, 0, weights, True, window_s, patience_s)
+        step = Step(self.cluster, self.replica, lane, number, 0, weights, True, window_s, patience_s)
         total, gradient = add_up(await self.tree.gather(step, workers), None, True)
         if gradient is not None and not lose:
             self.gradient += gradient

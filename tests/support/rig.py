@@ -4,8 +4,8 @@ import asyncio
 import json
 import resource
 import ssl
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,13 +22,12 @@ from fleettune.ops.launch.supervisor import Supervised, supervising
 from fleettune.ops.launch.writing import as_toml
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
-from fleettune.store.labels import HALF, Label
 from fleettune.store.presence import Roster
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.fingerprint import decode, encode_centre
 from fleettune.wire.identity import Authority
 from fleettune.wire.seal import Seal
-from tests.support.light import CONFIG, Light, fingerprint_of, made_up_half
+from tests.support.light import Light, fingerprint_of, made_up_half
 from tests.support.tiers import skip_if_quick
 
 
@@ -57,32 +56,34 @@ class Rig:
         centre = encode_centre(mean_of(decode([fingerprint_of(seed) for seed in range(64)])))
         await self.ledger.propose(records.Regroup(0, {}, [records.NewCluster(centre, None)], "by hand"))
 
-    async def store_server_half(self) -> str:
-        """One for any number of legs. It is labelled as a leg to come, so that no sweep takes it."""
-        half = made_up_half(range(1, CONFIG.layers), 2 * self.deployment.recipe.version_rank, Codec.INT8, 0.01)
-        return await self.store.blobs.put(str(Label(HALF, 10**15)), half)
-
-    async def trained_leg(self, device: str, server_half: str, cycle_s: float = 1.0) -> pb.HandInRequest:
-        """Stands in for a coordinator and a split server, and so makes updates faster than they can be trained."""
+    async def trained_leg(self, device: str) -> pb.HandInRequest:
+        """Stands in for a coordinator, a split server and a replica, and so makes updates faster than training can."""
         state, plan = self.ledger.state, records.Plan(1, 4, 8, 768, Codec.INT8.value, "by hand")
-        position = state.devices[device].position
-        assignment = records.Assignment(
-            device, state.round.number, "c1", position, 0, plan, "nobody", 0, 0.0, cycle_s, cycle_s, 15.0, "rig",
-            state.sequence, rate=0.004,
-        )  # fmt: skip
-        leg = await self.ledger.propose(assignment)
-        steps, lineage = [records.LegSteps(leg.number, device, 8, [0])], leg.version.lineage
-        await self.ledger.propose(
-            records.ReplicaUpdate("nobody", leg.number, 1, 1, "c1", lineage, server_half, Codec.INT8.value, steps, b"")
-        )
+        where = device, state.round.number, "c1", state.devices[device].position, 0
+        leg = await self.ledger.propose(records.Assignment(*where, plan, "nobody", 0, "rig", state.sequence))
+        cluster, steps = state.clusters["c1"], [records.LegSteps(leg.number, device, 8, (0,), 8)]
+        while not leg.stored_steps:
+            head, sums = cluster.head, records.Arithmetic([], [], [], 0, 0)
+            replica = records.ReplicaUpdate(state.number, steps, head.tokens, b"")
+            same = records.Publish("c1", cluster.term, head.generation, head.weights, head.rank, {}, sums, replica)
+            await self.ledger.propose(same)
         work = {"steps": 1, "examples": 8, "tokens": 200, "answer_tokens": 32, "seconds": 0.1}
         receipt = Seal(self.authority.seal_key).sign(pb.Receipt(leg=leg.number, device=device, **work))
-        return pb.HandInRequest(receipt=receipt, steps=1, factors=made_up_half(range(1), 8, Codec.INT8, 0.01))
+        return pb.HandInRequest(receipt=receipt, factors=made_up_half(range(1), 8, Codec.INT8, 0.01))
 
     async def until(self, condition: Callable[[], object], timeout_s: float = 300) -> None:
         async with asyncio.timeout(timeout_s):
             while not condition():
                 await asyncio.sleep(0.1)
+
+    @contextmanager
+    def paused(self, name: str) -> Iterator[None]:
+        (process,) = self._processes(name)
+        process.suspend()
+        try:
+            yield
+        finally:
+            process.resume()
 
     def cpu_s(self) -> dict[str, float]:
         return {name: sum(sum(each.cpu_times()[:2]) for each in self._processes(name)) for name in self.servers}

@@ -51,7 +51,7 @@ class Slot:
         self.opened_at = self.heard_at = time.monotonic()
         self._listed_until = self.opened_at + UNLISTED_S
         self._listed = asyncio.Event()
-        self._progress = LegProgress(ticket.leg, 0, 0)
+        self._progress, self._latest_step = LegProgress(ticket.leg, 0, 0), (0, 0)
         self._receipts = [pb.Receipt(leg=ticket.leg, device=ticket.device)]
         """For each number of steps so far."""
         self._turnarounds_s: deque[float] = deque(maxlen=3)
@@ -143,11 +143,15 @@ class Slot:
                 break
         return self.receipt
 
-    def hear(self, step: Step, progress: LegProgress, stirred: asyncio.Event) -> None:
-        """A step has named this leg."""
+    def hear(self, step: Step, progress: LegProgress, stirred: asyncio.Event) -> bool:
+        """A step has named this leg. False if a later one has already: a paused worker can pass an old step on."""
+        if (step.replica, step.number) < self._latest_step:
+            return False
+        self._latest_step = step.replica, step.number
         self._progress, self.stirred, self._is_slow = progress, stirred, step.lane > 0
         self._listed_until = time.monotonic() + step.window_s + step.patience_s + UNLISTED_S
         self._listed.set()
+        return True
 
     def take_waiting(self) -> Exchange | None:
         """If the replica lacks some of the leg's steps, the device is sent back to the first of them instead."""

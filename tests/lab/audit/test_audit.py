@@ -116,6 +116,27 @@ def split_a_step_between_two_updates(script):
     second.replica = first.replica
 
 
+def count_a_batch_twice(script):
+    """The device was sent back to a batch that the replica had."""
+    trained = event(script, "a", "trained")
+    (leg, version, _, _), (replica, _) = trained["applied"][0], trained["replica_steps"][0]
+    trained.update(steps=3, applied=[[leg, version, 0, 1], [leg, version, 0, 2]])
+    trained["replica_steps"].append([replica, 2])
+    line(script, lines.ReplicaUpdate).legs[0].steps.append(2)
+
+
+def publish_the_same_server_half(script):
+    for update in script.lines:
+        if type(update) is lines.ReplicaUpdate:
+            update.probe = bytes(len(update.probe))
+
+
+def never_step_on_the_sums(script):
+    for version in script.lines:
+        if type(version) is lines.Version and version.arithmetic:
+            scale(version.arithmetic.step, 0)
+
+
 def revoke_and_merge(script):
     script.lines.insert(script.lines.index(merge(script)), replace(line(script, lines.Revoked), device="a"))
 
@@ -147,6 +168,11 @@ FAULTS = [
     (1, "steps were in replicas' updates", lambda s: line(s, lines.ReplicaUpdate).legs[0].steps.pop()),
     (1, "more than one update of a replica", lambda s: line(s, lines.ReplicaUpdate).legs[0].steps.append(0)),
     (1, "had saved already", split_a_step_between_two_updates),
+    (1, "in the server half twice", count_a_batch_twice),
+    (1, "the server half of c1 is the same", publish_the_same_server_half),
+    (1, "the device half of c1 is the same", never_step_on_the_sums),
+    (1, "moved with no device's update", lambda s: change(merge(s).arithmetic, step=[1.0] * 64)),
+    (1, "a later one had replaced", lambda s: change(line(s, lines.ReplicaUpdate, 1), replica=1)),
     (1, "names no step", lambda s: change(line(s, lines.ReplicaUpdate), legs=[])),
     (1, "another device or cluster", lambda s: change(line(s, lines.ReplicaUpdate).legs[0], device="c")),
     (1, "its replica's update exactly once", lambda s: change(merge(s), weights=[2.0])),

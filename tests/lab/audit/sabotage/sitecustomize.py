@@ -42,7 +42,7 @@ def sum_an_update_twice():
         if not getattr(merge, "has_doubled", False):
             merge.has_doubled = True
             sound(merge, *update)
-        sound(merge, *update)
+        return sound(merge, *update)
 
     @wraps(Merge, "finish")
     def _(sound, merge, *arguments):
@@ -51,79 +51,75 @@ def sum_an_update_twice():
 
 
 def apply_late_gradients():
-    from fleettune.split.replica import Replica
+    """In the next step, as if that had made the prediction."""
+    from fleettune.split.server import SplitServer
 
-    missed = {}
-
-    @wraps(Replica, "_close_step")
-    def _(sound, replica):
-        missed.update(replica._awaited)
-        return sound(replica)
-
-    @wraps(Replica, "backward")
-    def _(sound, replica, slot, step, gradient):
-        if slot in missed:
-            replica._awaited[slot] = missed.pop(slot)
-        return sound(replica, slot, replica.step, gradient)
+    @wraps(SplitServer, "_backward")
+    async def _(sound, server, slot, exchange, request):
+        if exchange.gradient.done():
+            await slot.predict(exchange.work)
+        return await sound(server, slot, slot._in_flight, request)
 
 
 def lose_a_replicas_update():
-    """The first. Its steps are counted, so its legs are acknowledged."""
+    """Each cluster's first. Its steps are counted, so its legs are acknowledged."""
     from fleettune.ledger import rules
 
-    @wraps(rules, "_save_replica")
+    @wraps(rules, "_publish")
     def _(sound, state, record):
-        if (verdict := sound(state, record)) is None and record.index == 1:
-            del state.clusters[record.cluster].pending[state.number]
+        before = state.clusters[record.cluster].head
+        if (verdict := sound(state, record)) is None and not before.tokens:
+            cluster = state.clusters[record.cluster]
+            cluster.head = structs.replace(cluster.head, weights=before.weights)
         return verdict
 
 
 def leave_a_replicas_update_out_of_the_sum():
-    """Its version names it, so only the probes can tell."""
-    from fleettune.aggregator.merge import Merge
+    """Versions name its steps, so only the probes can tell."""
+    from fleettune.model.replica import Replica
 
-    @wraps(Merge, "add")
-    def _(sound, merge, change, weight):
-        is_of_a_replica = (0, "q") not in change
-        if is_of_a_replica and not hasattr(merge, "has_skipped"):
-            merge.has_skipped = True
-        else:
-            sound(merge, change, weight)
+    Replica._move = lambda *_: None
 
 
 def save_a_replicas_update_twice():
-    """The server sends each record again, as it would after a lost reply, and the ledger takes that for a new one."""
-    from fleettune.split.updates import UpdateWriter
+    """The owner names its first steps again in its next version."""
+    from fleettune.aggregator.stepper import Stepper
 
-    from fleettune.ledger import rules
-    from fleettune.ledger.state import SavedReplica
+    @wraps(Stepper, "snapshot")
+    async def _(sound, stepper):
+        snapshot = await sound(stepper)
+        again, stepper.again = getattr(stepper, "again", None), snapshot.legs * (not hasattr(stepper, "again"))
+        return snapshot._replace(legs=[*(again or []), *snapshot.legs])
 
-    @wraps(UpdateWriter, "_append")
-    async def _(sound, writer, record):
-        await sound(writer, record)
-        return await sound(writer, record)
 
-    @wraps(rules, "_save_replica")
-    def _(sound, state, record):
-        if (verdict := sound(state, record)) != rules.Rejected("it has been saved already"):
-            return verdict
-        again = SavedReplica(state.number, record, state.round.merging_in, state.time)
-        state.clusters[record.cluster].pending[state.number] = again
-        return None
+def take_a_counted_pass_again():
+    """The owner steps on each leg's second pass, and tells the worker that it has not."""
+    from fleettune.aggregator.stepper import Stepper
+
+    fooled = set()
+
+    @wraps(Stepper, "_workers_of")
+    def _(sound, stepper, lane):
+        for number, each in lane.legs.items():
+            if each.counted == 2 and number not in fooled:
+                fooled.add(number)
+                each.counted -= 1
+        return sound(stepper, lane)
 
 
 def acknowledge_before_the_replicas_update():
     """The server gives its receipt before a slow store has the steps, and the ledger takes the receipt's word."""
-    from fleettune.split.updates import UpdateWriter
-
+    from fleettune.aggregator.owner import Owner
     from fleettune.ledger import rules
     from fleettune.split.slot import Slot
 
+    Slot.receipt = property(lambda slot: slot._receipts[-1])
+
     @wraps(Slot, "all_stored")
     async def _(sound, slot):
-        slot.is_closing = True
+        return slot.receipt
 
-    @wraps(UpdateWriter, "write")
+    @wraps(Owner, "_publish")
     async def _(sound, *arguments):
         await asyncio.sleep(3)
         return await sound(*arguments)

@@ -5,6 +5,7 @@ adapter's here from its file. So the chain runs from each acknowledgement to the
 """
 
 import re
+from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
@@ -42,6 +43,7 @@ def check_run(evidence: Evidence) -> Findings:
             if line.blob != (origin.blob if line.origin and (origin := evidence.versions.get(line.origin)) else ""):
                 yield Breach(f"{_name(line)} has new weights but no updates", [line])
         probes[line.cluster, line.version] = after
+    yield from _check_moved(evidence)
     yield from _check_exports(evidence, probes)
 
 
@@ -67,6 +69,7 @@ def _check_merge(
     sum_tolerance, tolerance = sums.sum_tolerance or 0.0, (sums.state_tolerance or 0.0) + ROUNDING * norm(after)
     identities = [
         ("its sum is not that of the updates that it names", total - terms_US.sum(axis=0), sum_tolerance),
+        ("its lower layers moved with no device's update", step * is_replicas_U.all(), tolerance),
         (
             "it is not its parent plus its steps",
             after - before - step - probes_US[is_replicas_U].sum(axis=0),
@@ -82,6 +85,19 @@ def _check_merge(
     for _ in range(np.count_nonzero(norm(terms_US, axis=1) <= 2 * sum_tolerance)):
         yield Unchecked("updates too small, beside the rest of their version, for a probe to show their absence")
     yield Checked("merges redone on probes", 1)
+
+
+def _check_moved(evidence: Evidence) -> Findings:
+    """An optimizer's step cannot be redone on probes, and one may be lost in rounding. But not all of them can be."""
+    changes: dict[str, list[bool]] = defaultdict(list)
+    for update in evidence.replica_updates.values():
+        changes[f"the server half of {update.cluster}"].append(bool(np.frombuffer(update.probe, "<f4").any()))
+    for line in evidence.ledger.of(lines.Version):
+        if line.arithmetic and any(line.arithmetic.sum):
+            changes[f"the device half of {line.cluster}"].append(any(line.arithmetic.step))
+    for half, moved in changes.items():
+        if not any(moved):
+            yield Breach(f"{half} is the same after all its {len(moved)} merges", [])
 
 
 def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, np.ndarray]) -> Findings:

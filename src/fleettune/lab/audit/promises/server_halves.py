@@ -1,6 +1,9 @@
 """Promise 1 for the server half: a saved leg stands on steps of a replica that were saved before it, each once."""
 
+from collections.abc import Sequence
+
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings
+from fleettune.lab.runs.history import Event
 from fleettune.ops.transcript import lines
 
 
@@ -20,6 +23,16 @@ def check_run(evidence: Evidence) -> Findings:
     stored_examples = sum(each.examples for stored in evidence.stored_steps.values() for _, each in stored)
     if (examples := stored_examples - sum(saved.examples for saved in evidence.updates.values())) > 0:
         yield Checked("examples that moved a server half in lost legs, and were not counted there", examples)
+
+
+def check_device(evidence: Evidence, history: Sequence[Event]) -> Findings:
+    """A leg's stored steps are its device's first batches, in order, however often the device was sent back."""
+    for event in (event for event in history if event.event == "trained"):
+        batches = (batch for _, _, first, count in event.applied for batch in range(first, first + count))
+        batch_of, stored = dict(zip(event.replica_steps, batches, strict=False)), evidence.stored_steps
+        steps = [(update.replica, step) for update, each in stored.get(event.leg or 0, []) for step in each.steps]
+        if any(batch_of.get(step, batch) != batch for batch, step in enumerate(steps)):
+            yield Breach(f"a batch of leg {event.leg} is in the server half twice, or was passed over", [event])
 
 
 def _check_stored_first(evidence: Evidence, saved: lines.Update) -> Findings:
