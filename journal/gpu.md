@@ -1,35 +1,57 @@
 # The split server on a GPU
 
-**Nothing here has run on a GPU.** None could be had. The engine is tested on the CPU, and its speed is a projection.
+**Nothing here has run on a GPU.** None could be had. The engine is tested on the CPU, and its host is measured with a stand-in.
 On a machine with a GPU, `make gpu` runs the tests there, and then times it beside plain PEFT.
 
 ## The problem
 
-At the size of Llama 3.2 1B, one device's two passes are 5 TFLOP: 7 to 30 s on a core, and 7 ms of an H200's matrix units.
-While each leg had a server half of its own, the engine needed grouped products over ragged rows, a backward pass written by hand,
-and 110 MB for every seat. That was 630 lines, last seen in commit `f504c53`.
+At the size of Llama 3.2 1B, a full pass is 5 TFLOP: 7 ms of an H200's matrix units. The last engine (`e90aad6`) took one pass at a time. Issuing
+it cost the host 14 to 18 ms and the codecs 6 to 8 more, whatever its size, and a pass of one position compiled the layer again. With one replica,
+passes are smaller still. (The engine before that, with a server half for each leg, was last seen in `f504c53`.)
 
-## With shared halves
+## The design
 
-Within a step every device meets the same weights, so a pass is ordinary LoRA, and autograd can do it. What is left is the layer's
-forward pass as one compiled function (`gpu/layer.py`), and a stack whose parameters stay on the GPU (`gpu/engine.py`). Clipping, summing, Muon
-and adopting a version are the CPU's own code, on PyTorch's arrays. These choices were weighed on paper:
+A call takes about 8,192 positions, so issuing is paid once for six full passes or a hundred small ones. The layer is still one compiled function, and
+autograd still does the backward pass. The choices were weighed on paper:
 
 | | why not, or why |
 | --- | --- |
-| the optimizer on the host | 85 MB of gradient for each pass, and a step far longer than the passes |
-| many devices in one product | each device's gradient is clipped apart, which brings grouped products back |
-| **one pass at a time** | 1,300 positions already fill the matrix units, if launching keeps up |
-| block-sparse attention over the prefix tree | it cannot run backward on a CPU, so it could not be tested |
-| **a dense mask** | about 15% more arithmetic at 1B, in a few lines |
+| each pass's gradient by a grouped product | it needs particular GPUs, and could not be tested here |
+| by padding every pass to the longest | passes of 1 and of 16 examples meet, so it would double the work or worse |
+| by a one-hot product | its cost grows with the number of passes, and one NaN would reach them all |
+| **by chunks of 64 rows**, each of one pass | one batched product and an indexed sum. It wastes 32 rows a pass |
+| attention under one dense mask | at 8,192 positions it would double the arithmetic |
+| **attention on each example's path, gathered** | plain causal attention, shared text included. One very long example pads the others in its call |
+| codecs on the host | about 5 µs a token, of the 10 that there are |
+| **block codecs on the GPU** | the host only joins and slices bytes, and a quarter as many cross the bus |
 
-In float32 the engine is within 0.5% of the CPU's gradients, for three families, three cuts, shared text and an adopted version.
-It is off unless `split.gpu` is set, since it has never met a GPU.
+A last pass of zeros keeps every size above 1, and a test counts one compilation over passes of 1 to 31 devices. It also passed with the real
+compiler on a CPU. In float32 the engine is within 0.5% of the CPU's replies and sum, for three families, shared text and bad passes beside good ones.
+`split.gpu` with no usable GPU used to fall back to a core, a hundred times slower. Now the server does not start.
 
-## The projection
+## What its host can feed
 
-For each pass: 7 ms of products, about 5 of attention and memory traffic, and some 2,000 launches, which take 15 to 20 ms of
-one core and overlap with those. Then the codecs take up to 14 ms of that same core. So **expect 40,000 tokens a second**, or 150 useful
-TFLOP/s, with the host's one thread as the limit. CUDA graphs, and codecs on other threads, would be the next steps.
+`benchmarks/speed/host.py` runs the real split server at 1B widths: 450 devices over TLS, and three clusters whose weights and sums (43 MB each way) pass in
+every step. Its stand-in engine does the host's work at full size, and issues the real compiled layers of a very narrow model. Tokens a second,
+on a Zen 5 whose 32 cores had a load of 19 to 44 from other work ([raw](../benchmarks/results/passes/host.jsonl)):
 
-The benchmark has no network and no devices. Nor has one process's gRPC been tried at the 200 MB/s that this would need.
+| | |
+| --- | --- |
+| the light plan, which Kestrel's scanners use, and a GPU that takes no time | **97,000, 100,000** (69,000 to 101,000 in earlier runs, with a short warm-up) |
+| the same, with passes of 4 examples and not 16 | 58,000 |
+| eight bits, and every gradient sent down | 67,000 |
+| the light plan, a GPU of 500 useful TFLOP/s, and devices that take 1.9 s to answer (one run) | 50,000 |
+
+The aim was 100,000. **It is only just reached, in the best case, and otherwise missed.**
+
+- The limit is the interpreter's lock. The event loop's thread is 96 to 100% busy, mostly inside gRPC, copying and faulting in pages, and the engine waits for it.
+  A shorter switch interval changed nothing. The next step is to take tensors off gRPC's asyncio layer, or to put several processes in front of one GPU.
+- The last row is the one to plan on. A call waits for the GPU, so the host's work and the GPU's do not overlap. And 1.9 s of graphs do not fit, so most are worked out twice.
+  The budget counts them in float32, which is about twice what they take.
+
+## Wrong guesses
+
+- I expected the issuing to be the limit. The first run gave 30,000 because a step stopped taking passes once its graphs filled the budget, and gave none of that
+  back until it ended. Steps held 20,000 tokens, and the weights were half of all traffic. Now a graph's bytes are freed with it, and a step goes on without graphs.
+- One arena for all threads is right for a server on one core. On a GPU's host it cost about a tenth (87,000 against 96,000, two runs each), so there it is not set.
+- With 900 devices and 20 s of warming up, one run gave 21,500. I take it that they were still connecting. The benchmark now waits until every device has made two passes.
