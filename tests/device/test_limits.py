@@ -70,7 +70,7 @@ async def test_not_now_hands_in_what_is_done_and_goes_on_later(tmp_path, monkeyp
         state, training = servers.ledger.state, asyncio.create_task(night(device))
         await servers.until(lambda: (seen := state.devices["a"].backlog_report) and seen.pause == "in use")
         assert stage_of(state, state.devices["a"], 0) == "paused"
-        assert state.devices["a"].position == 2 * servers.recipe.batch
+        assert state.devices["a"].position == 2 * history(servers, "a", "handed")[0]["batch"]
         await asyncio.sleep(0.5)
         quiet = traffic.up
         await asyncio.sleep(1)

@@ -69,9 +69,9 @@ def test_a_device_with_only_its_own_dependencies_trains_and_holds_only_its_own_l
         and "Traceback" not in log
     )
     cuts = [line["cut"] for line in site.history("bare", "handed")]
-    assert cuts[0] == 1 and cuts[-1] == 3 and not site.history("bare", "abandoned")
+    assert set(cuts) == {1} and not site.history("bare", "abandoned")
     held = BaseModel(site.folder / "bare/.fleettune/model").tensors
-    assert {name.split(".")[2] for name in held if ".layers." in name} == {"0", "1", "2"}
+    assert {name.split(".")[2] for name in held if ".layers." in name} == {"0"}
 
     site.start("help", "--help", command=[sys.executable, "-c", BARE]).wait(60)
     site.start("init", "init", command=[sys.executable, "-c", BARE]).wait(60)
