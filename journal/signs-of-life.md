@@ -45,3 +45,4 @@ The figure is the longest time that any device went without an acknowledgement, 
 | Before, with legs of 3 s | 4 s | 67 s | 42 s |
 | With one replica and legs of 9 s, first run | 11 s | 19 s | 21 s |
 | Second run | 9 s | 42 s | 12 s |
+| Once split servers too turn new legs away | 8 s | 19 s | 12 s |
