@@ -18,6 +18,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 ## Learning
 
+- [A cluster trains as one](one-replica.md): the third design. Who holds the weights, a tree beside Gloo, lost passes, and one device's pull.
 - [Devices share the server half](shared-server-half.md): why a wide fleet learnt so little, the second design, and its recipe.
 - [A light plan](light-plan.md): four bits and few backward passes for weak devices, and how that nearly ruined a real model.
 - [The first recipe](learning.md): what was tuned on small fleets, before the server half was shared.
@@ -35,6 +36,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 ## Speed and scale
 
+- [Admission](admission.md): servers say how much they want, and nothing is forecast.
 - [The first night](first-night.md): the figures that later versions are measured against.
 - [Flower](flower-baseline.md): the peer at its best.
 - [Against Flower](against-flower.md): 1.8 times its speed, where we wanted two.

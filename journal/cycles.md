@@ -1,5 +1,7 @@
 # How many legs to seat, and whether they end together
 
+*The mechanisms here have been removed: see [what replaced them](admission.md).*
+
 **The problem.** Every leg more at once costs learning ([the recipe](learning.md)), and too few leave servers idle. How many is
 enough depends on the links: a scanner 80 ms away keeps a core busy for a twentieth of each step, and one on loopback for
 over half. So a fixed number of seats is wrong for one fleet or the other.

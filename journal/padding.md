@@ -1,5 +1,7 @@
 # A device that pads its work
 
+*The mechanisms here have been removed: see [what replaced them](one-replica.md).*
+
 **The problem.** An update weighs the answer tokens that the split server counted. That stops a device from claiming work, but
 not from doing made-up work, and it has three ways to:
 

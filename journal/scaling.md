@@ -1,5 +1,7 @@
 # Why larger fleets lost a quarter of each core
 
+*The mechanisms here have been removed: see [what replaced them](admission.md).*
+
 **The problem.** On 32 and 128 machines a core merged 72% and 79% of what it did on 8, against a target of 85%. A token cost the same
 processor time, so the loss was idleness. We had blamed the store, and a tail that we could not explain. On a rerun the store kept up, though the three stalls themselves did not recur. What
 found the causes was to print, for the last five devices of a night, when each leg was seated and answered, and for each cluster when

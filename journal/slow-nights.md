@@ -1,5 +1,7 @@
 # Why real links cost learning, and four cures
 
+*The mechanisms here have been removed: see [what replaced them](one-replica.md).*
+
 **The problem.** With real links and slow devices, `category` had gained 50 to 66% in three runs, against a bar of 75%
 ([the recipe](learning.md)). On another machine the same workload gained 78%, and on new seeds it was `define` that missed, with 68 and 73%.
 So no one task was at fault: there was no margin, and each night fell somewhere else.
