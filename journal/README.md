@@ -18,6 +18,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 ## Learning
 
+- [A cluster trains as one](one-replica.md): the third design. Who holds the weights, a tree beside Gloo, lost passes, and one device's pull.
 - [Devices share the server half](shared-server-half.md): why a wide fleet learnt so little, the second design, and its recipe.
 - [A light plan](light-plan.md): four bits and few backward passes for weak devices, and how that nearly ruined a real model.
 - [The first recipe](learning.md): what was tuned on small fleets, before the server half was shared.
@@ -35,6 +36,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 ## Speed and scale
 
+- [Admission](admission.md): servers say how much they want, and nothing is forecast.
 - [The first night](first-night.md): the figures that later versions are measured against.
 - [Flower](flower-baseline.md): the peer at its best.
 - [Against Flower](against-flower.md): 1.8 times its speed, where we wanted two.
@@ -71,7 +73,9 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The release gate](release-gate.md): one vote for each device, a changed answer told from shuffled labels, and fetching.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
 - [Leakage](leakage.md): what a curious split server can rebuild.
+- [Planted secrets](planted-secrets.md): phone numbers that an adapter gives back, and replacing them on the device.
 - [Operating](operating.md): restarts, restores and monitors.
+- [One address and the pool](one-address-and-the-pool.md): routing by TLS name, a proxy that hangs, lent servers with no registry, and a new base model.
 - [The console](console.md): one way to draw, for the report and the dashboard.
 - [Seeing a night](seeing-a-night.md): who answers `status`, what the report measures, and a map that was made up.
 - [Libraries](libraries.md): HTTP/2, charts and the supervisor, each measured beside the libraries that could replace it.
