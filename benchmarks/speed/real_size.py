@@ -2,9 +2,9 @@
 
     python -m benchmarks.speed.real_size FOLDER      (2.5 GB of random weights are written there, and kept)
 
-In the first two rounds their batches are as full as a ticket allows, so that each meets its peak memory. In the third
-the scanner alone trains a leg of Kestrel's examples, and the bytes on its sockets are scaled to a night. How much of a
-night a slow scanner would finish is projected by the planner. On CPUs this takes six cores and about ten minutes.
+In the first round they fetch their layers. In the second the scanner alone trains a leg of Kestrel's examples, and the
+bytes on its sockets are scaled to a night. In the third their passes are as full as a ticket allows, so that each meets
+its peak memory, and they train until its window ends. On CPUs this takes six cores and about a quarter of an hour.
 """
 
 import json
@@ -17,7 +17,7 @@ from pathlib import Path
 import click
 
 from benchmarks.speed.llama_shape import WORDS, write_model
-from fleettune.coordinator.admission.planning import DevicePace, Planner, PlanSize
+from fleettune.coordinator.admission.planning import Planner, PlanSize
 from fleettune.device.memory import SHARE
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.sizing import free_ports
@@ -26,62 +26,62 @@ from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import DEFAULT_LIMIT
 from fleettune.ops.capacity.device_kinds import MEMORY_MB
-from fleettune.wire import fleet_pb2 as pb
 from tests.support.site import FLEETTUNE, Site, until
 
 EXAMPLES, PROMPT, COMPLETION = 3000, 64, 16
-SLOW_PACE = DevicePace(flops_per_s=1e9, round_trip_s=0.8, bytes_per_s=62_500)
-"""A tenth of a scanner with 10 GFLOP/s and 5 Mbit/s."""
-WINDOW_S, GPU_FLOPS = 4 * 3600, 1e14
 
 
 def words(count: int) -> str:
     return " ".join(random.choices(WORDS, k=count))
 
 
-def run_round(site: Site, number: int) -> None:
-    until(lambda: subprocess.run([*FLEETTUNE, "open"], cwd=site.folder, capture_output=True).returncode == 0, 900)
+def run_round(site: Site, number: int, window_s: float = 4 * 3600) -> None:
+    command = [*FLEETTUNE, "open", f"--window={window_s}"]
+    until(lambda: subprocess.run(command, cwd=site.folder, capture_output=True).returncode == 0, 900)
     while any(len(site.history(kind, "finished")) < number for kind in MEMORY_MB):
         assert all(process.poll() is None for process in site.processes.values())
         time.sleep(1)
 
 
-def scanners_night(site: Site, planner: Planner) -> dict:
-    count, earlier = planner.recipe.leg_steps * planner.recipe.batch, len(site.history("scanner", "acked"))
-    site.write("scanner/day.jsonl", [(words(PROMPT), words(COMPLETION)) for _ in range(count)])
-    run_round(site, 3)
-    history = map(json.loads, next(site.folder.glob("scanner/**/history.jsonl")).read_text().splitlines())
-    lines = [line for line in history if line["night"] == 3]
-    moved = {way: sum(line.get(f"bytes_{way}", 0) for line in lines) for way in ("up", "down")}
-    backlog = pb.Backlog(total=EXAMPLES, mean_positions=PROMPT + COMPLETION, mean_answer=COMPLETION + 1)
-    slow = planner.plan(int(SHARE * MEMORY_MB["scanner"]) << 20, SLOW_PACE, backlog, WINDOW_S, GPU_FLOPS)
-    return {
-        "examples_counted": sum(line["examples"] for line in lines if line["event"] == "sent"),
-        "legs": len(site.history("scanner", "acked")) - earlier,
-        "plan": site.history("scanner", "handed")[-1]["why"],
-        **{f"{way}_mb": round(size * EXAMPLES / count / 1e6) for way, size in moved.items()},
-        "slow_step_s_projected": round(slow.step_s),
-        "slow_share_projected": round(WINDOW_S / slow.step_s / slow.steps, 2),
-    }
-
-
-def train(site: Site, examples: int, planner: Planner) -> dict[str, dict]:
+def join(site: Site) -> dict[str, int]:
+    """Returns each device's memory at rest."""
     at_rest = {}
     for kind, memory_mb in MEMORY_MB.items():
         site.write(f"{kind}/day.jsonl", [])
         site.device(kind, "--memory-mb", int(SHARE * memory_mb), "--kind", kind)
         at_rest[kind] = status_bytes(site.processes[kind].pid, "VmRSS")
-    # A device is given more than one layer only once a leg has shown its pace, so there are two rounds.
-    for round_, count in enumerate([planner.recipe.batch, examples], 1):
-        for kind in MEMORY_MB:
-            site.write(f"{kind}/day.jsonl", [(words(DEFAULT_LIMIT // 2 - 4), words(4)) for _ in range(count)])
-        run_round(site, round_)
-    return {kind: measure(site, kind, planner, at_rest[kind]) for kind in MEMORY_MB}
+        site.write(f"{kind}/day.jsonl", [(words(PROMPT), words(COMPLETION))])
+    run_round(site, 1)
+    return at_rest
+
+
+def scanners_night(site: Site, batch: int) -> dict:
+    """A pass has the root of the night's examples, so these are the fewest that fill one."""
+    count, earlier = batch**2, len(site.history("scanner", "acked"))
+    site.write("scanner/day.jsonl", [(words(PROMPT), words(COMPLETION)) for _ in range(count)])
+    run_round(site, 2)
+    history = map(json.loads, next(site.folder.glob("scanner/**/history.jsonl")).read_text().splitlines())
+    lines = [line for line in history if line["night"] == 2]
+    moved = {way: sum(line.get(f"bytes_{way}", 0) for line in lines) for way in ("up", "down")}
+    return {
+        "examples_counted": sum(line["examples"] for line in lines if line["event"] == "sent"),
+        "legs": len(site.history("scanner", "acked")) - earlier,
+        "late_gradients": sum(line.get("late", 0) for line in lines),
+        "plan": site.history("scanner", "handed")[-1]["why"],
+        **{f"{way}_mb": round(size * EXAMPLES / count / 1e6) for way, size in moved.items()},
+    }
+
+
+def fill_passes(site: Site, batch: int, window_s: float) -> None:
+    for kind in MEMORY_MB:
+        longest = [(words(DEFAULT_LIMIT // 2 - 4), words(4)) for _ in range(len(MEMORY_MB) * batch**2)]
+        site.write(f"{kind}/day.jsonl", longest)
+    run_round(site, 3, window_s)
 
 
 def measure(site: Site, kind: str, planner: Planner, at_rest: int) -> dict:
     """The planner's estimate is of what training adds to the process as it was when it had just started."""
-    rung = max(PlanSize(line["cut"], line["rank"], line["batch"]) for line in site.history(kind, "handed"))
+    rung = max(PlanSize(line["rank"], line["batch"]) for line in site.history(kind, "handed"))
     peak, estimate = status_bytes(site.processes[kind].pid, "VmHWM"), planner.bytes_for(rung)
     acknowledged = {line["update"] for line in site.history(kind, "acked")}
     return {
@@ -100,8 +100,8 @@ def measure(site: Site, kind: str, planner: Planner, at_rest: int) -> dict:
 
 @click.command(context_settings={"show_default": True})
 @click.argument("folder", type=click.Path(path_type=Path))
-@click.option("--examples", default=32, help="For each device, in the second round.")
-def main(folder: Path, examples: int) -> None:
+@click.option("--window", default=400, help="Of the third round, in seconds.")
+def main(folder: Path, window: int) -> None:
     config = ModelConfig.load(write_model(folder))
     with tempfile.TemporaryDirectory(dir=folder.parent) as scratch, free_ports() as port:
         site = Site(Path(scratch))
@@ -109,9 +109,10 @@ def main(folder: Path, examples: int) -> None:
         site.edit(f"\nsplit = {site.deployment.machines[0].split}\n", f"\nsplit = {len(MEMORY_MB)}\n")
         try:
             site.up()
-            results = train(site, examples, planner := Planner(config, Recipe(), DEFAULT_LIMIT, Codec.INT8))
-            results["a_scanners_night"] = scanners_night(site, planner)
-            results["versions"] = len(site.json("versions"))
+            planner, at_rest = Planner(config, Recipe(), DEFAULT_LIMIT, Codec.INT8), join(site)
+            results = {"a_scanners_night": scanners_night(site, planner.recipe.batch)}
+            fill_passes(site, planner.recipe.batch, window)
+            results |= {kind: measure(site, kind, planner, at_rest[kind]) for kind in MEMORY_MB}
         finally:
             for name in reversed(list(site.processes)):
                 site.stop(name)

@@ -91,9 +91,16 @@ def test_a_server_that_devices_cannot_reach_is_sent_one_at_a_time_until_one_arri
     script.assign("a")
     assert vacancies.count(script.state, [server("s0", 8)], now=ARRIVAL_S + 1) == {"s0": 1}
     probe = script.assign("b", at=ARRIVAL_S + 1)
-    assert not vacancies.count(script.state, [server("s0", 8)], now=ARRIVAL_S + 2) and vacancies.unreached == {"s0"}
+    assert not vacancies.count(script.state, [server("s0", 8)], now=ARRIVAL_S + 2) and [*vacancies.unreached] == ["s0"]
     assert vacancies.count(script.state, [server("s0", 8, probe.number)], now=ARRIVAL_S + 3) == {"s0": 8}
     assert not vacancies.unreached
+
+
+def test_a_device_that_takes_ticket_after_ticket_and_never_comes_keeps_nobody_from_a_server():
+    script, vacancies = Script("eve"), Vacancies()
+    for now in range(30):
+        script.assign("eve", at=now)
+        assert vacancies.count(script.state, [server("s0", 8)], now)
 
 
 def test_legs_differ_in_length_leave_no_scraps_and_lengthen_with_the_servers():

@@ -70,10 +70,12 @@ async def test_a_device_cannot_alter_its_ticket_or_claim_work(rig):
     ticket.cluster = "c2"
     forged = pb.Sealed(body=ticket.SerializeToString(), signature=leg.opening.ticket.signature)
     assert await reason_for(leg.ask(calls.OPEN, pb.OpenRequest(ticket=forged))) == "forged"
-    leg.examples = 7
     await leg.ask(calls.OPEN, leg.opening)
-    await leg.step()
-    await leg.step()
+    leg.examples = ticket.batch + 1
+    assert await reason_for(leg.step()) == "over_ticket"
+    leg.examples = 3
+    while leg.stamp.step < 6:
+        await leg.step()
     assert await reason_for(leg.step()) == "over_ticket"
     sealed = (await leg.ask(calls.CLOSE, pb.CloseRequest(stamp=leg.stamp))).receipt
     receipt = pb.Receipt.FromString(sealed.body)
@@ -83,7 +85,7 @@ async def test_a_device_cannot_alter_its_ticket_or_claim_work(rig):
     for _ in range(3):
         await leg.hand_in(leg.update(sealed))
     await rig.ledger.propose(records.Tick())
-    assert rig.ledger.state.clusters["c1"].trained == 14
+    assert rig.ledger.state.clusters["c1"].trained == 18
 
 
 @with_rig

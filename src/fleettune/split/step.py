@@ -69,7 +69,7 @@ class WorkerStep:
         return slots
 
     def _is_ready(self, slot: Slot) -> bool:
-        """A leg that has proved too slow for lane 0 waits to be named by a slower one. Those take any that they name."""
+        """A leg that has proved too slow for lane 0 waits to be named by a slower one. Those take anyone."""
         return slot.waiting is not None and (self._step.lane > 0 or slot.turnaround_s <= self._step.patience_s)
 
     def _is_expected(self, slot: Slot, now: float) -> bool:

@@ -25,7 +25,7 @@ KILL = {"night": 1, "at": 0.5, "role": "split", "action": "kill"}
         (lambda w: trouble_devices(w, [{"slowdwn": 2}]), [], "slowdwn is unknown: write slowdown"),
         (lambda w: add_faults(w, KILL | {"action": "explode"}), [], "faults[1].action is 'explode'"),
         (lambda w: add_faults(w, KILL | {"night": 2}), [], "set for night 2"),
-        (lambda w: add_faults(w, KILL | {"point": "merging"}), [], "choose from saving, saved"),
+        (lambda w: add_faults(w, KILL | {"point": "merging"}), [], "choose from stepping, summed"),
         (lambda w: (w / "data").rename(w / "elsewhere"), [], "has no data"),
         (lambda w: None, ["--set", "split.slts=1"], "write slots"),
         (lambda w: None, ["--model", "."], "config.json"),

@@ -96,8 +96,8 @@ def test_a_device_s_history_stops_growing(tmp_path, monkeypatch):
 def test_noise_is_not_worse_but_a_steady_rise_is():
     random = np.random.default_rng(0)
     old_E, noise_E = random.uniform(0, 3, 100), random.normal(0, 0.5, 100)
-    assert not is_worse(old_E + noise_E - noise_E.mean() + 0.05, old_E)
-    assert is_worse(old_E + 0.05, old_E)
+    assert not is_worse(old_E + noise_E - noise_E.mean() + 0.06, old_E)
+    assert is_worse(old_E + 0.06, old_E)
 
 
 def test_a_newest_version_that_the_backup_lacks_gives_way_to_the_last_that_it_has():

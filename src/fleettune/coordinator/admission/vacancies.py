@@ -21,8 +21,8 @@ class OnTheWay(NamedTuple):
 
 class Vacancies:
     def __init__(self) -> None:
-        self.unreached: set[str] = set()
-        """The servers at which a device has failed to arrive, and none has since. They are sent one at a time."""
+        self.unreached: dict[str, set[str]] = {}
+        """The devices that have failed to arrive at each server, since any last did. It is sent one other at a time."""
         self.legs_tonight = 0
         self._on_the_way: dict[str, OnTheWay] = {}
         """By device, so that one which takes ticket after ticket holds only one place."""
@@ -36,11 +36,17 @@ class Vacancies:
                 del self._on_the_way[device]
             elif now > each.assigned_at + ARRIVAL_S:
                 self._give_up(device)
-        self.unreached &= {server.name for server in servers if not server.opened}
+        quiet = {server.name for server in servers if not server.opened}
+        self.unreached = {server: devices for server, devices in self.unreached.items() if server in quiet}
         wanted = Counter(
             {each.name: min(each.wants, 1) if each.name in self.unreached else each.wants for each in servers}
         )
-        return wanted - Counter(each.server for each in self._on_the_way.values())
+        # Were a device that never comes to hold the one place, it could keep all others from the server.
+        return wanted - Counter(
+            each.server
+            for device, each in self._on_the_way.items()
+            if device not in self.unreached.get(each.server, ())
+        )
 
     def _follow(self, state: State) -> None:
         """The ledger keeps its legs in the order of their numbers."""
@@ -54,4 +60,4 @@ class Vacancies:
             self._on_the_way[leg.assignment.device] = OnTheWay(number, leg.assignment.server, leg.assigned_at)
 
     def _give_up(self, device: str) -> None:
-        self.unreached.add(self._on_the_way.pop(device).server)
+        self.unreached.setdefault(self._on_the_way.pop(device).server, set()).add(device)

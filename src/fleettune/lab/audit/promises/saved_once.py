@@ -41,6 +41,7 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:
+    yield from server_halves.check_device(evidence, history)
     sent = {event.update: event for event in history if event.event == "sent"}
     acknowledged = {event.update: event for event in history if event.event == "acked"}
     for name, ack in acknowledged.items():
