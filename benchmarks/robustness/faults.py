@@ -11,17 +11,25 @@ Real text needs `fleettune workload --text`'s packages.
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from pathlib import Path
 from subprocess import CalledProcessError
 
 import click
 
 from fleettune.lab.audit.verdict import audit_run
-from tests.promises import liveness, poisoning
+from tests.promises import delays, liveness, poisoning
 from tests.promises.checker import breaches
 from tests.promises.commands_trial import CommandsTrial
 from tests.promises.record import Record
-from tests.promises.trials import Trial, fail_each_role_at_peak
+from tests.promises.trials import (
+    ALL_WORKERS,
+    OWNER_FAULTS,
+    WORKER_FAULTS,
+    Trial,
+    fail_each_role_at_peak,
+    fail_once_a_night,
+)
 
 LEAST_FAULTS = 200
 TRIALS: dict[int, Trial | CommandsTrial] = {}
@@ -33,24 +41,42 @@ TRIALS[15] = Trial(15, 60, 400, 16, window_s=30, nights=4, window_allows=False, 
 TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=600, spoils_steps=True) for seed in (16, 17)}
 TRIALS |= {seed: CommandsTrial(seed, devices=12, examples=6000, nights=4) for seed in (20, 21)}
 TRIALS[22] = CommandsTrial(22, devices=12, examples=1500, nights=8, held_back=8)
+TRIALS |= {seed: Trial(seed, 80, 400, 20, window_s=600, step_faults=40) for seed in (30, 31, 32, 33)}
+# With more than eight split servers, workers pass steps on to one another.
+TRIALS |= {seed: Trial(seed, 120, 300, 20, window_s=600, split_servers=12, step_faults=50) for seed in (34, 35)}
+ONCE_A_NIGHT = {
+    "workers-stepping": (WORKER_FAULTS[:3], 3),
+    "workers-summed": (WORKER_FAULTS[3:], 3),
+    "owners": (OWNER_FAULTS[:3], 3),
+    "owners-publishing": (OWNER_FAULTS[3:], 3),
+    "tree": ([*WORKER_FAULTS[1:3], ALL_WORKERS], 12),
+    "others": ([ALL_WORKERS, *({"role": role, "action": "pause"} for role in ("coordinator", "store"))], 3),
+}
 
 
 @click.command(help=__doc__)
 @click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
 @click.option("--seed", "seeds", type=click.Choice(sorted(TRIALS)), multiple=True, help="Only these runs.")
 @click.option("--at-once", default=6, show_default=True, help="Runs that share the cores.")
+@click.option("--random/--no-random", "at_random", default=True)
+@click.option("--alone/--no-alone", default=True, help="Then one fault a night, to time each kind.")
 @click.option("--peak/--no-peak", default=True, help="Then fail each role alone, at peak traffic.")
 @click.option("--learning/--no-learning", default=True, help="Compare what a night learns with and without faults.")
 @click.option("--poison/--no-poison", default=True)
-def main(folder: Path, seeds: tuple[int, ...], at_once: int, peak: bool, learning: bool, poison: bool) -> None:
-    trials = [TRIALS[seed] for seed in seeds or TRIALS]
-    with ThreadPoolExecutor(at_once) as pool:
-        outcomes = list(pool.map(lambda trial: run_and_check(trial, folder / f"seed-{trial.seed}"), trials))
-    records = [record for record, _ in outcomes if record]
-    broken = [breach for _, found in outcomes for breach in found]
-    summarise(records)
-    if not seeds and sum(len(record.faults) for record in records) < LEAST_FAULTS:
-        broken.append(f"fewer than {LEAST_FAULTS} faults fired")
+def main(
+    folder: Path,
+    seeds: tuple[int, ...],
+    at_once: int,
+    at_random: bool,
+    alone: bool,
+    peak: bool,
+    learning: bool,
+    poison: bool,
+) -> None:
+    broken = check_random(folder, seeds, at_once) if at_random else []
+    if alone:
+        with ThreadPoolExecutor(at_once) as pool:
+            broken += chain(*pool.map(check_alone, (folder / name for name in ONCE_A_NIGHT)))
     if peak:
         broken += check_peak(folder / "peak")
     if learning:
@@ -61,6 +87,18 @@ def main(folder: Path, seeds: tuple[int, ...], at_once: int, peak: bool, learnin
     sys.exit(bool(broken))
 
 
+def check_random(folder: Path, seeds: tuple[int, ...], at_once: int) -> list[str]:
+    trials = [TRIALS[seed] for seed in seeds or TRIALS]
+    with ThreadPoolExecutor(at_once) as pool:
+        outcomes = list(pool.map(lambda trial: run_and_check(trial, folder / f"seed-{trial.seed}"), trials))
+    records = [record for record, _ in outcomes if record]
+    broken = [breach for _, found in outcomes for breach in found]
+    summarise(records)
+    if not seeds and sum(len(record.faults) for record in records) < LEAST_FAULTS:
+        broken.append(f"fewer than {LEAST_FAULTS} faults fired")
+    return broken
+
+
 def run_and_check(trial: Trial | CommandsTrial, folder: Path) -> tuple[Record | None, list[str]]:
     try:
         if not folder.exists():
@@ -69,9 +107,13 @@ def run_and_check(trial: Trial | CommandsTrial, folder: Path) -> tuple[Record | 
     except (CalledProcessError, FileNotFoundError, AssertionError, TimeoutError) as error:
         return None, [f"seed {trial.seed} did not finish ({error!r}): see the logs in {folder}"]
     found = breaches(record, trial.window_allows) if isinstance(trial, Trial) else breaches(record, emulated=False)
-    found += [f"audit: {breach.what}" for verdict in audit_run(record.run) for breach in verdict.breaches]
+    found += audit(record)
     print(f"seed {trial.seed}: {len(record.faults)} faults, {len(found)} breaches", flush=True)
     return record, [f"seed {trial.seed}: {breach}" for breach in found]
+
+
+def audit(record: Record) -> list[str]:
+    return [f"audit: {breach.what}" for verdict in audit_run(record.run) for breach in verdict.breaches]
 
 
 def summarise(records: list[Record]) -> None:
@@ -92,10 +134,30 @@ def summarise(records: list[Record]) -> None:
     show("clusters", Counter(change for line in regroupings for change in ("founded", "ended") for _ in line[change]))
     show("slots left behind", Counter("freed" if ok else "kept" for r in records for _, ok in liveness.left_slots(r)))
     late = sum(line["late"] for record in records for line in record.events("trained"))
+    sent_back = sum(max(len(line["applied"]) - 1, 0) for record in records for line in record.events("trained"))
     print(f"{sum(len(record.replica_updates()) for record in records)} updates of replicas; {late} late gradients")
+    stored = sum(part["examples"] for record in records for each in record.replica_updates() for part in each["legs"])
+    print(f"devices were sent back {sent_back} times; {stored} examples moved a replica")
     acknowledged = sum(len({line["update"] for line in record.events("acked")}) for record in records)
     carried, examples = (sum(line[field] for line in updates) for field in ("carried", "examples"))
     print(f"{acknowledged} updates acknowledged; {len(updates)} saved, {carried} of them carried; {examples} examples")
+
+
+def check_alone(folder: Path) -> list[str]:
+    faults, split_servers = ONCE_A_NIGHT[folder.name]
+    if not folder.exists():
+        fail_once_a_night(folder, faults, split_servers)
+    record = Record(folder / "workload", folder / "run")
+    stalls = list(delays.stalls(record))
+    for fault in record.faults:
+        others_s, any_s, _ = delays.delay_of(fault, stalls)
+        kind = f"{delays.kind_of(fault)}, with {split_servers} workers"
+        print(f"{kind}: other workers {others_s:.1f} s, any device {any_s:.1f} s", flush=True)
+    unfired = ["a fault did not fire"] * (len(faults) - len(record.faults))
+    return [
+        f"{folder.name}: {each}"
+        for each in (*breaches(record), *audit(record), *delays.faults_cost_little(record), *unfired)
+    ]
 
 
 def check_peak(folder: Path) -> list[str]:

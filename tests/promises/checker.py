@@ -1,20 +1,29 @@
 """Holds a run to every promise in PROMISES.md."""
 
-from tests.promises import liveness, merges, safety
+import sys
+from pathlib import Path
+
+import click
+
+from tests.promises import liveness, merges, passes, safety
 from tests.promises.record import Record
 
 CHECKS = (
     safety.updates_once,
     safety.examples_once,
     safety.nothing_spoilt_is_saved,
-    safety.server_halves_first,
-    safety.retraining_is_bounded,
+    passes.server_halves_first,
+    passes.retraining_is_bounded,
+    passes.pull_is_bounded,
+    passes.one_replica,
+    safety.retired_clusters_rest,
     merges.sums_add_up,
-    merges.replicas_are_averaged,
+    merges.updates_have_their_share,
     merges.versions_follow_their_updates,
     safety.versions_forward,
-    safety.stamps,
-    safety.gradients_meet_their_weights,
+    safety.holds_hold,
+    passes.stamps,
+    passes.gradients_meet_their_weights,
     safety.answers,
     safety.no_raw_text,
     safety.no_raw_text_sent,
@@ -33,3 +42,19 @@ def breaches(record: Record, window_allows: bool = True, emulated: bool = True) 
     left_out = [*(() if window_allows else [liveness.coverage]), *(() if emulated else OF_THE_EMULATOR)]
     checks = [check for check in CHECKS if check not in left_out]
     return [f"{check.__name__}: {breach}" for check in checks for breach in check(record)]
+
+
+@click.command()
+@click.argument("workload", type=click.Path(exists=True, path_type=Path))
+@click.argument("run", type=click.Path(exists=True, path_type=Path))
+@click.option("--short-window", is_flag=True, help="The window was too short on purpose: do not ask for coverage.")
+def main(workload: Path, run: Path, short_window: bool) -> None:
+    """Checks any emulated RUN. WORKLOAD must hold every device's data, so write it with no --shard."""
+    record = Record(workload, run)
+    found = breaches(record, not short_window)
+    print(*found, f"{len(record.faults)} faults, {len(record.updates())} updates, {len(found)} breaches", sep="\n")
+    sys.exit(bool(found))
+
+
+if __name__ == "__main__":
+    main()

@@ -5,13 +5,12 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.promises.record import Line, Record, file_of
+from tests.promises.record import Line, Record, end_of, file_of
 from tests.promises.safety import Breaches
 
 PAUSE_S = 60.0
 IDLE_S = 75.0  # how long a round may stay open with nobody at work
 CALM_CLOSE_S = 5.0  # how late a round may close when no fault is near
-ELECTION_S = 15.0  # how long after its end a fault is still near
 SLOT_S = 120.0  # a leg's length and the server's patience, with room to spare
 SLOW_IN_PART = 0.95
 
@@ -86,7 +85,7 @@ def rounds_close_on_time(record: Record) -> Breaches:
             yield f"round {night} never closed"
             continue
         closed = closes[night]
-        troubled = any(fault["t"] < closed["t"] and due < _end(fault) + ELECTION_S for fault in record.faults)
+        troubled = record.is_troubled(due, closed["t"])
         if closed["t"] > due + (PAUSE_S if troubled else CALM_CLOSE_S):
             yield f"round {night} closed {closed['t'] - due:.0f} s after its window"
         calls = [line["t"] for line in record.events("handed", "sent", "finished") if line["t"] < closed["t"]]
@@ -137,7 +136,7 @@ def waits(record: Record) -> Iterator[Wait]:
             longest_s = max([unstepped_s, *(ms / 1000 for ms in after["step_ms"])])
             yield Wait(after["t"] - longest_s, longest_s, f"leg {handed['leg']} waited for its split server")
     homes = record.homes()
-    for line in record.lines("update"):
+    for line in record.updates():
         for version in homes[line["update"]] if not line["carried"] else []:
             yield Wait(line["t"], version["t"] - line["t"], f"{line['update']} waited to be merged")
     for opened in record.lines("opened"):
@@ -157,16 +156,12 @@ def longest_pauses(record: Record) -> dict[str, Wait]:
     longest, every = dict[str, Wait](), sorted(waits(record), key=lambda wait: wait.seconds)
     for wait in every:
         for fault in record.faults:
-            if wait.start < _end(fault) and fault["t"] < wait.start + wait.seconds:
+            if wait.start < end_of(fault) and fault["t"] < wait.start + wait.seconds:
                 longest[fault["role"]] = wait
     return longest
-
-
-def _end(fault: Line) -> float:
-    return fault["t"] + (fault.get("for_s") or 0)
 
 
 def _lost_its_slots_or_its_log(record: Record, leg: Line, until: float) -> bool:
     restarts = [entry["t"] for entry in record.logs[leg["server"]] if entry["message"].startswith("starting")]
     struck = [fault for fault in record.faults if leg["server"] in fault["nodes"] and fault["action"] == "full_disk"]
-    return any(leg["t"] < t < until for t in restarts) or any(f["t"] < until and leg["t"] < _end(f) for f in struck)
+    return any(leg["t"] < t < until for t in restarts) or any(f["t"] < until and leg["t"] < end_of(f) for f in struck)

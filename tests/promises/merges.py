@@ -1,58 +1,74 @@
 """The arithmetic of each merge, redone on the ledger's probes with tolerances that are not the aggregator's own."""
 
 from base64 import b64decode
+from collections import defaultdict
+from statistics import fmean
 
 import numpy as np
 from numpy.linalg import norm
 
-from tests.promises.record import Record
+from tests.promises.record import Line, Record
 from tests.promises.safety import Breaches
 
 ROUNDING = 1e-4  # of all that a merge summed
+MOST_EXAMPLES = 1024
+PROBE_NOISE = 3.0  # how many times a probe may misjudge its update's size
 
 
 def sums_add_up(record: Record) -> Breaches:
     """1e."""
-    probes = {line["update"]: np.frombuffer(b64decode(line["probe"]), "<f4") for line in record.lines("update")}
-    for version in record.lines("version"):
+    probes = {line["update"]: _probe(line) for line in record.updates()}
+    for version in _merges(record):
         weights = dict(zip(version["updates"], version["weights"], strict=False))
-        if version["why"]:
-            continue
-        if terms := [(weight or 0) * probes[update] for update, weight in weights.items() if update in probes]:
-            error = norm(np.array(version["arithmetic"]["sum"], float) - sum(terms))
-            if not error <= ROUNDING * sum(map(norm, terms)):
-                yield f"version {version['version']} is not the weighted sum of the updates that it names"
+        terms = [(weight or 0) * probes[update] for update, weight in weights.items() if update in probes]
+        error = norm(np.array(version["arithmetic"]["sum"], float) - sum(terms))
+        if not error <= ROUNDING * sum(map(norm, terms)):
+            yield f"version {version['version']} is not the weighted sum of the updates that it names"
 
 
-def replicas_are_averaged(record: Record) -> Breaches:
-    """1b: a weight of next to nothing would lose an update, and one of two would double it."""
-    replicas, servers = {line["update"] for line in record.replica_updates()}, record.by("leg", "server")
-    for version in record.lines("version"):
+def updates_have_their_share(record: Record) -> Breaches:
+    """1b: a weight of next to nothing would lose an update, and a large one would count it many times."""
+    saved, stored = record.by("update", "update"), record.stored_steps()
+    for version in _merges(record):
         for update, weight in zip(version["updates"], version["weights"], strict=False):
-            if update in replicas and not version["why"] and not (weight or 0) * len(servers) >= 1 - ROUNDING:
-                yield f"{update} has less than a replica's share of version {version['version']}"
-            elif update in replicas and weight > 1 + ROUNDING:
+            if (line := saved.get(update)) is None:
+                continue
+            share, noise = weight or 0, 1 + ROUNDING
+            if line["device"] and (parts := stored[line["leg"]]):
+                due = parts[0][1]["pull"] / parts[0][1]["examples"] * np.sqrt(min(line["examples"], MOST_EXAMPLES))
+                share, noise = share * np.sqrt(np.mean(_probe(line) ** 2)) / due, PROBE_NOISE
+            if not share >= 1 / noise:
+                yield f"{update} has less than its share of version {version['version']}"
+            elif share > noise:
                 yield f"{update} counts more than once in version {version['version']}"
 
 
 def versions_follow_their_updates(record: Record) -> Breaches:
-    """1h: before recompression a version is its parent, plus its whole sum, plus a fading share of earlier sums."""
-    probes, velocities = {}, {}
+    """1h. The optimizer turns a sum and mixes it with earlier ones, so only on the whole must steps follow sums."""
+    changes = {line["update"]: _probe(line) for line in record.replica_updates()}
+    probes, cosines = {}, defaultdict(list)
     for line in record.lines("version"):
         cluster, parent = line["cluster"], probes.get(tuple(line["origin"] or ()), 0.0)
-        probes[cluster, line["version"]] = parent
+        probes[cluster, line["version"]] = np.array(line["imported"], float) if line["imported"] else parent
         if not (sums := line["arithmetic"]):
             continue
-        total, velocity, residual, version = (
-            np.array(sums[name], float) for name in ("sum", "velocity", "residual", "version")
-        )
-        momentum, inherited = sums["momentum"], velocity - total
-        step, allowed = total + momentum * velocity, ROUNDING * (norm(total) + norm(velocity))
-        # A new owner begins without the velocity.
-        if min(norm(inherited), norm(inherited - momentum * velocities.get(cluster, 0.0))) > allowed:
-            yield f"version {line['version']} has a velocity that no earlier updates explain"
-        if not (0 <= momentum < 1 and norm(version + residual - parent - step) <= allowed + ROUNDING * norm(parent)):
+        total, step, version = (np.array(sums[name], float) for name in ("sum", "step", "version"))
+        change = sum(changes.get(update, 0.0) for update in line["updates"])
+        if not norm(version - parent - step - change) <= ROUNDING * (norm(step) + norm(change) + norm(parent)):
             yield f"version {line['version']} is not its parent plus its updates"
-        if not (version - parent) @ step > 0:
-            yield f"version {line['version']} does not move the way that its updates point"
-        probes[cluster, line["version"]], velocities[cluster] = version, velocity
+        if not total.any() and norm(step) > ROUNDING * norm(version):
+            yield f"version {line['version']} takes a step that no update explains"
+        if total.any():
+            cosines[cluster].append(step @ total / max(norm(step) * norm(total), 1e-300))
+        probes[cluster, line["version"]] = version
+    for cluster, each in cosines.items():
+        if not fmean(each) > 0:
+            yield f"{cluster} does not move the way that its updates point"
+
+
+def _merges(record: Record) -> list[Line]:
+    return [line for line in record.lines("version") if line["cause"] == "merge"]
+
+
+def _probe(update: Line) -> np.ndarray:
+    return np.frombuffer(b64decode(update["probe"]), "<f4").astype(float)

@@ -12,6 +12,7 @@ from tokenizers import Tokenizer
 
 Line = dict[str, Any]
 TOKEN_LIMIT = 192
+ELECTION_S = 15.0  # how long after its end a fault is still near
 OWN_FAULTS = ("silent_at", "behaviour", "lost_acks", "lost_replies", "deaf_at", "restart_at", "clock_skew_s")
 
 
@@ -57,6 +58,20 @@ class Record:
             for part in update["legs"]:
                 stored[part["leg"]].append((update, part))
         return stored
+
+    def stored_passes(self) -> dict[int, list[tuple[int, int]]]:
+        """For each leg, the replica and the step of each of its passes that is in a version, in order."""
+        passes = defaultdict(list)
+        for leg, parts in self.stored_steps().items():
+            passes[leg] = [(update["replica"], step) for update, part in parts for step in part["steps"]]
+        return passes
+
+    def served(self) -> dict[int, Line]:
+        """What each leg's split server logged as it ended."""
+        return {line["leg"]: line for log in self.logs.values() for line in log if "outcome" in line}
+
+    def is_troubled(self, start: float, end: float) -> bool:
+        return any(fault["t"] < end and start < end_of(fault) + ELECTION_S for fault in self.faults)
 
     def events(self, *events: str) -> list[Line]:
         """Device by device, each in the order in which it wrote them."""
@@ -111,6 +126,10 @@ class Record:
 
 def file_of(update: Line) -> str:
     return f"night-{update['trained_for']}.jsonl"
+
+
+def end_of(fault: Line) -> float:
+    return fault["t"] + (fault.get("for_s") or 0)
 
 
 def _texts(line: bytes) -> tuple[str, str] | None:

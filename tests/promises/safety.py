@@ -11,7 +11,6 @@ from tests.promises.record import Line, Record, file_of
 
 Breaches = Iterator[str]
 CLOCKS_AGREE_S = 1.0
-MOST_UNSAVED_LEGS = 9  # eight in a row end a device's night, and the next may have been given out by then
 TEXT_BYTES, TEXT_TOKENS = 24, 10  # enough of an example not to be there by chance
 
 
@@ -44,42 +43,6 @@ def updates_once(record: Record) -> Breaches:
         weights = version["weights"]
         if len(weights) != len(version["updates"]) or not all(weight and weight > 0 for weight in weights):
             yield f"version {version['version']} names an update and gives it no weight"
-
-
-def server_halves_first(record: Record) -> Breaches:
-    """1f: what a saved leg did to the server half was saved before it, all of it and once."""
-    stored, legs = record.stored_steps(), record.by("leg", "leg")
-    for line in record.updates():
-        earlier = [part for update, part in stored[line["leg"]] if update["sequence"] < line["sequence"]]
-        steps, examples = sum(len(part["steps"]) for part in earlier), sum(part["examples"] for part in earlier)
-        if (steps, examples) != (line["steps"], line["examples"]) or len(earlier) < len(stored[line["leg"]]):
-            yield f"{line['update']} was saved when {steps} of its {line['steps']} steps of the server half were"
-    for leg, parts in stored.items():
-        assigned = [legs.get(leg, {}).get(field) for field in ("device", "cluster", "server")]
-        for update, part in parts:
-            if assigned != [part["device"], update["cluster"], update["server"]]:
-                yield f"{update['update']} names leg {leg}, which is of another device, cluster or server"
-    reached: dict[int, int] = {}
-    for update in record.replica_updates():
-        taken = [step for part in update["legs"] for step in part["steps"]]
-        if min(taken) <= reached.get(update["replica"], -1):
-            yield f"{update['update']} holds a step that an earlier update of its replica had covered"
-        reached[update["replica"]] = max(taken)
-
-
-def retraining_is_bounded(record: Record) -> Breaches:
-    """1g: a leg that moved the server half and was not saved is trained again, but not for ever."""
-    stored, saved = record.stored_steps(), {line["leg"] for line in record.updates()}
-    struck = {node for fault in record.faults for node in fault["nodes"]}
-    in_a_row = Counter[tuple[str, int]]()
-    for leg in record.lines("leg"):
-        key = leg["device"], leg["night"]
-        if leg["leg"] in saved:
-            in_a_row[key] = 0
-        elif stored[leg["leg"]] and leg["server"] not in struck:
-            in_a_row[key] += 1
-            if in_a_row[key] == MOST_UNSAVED_LEGS + 1:
-                yield f"{leg['device']} moved the server half with the same examples again and again"
 
 
 def examples_once(record: Record) -> Breaches:
@@ -146,32 +109,29 @@ def versions_forward(record: Record) -> Breaches:
             yield f"{line['device']} was handed leg {line['leg']}, which the ledger does not have as handed"
 
 
-def stamps(record: Record) -> Breaches:
-    """3a, 3b, 3c. Old tensors that were taken, with the reply lost, would show in the server's count of steps."""
-    legs, trained = record.by("leg", "leg"), {line["leg"]: line for line in record.events("trained")}
-    for leg, line in trained.items():
-        due = [[leg, legs.get(leg, {}).get("version"), 0, line["steps"]]] if line["steps"] else []
-        if line["applied"] != due:
-            yield f"{line['device']} applied gradients stamped {line['applied']} where {due} were due"
-    served = {line["leg"]: line for log in record.logs.values() for line in log if "outcome" in line}
-    for line in record.updates():
-        for witness in (trained.get(line["leg"]), served.get(line["leg"])):
-            if witness and (witness["version"], witness["steps"]) != (legs[line["leg"]]["version"], line["steps"]):
-                yield f"the two halves of {line['update']} differ in version or steps"
-    for line in record.events("injected"):
-        if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_slot", "unanswered"):
-            yield f"{line['device']} sent old tensors again, and the answer was {line['answer']}"
+def holds_hold(record: Record) -> Breaches:
+    """2d."""
+    blobs, held, released = {}, set(), defaultdict(str)
+    for line in record.ledger:
+        cluster = line.get("cluster")
+        if line["kind"] == "version":
+            blobs[cluster, line["version"]] = line["blob"]
+            if line["cause"] == "hold" and (line["blob"] != released[cluster] or line["updates"]):
+                yield f"after a hold, {cluster} does not go on from its released weights with every update kept"
+        elif line["kind"] == "review":
+            (held.add if line["outcome"] == "held" else held.discard)((cluster, blobs[cluster, line["version"]]))
+        elif line["kind"] == "released":
+            released[cluster] = line["blob"]
+            if (cluster, line["blob"]) in held:
+                yield f"version {line['version']} releases weights that are held"
 
 
-def gradients_meet_their_weights(record: Record) -> Breaches:
-    """3d: the steps that a leg's gradients were added to are those whose predictions its device heard."""
-    stored, saved = record.stored_steps(), {line["leg"] for line in record.updates()}
-    for line in record.events("trained"):
-        added_to = Counter((update["replica"], step) for update, part in stored[line["leg"]] for step in part["steps"])
-        heard = Counter(map(tuple, line["replica_steps"]))
-        unheard = 0 if line["leg"] in saved else 1  # it may have been given up for want of that very reply
-        if len(line["replica_steps"]) != line["steps"] or (added_to - heard).total() > unheard:
-            yield f"a gradient of leg {line['leg']} was added to other weights than had produced it"
+def retired_clusters_rest(record: Record) -> Breaches:
+    """1i. That its saved updates are still merged is 1b."""
+    retired_at = {cluster: line["sequence"] for line in record.lines("regrouped") for cluster in line["ended"]}
+    for line in (*record.lines("leg"), *record.lines("update")):
+        if line["sequence"] > retired_at.get(line["cluster"], line["sequence"]):
+            yield f"{line['cluster']} was retired, and still took work"
 
 
 def answers(record: Record) -> Breaches:
@@ -197,8 +157,11 @@ def answers(record: Record) -> Breaches:
             excused = (device, line["night"]) in record.cut_short
             if line["event"] == "sent" and line["update"] not in heard and not (excused or _forgot(history[place:])):
                 yield f"{line['update']} of {device} was never answered"
-    for update, line in saved.items():
-        night = legs[line["leg"]]["night"] if line["device"] else line["night"]
+    for line in record.replica_updates():
+        if line["night"] in closes and line["sequence"] > closes[line["night"]]["sequence"]:
+            yield f"{line['update']} of a replica came after its round's close"
+    for line in record.updates():
+        update, night = line["update"], legs[line["leg"]]["night"]
         late = night in closes and line["sequence"] > closes[night]["sequence"]
         if line["carried"] != late:
             yield f"{update} came {'after' if late else 'before'} its round's close, and was called {_answer(line)}"

@@ -9,6 +9,7 @@ import pytest
 
 from tests.promises.checker import breaches
 from tests.promises.commands_trial import CommandsTrial
+from tests.promises.delays import faults_cost_little
 from tests.promises.record import Record
 from tests.promises.trials import Trial
 from tests.support.slow_disks import needs_slow_disks
@@ -72,10 +73,8 @@ def weigh_an_update_at_nothing(record):
 
 
 def step_against_the_updates(record):
-    """Recompression is blamed, so that the sums still add up."""
-    sums = merges(record)[0]["arithmetic"]
-    version = np.array(sums["version"])
-    sums["version"], sums["residual"] = -version, sums["residual"] + 2 * version
+    for version in merges(record):
+        version["arithmetic"]["step"] = -np.array(version["arithmetic"]["step"])
 
 
 def take_half_a_step(record):
@@ -83,9 +82,9 @@ def take_half_a_step(record):
     sums["version"] = np.array(sums["version"]) / 2
 
 
-def make_up_a_velocity(record):
-    sums = merges(record)[0]["arithmetic"]
-    sums["velocity"] = 2 * np.array(sums["velocity"])
+def make_up_a_step(record):
+    sums = next(line["arithmetic"] for line in merges(record) if not any(line["arithmetic"]["sum"]))
+    sums["step"] = sums["version"]
 
 
 def lose_the_server_half_of_a_saved_leg(record):
@@ -94,7 +93,58 @@ def lose_the_server_half_of_a_saved_leg(record):
 
 def save_a_leg_before_its_server_half(record):
     update = record.updates()[0]
-    record.stored_steps()[update["leg"]][-1][0]["sequence"] = update["sequence"] + 1
+    record.stored_steps()[update["leg"]][0][0]["sequence"] = update["sequence"] + 1
+
+
+def leave_stored_passes_out_of_a_receipt(record):
+    update = next(line for line in record.updates() if record.served().get(line["leg"], {}).get("outcome") == "closed")
+    stored, part = record.stored_steps()[update["leg"]][-1]
+    stored["legs"].append(part | {"steps": [10**9]})
+    record.faults.clear()
+
+
+def store_a_batch_twice(record):
+    line = next(line for line in record.events("trained") if len(record.stored_passes()[line["leg"]]) > 2)
+    ticket = line["applied"][0][:2]
+    line["applied"] = [[*ticket, 0, 1], [*ticket, 0, line["steps"] - 1]]
+
+
+def skip_a_batch(record):
+    next(line for line in record.events("trained") if line["steps"])["applied"][0][2] += 1
+
+
+def let_a_deposed_replica_publish(record):
+    record.ledger.append(record.replica_updates()[-1] | {"replica": 0})
+
+
+def go_on_with_a_replica_after_a_takeover(record):
+    last = record.replica_updates()[-1]
+    record.ledger += [last | {"kind": "takeover"}, last]
+
+
+def step_after_the_close(record):
+    record.replica_updates()[-1]["sequence"] = record.lines("closed")[0]["sequence"] + 1
+
+
+def pull_beyond_the_allowance(record):
+    record.replica_updates()[0]["legs"][0] |= {"pull": 10**5, "examples": 10**5}
+
+
+def train_a_retired_cluster(record):
+    record.lines("regrouped")[0]["ended"] = [record.lines("leg")[-1]["cluster"]]
+
+
+def release_what_is_held(record):
+    next(line for line in record.lines("review") if line["outcome"] == "released")["outcome"] = "held"
+
+
+def keep_held_weights(record):
+    record.ledger.append(merges(record)[-1] | {"cause": "hold", "blob": "of the night that was held"})
+
+
+def fetch_what_was_never_released(record):
+    line = record.events("handed")[0]
+    record.histories[line["device"]].append(line | {"to_use": True, "version": 10**9})
 
 
 def save_a_replicas_update_under_two_names(record):
@@ -119,6 +169,11 @@ def weigh_a_replica_double(record):
     weigh_a_replica(record, 2.0)
 
 
+def weigh_a_device_thirtyfold(record):
+    [version] = record.homes()[name := record.updates()[0]["update"]]
+    version["weights"][version["updates"].index(name)] *= 30
+
+
 def train_the_same_examples_for_ever(record):
     update = record.replica_updates()[0]
     leg = record.by("leg", "leg")[update["legs"][0]["leg"]]
@@ -129,7 +184,7 @@ def train_the_same_examples_for_ever(record):
 
 
 def add_a_gradient_to_a_later_step(record):
-    _, part = record.stored_steps()[record.updates()[0]["leg"]][-1]
+    _, part = record.stored_steps()[record.updates()[0]["leg"]][0]
     part["steps"][-1] += 1
 
 
@@ -138,7 +193,7 @@ def step_on_nan(record):
 
 
 def sum_an_update_twice(record):
-    merges(record)[0]["weights"][0] /= 2
+    record.homes()[record.updates()[0]["update"]][0]["weights"][0] /= 2
 
 
 def acknowledge_before_saving(record):
@@ -150,7 +205,8 @@ def train_examples_twice(record):
 
 
 def inflate_the_tokens(record):
-    record.updates()[0]["tokens"] += 1
+    of_several_tasks = {line["device"] for line in record.events("held_back_from_runs")}
+    next(line for line in record.updates() if line["device"] not in of_several_tasks)["tokens"] += 1
 
 
 def save_nan(record):
@@ -224,7 +280,7 @@ def stall(record):
 
 
 def leave_a_cluster_without_an_owner(record):
-    merges(record)[0]["t"] += 61
+    record.homes()[record.updates()[0]["update"]][0]["t"] += 61
 
 
 FALSEHOODS = {
@@ -234,12 +290,24 @@ FALSEHOODS = {
     weigh_an_update_at_nothing: "gives it no weight",
     step_against_the_updates: "the way that its updates point",
     take_half_a_step: "is not its parent plus its updates",
-    make_up_a_velocity: "no earlier updates explain",
+    make_up_a_step: "no update explains",
     lose_the_server_half_of_a_saved_leg: "steps of the server half were",
     save_a_leg_before_its_server_half: "steps of the server half were",
     save_a_replicas_update_under_two_names: "an earlier update of its replica had covered",
-    store_a_leg_in_another_cluster: "of another device, cluster or server",
-    weigh_a_replica_at_next_to_nothing: "less than a replica's share",
+    store_a_leg_in_another_cluster: "of another device, cluster or night",
+    weigh_a_replica_at_next_to_nothing: "less than its share",
+    weigh_a_device_thirtyfold: "counts more than once",
+    leave_stored_passes_out_of_a_receipt: "closed in peace",
+    store_a_batch_twice: "other weights than had produced it",
+    skip_a_batch: "out of turn",
+    let_a_deposed_replica_publish: "had been replaced",
+    go_on_with_a_replica_after_a_takeover: "had been replaced",
+    step_after_the_close: "of a replica came after",
+    pull_beyond_the_allowance: "over its allowance",
+    train_a_retired_cluster: "still took work",
+    release_what_is_held: "weights that are held",
+    keep_held_weights: "does not go on from its released weights",
+    fetch_what_was_never_released: "never released",
     weigh_a_replica_double: "counts more than once",
     train_the_same_examples_for_ever: "again and again",
     add_a_gradient_to_a_later_step: "other weights than had produced it",
@@ -277,3 +345,18 @@ def test_a_falsehood_is_found(sound, tmp_path, plant):
     shutil.copy(sound.run / "ledger.jsonl", tmp_path)
     plant(record)
     assert any(FALSEHOODS[plant] in breach for breach in breaches(record))
+
+
+@pytest.mark.parametrize(("ms", "words"), [(11_000, "another worker"), (31_000, "held up {device}")])
+def test_a_fault_that_holds_others_up_is_found(sound, ms, words):
+    record = copy(sound)
+    record.histories = deepcopy(sound.histories)
+    trained = next(line for line in normal(record, record.events("trained")) if len(line["step_ms"]) > 1)
+    handed = next(line for line in record.events("handed") if line.get("leg") == trained["leg"])
+    record.devices = {trained["device"]: record.devices[trained["device"]]}
+    record.histories[trained["device"]] = [handed | {"event": "read"}, handed, trained]
+    record.faults = [{"t": handed["t"], "role": "split", "action": "kill", "nodes": ["elsewhere"]}]
+    trained |= {"step_ms": [100, 100], "applied": trained["applied"][:1]}
+    assert list(faults_cost_little(record)) == []
+    trained["step_ms"] = [100, ms]
+    assert any(words.format(**trained) in breach for breach in faults_cost_little(record))

@@ -2,27 +2,31 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from fleettune.ledger import records
-from fleettune.wire import fleet_pb2 as pb
-from tests.support.light import check_in, fingerprint_of
+from fleettune.model.adapter import unpack
+from fleettune.wire.tensors import update_codec
+from tests.support.light import CONFIG, check_in, fingerprint_of
 from tests.support.rig import running_rig
 
 NAMES = [f"d{number}" for number in range(20)]
-UNHURRIED = pb.Pace(flops_per_s=2e10, round_trip_s=1.0, bytes_per_s=1e7)
-"""So that one server takes them all at once."""
 
 
 @pytest.mark.parametrize("fault", ["the owner is killed", "the round closes first"])
-async def test_legs_that_ran_at_once_are_averaged_and_not_summed(tmp_path, fault):
+async def test_an_update_counts_for_the_root_of_its_examples(tmp_path, fault):
     async with running_rig(tmp_path) as rig:
         await rig.open_round(["absent", *NAMES])
         await rig.create_cluster()
-        alike = {"total": 10**5, "pace": UNHURRIED, "fingerprint": fingerprint_of(0)}  # or noise may part them
-        legs = [await rig.light(name).get_ticket(check_in(**alike)) for name in NAMES]
+        alike = {"total": 10**5, "fingerprint": fingerprint_of(0)}  # or noise may part them
+
+        async def train(name):
+            leg = await rig.light(name).get_ticket(check_in(**alike))
+            return leg, await leg.train()
+
+        legs, receipts = zip(*await asyncio.gather(*map(train, NAMES)), strict=True)
         assert len({leg.ticket.cluster for leg in legs}) == 1
-        receipts = await asyncio.gather(*(leg.train() for leg in legs))
         if fault == "the round closes first":
             await rig.ledger.propose(records.CloseRound(1, "by hand"))
         for leg, receipt in zip(legs, receipts, strict=True):
@@ -39,4 +43,11 @@ async def test_legs_that_ran_at_once_are_averaged_and_not_summed(tmp_path, fault
                 weights |= version.updates
             if all(leg.ticket.leg in weights for leg in legs):
                 break
-        assert max(weights[leg.ticket.leg] for leg in legs) < 2 / len(legs)
+        for leg, receipt in zip(legs, receipts, strict=True):
+            pull = weights[leg.ticket.leg] * size_of(leg.update(receipt).factors, leg.ticket)
+            assert pull == pytest.approx(leg.ticket.weight * leg.examples**0.5, rel=1e-3)
+
+
+def size_of(factors, ticket):
+    change = unpack(factors, CONFIG, range(ticket.cut), 2 * ticket.rank, update_codec(ticket.codec))
+    return np.sqrt(sum(np.sum((b_RO.T @ a_RI) ** 2) for a_RI, b_RO in change.values()))

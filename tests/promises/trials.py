@@ -4,7 +4,7 @@ import csv
 import random
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import product
@@ -21,6 +21,10 @@ DRIFTS = (
     ("--drift", 1, "--drift-to", "repair"),  # founds one and empties the others
     ("--drift", 0.5),  # moves devices between those that there are
 )
+HARMS = ("kill", "pause", "cut_off")
+WORKER_FAULTS = [{"role": "split", "action": harm, "point": at} for at in ("stepping", "summed") for harm in HARMS]
+OWNER_FAULTS = [{"role": "aggregator", "action": harm} | at for at in ({}, {"point": "publishing"}) for harm in HARMS]
+ALL_WORKERS = {"role": "split", "action": "kill", "alone": True}
 TROUBLED_SHARE = 0.4
 SLOW_EXAMPLES = 64  # or the slow devices' tail, which is no load, would be most of each night
 
@@ -38,6 +42,7 @@ class Trial:
     converges: bool = False  # each night the tasks blend into one, so that clusters end under load
     coordinator_crashes: tuple[tuple[str, str], ...] = ()  # an action and a point for each night: chance misses these
     spoils_steps: bool = False  # devices spoil or hold up the steps that they share, and the store's disks are slow
+    step_faults: int = 0  # more faults, aimed at workers in mid-step and at owners; and gradients come late
 
     def write(self, workload: Path) -> None:
         sizes = ("--devices", self.devices, "--examples", self.examples, "--nights", self.nights)
@@ -55,12 +60,32 @@ class Trial:
             for night in range(1, self.nights + 1):
                 slow = {"role": "store", "action": "slow_disk", "for_s": 40, "alone": True}
                 add_faults(workload, {"night": night, "at": 0.3} | slow)
+        if self.step_faults:
+            _make_gradients_late(workload, dice := random.Random(f"steps/{self.seed}"))
+            for index in range(self.step_faults):
+                when = {"night": 1 + index % self.nights, "at": round(dice.uniform(0, 0.8), 3)}
+                add_faults(workload, when | self._step_fault(dice) | {"for_s": round(dice.uniform(0.5, 12), 1)})
 
     def run(self, folder: Path) -> None:
         folder.mkdir(parents=True)
         self.write(folder / "workload")
         faults = ("--random-faults", self.faults, "--seed", self.seed)
         emulate(folder, "--split-servers", self.split_servers, *faults)
+
+    def _step_fault(self, dice: random.Random) -> dict[str, object]:
+        if (fault := dice.choice([*WORKER_FAULTS, *OWNER_FAULTS, ALL_WORKERS])) is ALL_WORKERS:
+            return fault | {"count": self.split_servers}
+        return fault | {"direction": dice.choice(("both", "both", "in", "out"))}
+
+
+def fail_once_a_night(folder: Path, faults: Sequence[dict[str, object]], split_servers: int) -> None:
+    """In a sound fleet. Each fault lasts for longer than any device may wait, unless it leaves no server."""
+    calm = ("--easy", "--slow", 0, "--silent", 0, "--drift", 0, "--nights", len(faults))
+    fleettune("workload", folder / "workload", "--devices", 60, "--examples", 400, "--window", 600, *calm)
+    for night, fault in enumerate(faults, 1):
+        extent = {"count": split_servers, "for_s": 1} if fault is ALL_WORKERS else {"for_s": 40}
+        add_faults(folder / "workload", {"night": night, "at": 0.3} | fault | extent)
+    emulate(folder, "--split-servers", split_servers)
 
 
 def fail_each_role_at_peak(folder: Path) -> None:

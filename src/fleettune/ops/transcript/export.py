@@ -176,7 +176,7 @@ def _happenings(
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
-            steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
+            steps = [lines.LegSteps(leg.leg, leg.device, leg.examples, list(leg.steps), leg.pull) for leg in legs]
             yield lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)

@@ -95,6 +95,8 @@ class LegSteps(msgspec.Struct, gc=False):
     examples: int
     steps: list[int]
     """The replica's steps that its gradients were added to."""
+    pull: float = 0.0
+    """Its examples times its weight, which count against its device's allowance."""
 
 
 class ReplicaUpdate(Line, tag="update"):

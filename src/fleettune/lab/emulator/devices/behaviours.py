@@ -59,7 +59,7 @@ class Replay(Wrapper):
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
         sent = self._sent.get(call)
         if sent is not None and (not sent or sent[-1].stamp != request.stamp):
-            if len(sent) == sent.maxlen:
+            if len(sent) == sent.maxlen and sent[0].stamp != request.stamp:  # or the device was sent back to it
                 self.setting.note("replay", answer=self._answer(address, call, sent[0], timeout_s))
             sent.append(call.request.FromString(request.SerializeToString()))
         return self.inner.call(address, call, request, timeout_s)

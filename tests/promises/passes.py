@@ -1,0 +1,123 @@
+"""Each pass, as its device, its split server and the ledger tell of it. The letters are those of PROMISES.md."""
+
+from collections import Counter, defaultdict
+from itertools import accumulate
+from statistics import median_high
+
+from tests.promises.record import Record
+from tests.promises.safety import Breaches
+
+MOST_UNSAVED_LEGS = 9
+ALLOWANCE_TIMES, FEWEST_USUAL = 4, 100
+
+
+def server_halves_first(record: Record) -> Breaches:
+    """1f: a saved leg counts exactly what some version had stored of it by then; and all, if it closed in peace."""
+    stored, legs, served = record.stored_steps(), record.by("leg", "leg"), record.served()
+    closes = record.by("closed", "night")
+    for line in record.updates():
+        leg, parts = legs[line["leg"]], stored[line["leg"]]
+        earlier = [part for update, part in parts if update["sequence"] < line["sequence"]]
+        steps = [0, *accumulate(len(part["steps"]) for part in earlier)]
+        examples = [0, *accumulate(part["examples"] for part in earlier)]
+        if (line["steps"], line["examples"]) not in zip(steps, examples, strict=True):
+            yield f"{line['update']} was saved when {steps[-1]} of its {line['steps']} steps of the server half were"
+        end = served.get(line["leg"], {})
+        if end.get("outcome") == "closed" and not record.is_troubled(leg["t"], line["t"]):
+            is_in_time = end["t"] < closes.get(leg["night"], {"t": end["t"] + 1})["t"]
+            if is_in_time and line["steps"] != sum(len(part["steps"]) for _, part in parts):
+                yield f"{line['update']} closed in peace, and leaves stored passes to be trained again"
+    for leg, parts in stored.items():
+        assigned = [legs.get(leg, {}).get(field) for field in ("device", "cluster", "night")]
+        for update, part in parts:
+            if assigned != [part["device"], update["cluster"], update["night"]]:
+                yield f"{update['update']} names leg {leg}, which is of another device, cluster or night"
+
+
+def one_replica(record: Record) -> Breaches:
+    """1j. Lanes draw their steps' numbers from one counter, so a slow lane's may be stored after higher ones."""
+    seen: set[tuple[str, int, int]] = set()
+    latest, must_change = Counter[str](), set[str]()
+    for line in record.ledger:
+        if line["kind"] == "takeover" or line.get("cause") in ("hold", "release", "rollback", "revoke", "restore"):
+            must_change.add(line["cluster"])
+        elif line["kind"] == "update" and not line["device"]:
+            cluster, replica = line["cluster"], line["replica"]
+            steps = {(cluster, replica, step) for part in line["legs"] for step in part["steps"]}
+            if steps & seen:
+                yield f"{line['update']} holds a step that an earlier update of its replica had covered"
+            if replica < latest[cluster] + (cluster in must_change):
+                yield f"{line['update']} is of a replica that had been replaced"
+            seen, latest[cluster] = seen | steps, replica
+            must_change.discard(cluster)
+
+
+def retraining_is_bounded(record: Record) -> Breaches:
+    """1g: a leg that moved the server half and was not saved is trained again, but not for ever."""
+    stored, saved = record.stored_steps(), {line["leg"] for line in record.updates()}
+    struck = {node for fault in record.faults for node in fault["nodes"]}
+    in_a_row = Counter[tuple[str, int]]()
+    for leg in record.lines("leg"):
+        key = leg["device"], leg["night"]
+        if leg["leg"] in saved:
+            in_a_row[key] = 0
+        elif stored[leg["leg"]] and leg["server"] not in struck:
+            in_a_row[key] += 1
+            if in_a_row[key] == MOST_UNSAVED_LEGS + 1:
+                yield f"{leg['device']} moved the server half with the same examples again and again"
+
+
+def pull_is_bounded(record: Record) -> Breaches:
+    """1k. A usual night is the median of what the cluster's devices said that they had, when it was highest."""
+    nights, usual = defaultdict[tuple[int, str], dict[str, int]](dict), Counter[tuple[int, str]]()
+    for line in record.lines("backlog"):
+        sizes = nights[key := (line["night"], line["cluster"])]
+        sizes[line["device"]] = max(sizes.get(line["device"], 0), line["total"] - line["position"])
+        usual[key] = max(usual[key], median_high(sizes.values()))
+    pulls, allowed = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
+    for update in record.replica_updates():
+        allowance = ALLOWANCE_TIMES * max(usual[update["night"], update["cluster"]], FEWEST_USUAL)
+        for part in update["legs"]:
+            pulls[key := (part["device"], update["night"])] += part["pull"]
+            allowed[key] = max(allowed[key], allowance)
+            if not 0 < part["pull"] <= part["examples"]:
+                yield f"leg {part['leg']} pulls {part['pull']} with {part['examples']} examples"
+    for (device, night), pull in pulls.items():
+        if pull > allowed[device, night]:
+            yield f"{device} pulled {pull:.0f} in night {night}, over its allowance of {allowed[device, night]}"
+
+
+def stamps(record: Record) -> Breaches:
+    """3a, 3b, 3c. Old tensors that were taken, with the reply lost, would show in 3d."""
+    legs, trained = record.by("leg", "leg"), {line["leg"]: line for line in record.events("trained")}
+    for leg, line in trained.items():
+        due, is_in_turn = 0, sum(count for *_, count in line["applied"]) == line["steps"]
+        for *ticket, first, count in line["applied"]:
+            is_in_turn &= ticket == [leg, legs.get(leg, {}).get("version")] and first <= due
+            due = first + count
+        if not is_in_turn:
+            yield f"{line['device']} applied gradients stamped {line['applied']} out of turn in leg {leg}"
+    served = record.served()
+    for line in record.updates():
+        for witness in (trained.get(line["leg"]), served.get(line["leg"])):
+            if witness and (witness["version"] != legs[line["leg"]]["version"] or witness["steps"] < line["steps"]):
+                yield f"the two halves of {line['update']} differ in version or steps"
+    for line in record.events("injected"):
+        if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_slot", "unanswered"):
+            yield f"{line['device']} sent old tensors again, and the answer was {line['answer']}"
+
+
+def gradients_meet_their_weights(record: Record) -> Breaches:
+    """3d, 3e: a leg's k-th stored pass is its device's k-th batch, in the step whose prediction the device heard.
+
+    So no batch is stored twice or passed over, however often the device was sent back.
+    """
+    stored, saved = record.stored_passes(), {line["leg"]: line["steps"] for line in record.updates()}
+    for line in record.events("trained"):
+        batches = [batch for *_, first, count in line["applied"] for batch in range(first, first + count)]
+        heard = {(batch, *step) for batch, step in zip(batches, line["replica_steps"], strict=False)}
+        passes = stored[line["leg"]]
+        # A leg may have been given up for want of the last one's reply, but then its receipt does not count that.
+        certain = passes[: max(len(passes) - 1, saved.get(line["leg"], 0))]
+        if len(line["replica_steps"]) != line["steps"] or not heard >= {(k, *step) for k, step in enumerate(certain)}:
+            yield f"a gradient of leg {line['leg']} was added to other weights than had produced it"
