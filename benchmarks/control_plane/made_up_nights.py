@@ -49,11 +49,11 @@ def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) 
     for wave in waves:
         yield [_report(state, names[index], _cluster_of(index % servers)) for index in wave]
     for wave in waves * LEGS_A_DEVICE:
-        yield [_assignment(state, names[index], index % servers) for index in wave]
+        yield [assignment(state, names[index], index % servers) for index in wave]
         legs = [state.legs[state.devices[names[index]].leg] for index in wave]
         yield from _training(state, legs, cycles_a_leg)
         yield [_update(leg) for leg in legs]
-        yield _versions(state, {})
+        yield versions(state, {})
     yield [r.CloseRound(number, "every device is done")]
 
 
@@ -66,7 +66,7 @@ def _report(state: State, name: str, cluster: str) -> r.BacklogReport:
     return r.BacklogReport(device=name, round=state.round.number, kind="scanner", total=total, cluster=cluster)
 
 
-def _assignment(state: State, name: str, server: int) -> r.Assignment:
+def assignment(state: State, name: str, server: int) -> r.Assignment:
     return r.Assignment(
         device=name,
         round=state.round.number,
@@ -88,7 +88,7 @@ def _training(state: State, legs: list[Leg], cycles: int) -> Batches:
         for leg in legs:
             taken = r.LegSteps(leg.number, leg.assignment.device, examples, tuple(range(1000, 1000 + steps)), examples)
             stored.setdefault(leg.assignment.cluster, []).append(taken)
-        yield _versions(state, {name: r.ReplicaUpdate(state.number, each, 1, _PROBE) for name, each in stored.items()})
+        yield versions(state, {name: r.ReplicaUpdate(state.number, each, 1, _PROBE) for name, each in stored.items()})
 
 
 def _update(leg: Leg) -> r.Update:
@@ -96,7 +96,7 @@ def _update(leg: Leg) -> r.Update:
     return r.Update(leg.number, f"half.{leg.number}.{_HASH}", _WORK, 1.0, _PROBE, bookmark=leg.number.to_bytes(241))
 
 
-def _versions(state: State, replicas: dict[str, r.ReplicaUpdate]) -> list[r.AnyRecord]:
+def versions(state: State, replicas: dict[str, r.ReplicaUpdate]) -> list[r.AnyRecord]:
     return [
         r.Publish(
             cluster=name,

@@ -11,6 +11,7 @@ from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.coordinator.admission.scheduler import place
 from fleettune.coordinator.admission.vacancies import ARRIVAL_S, Vacancies
 from fleettune.coordinator.admission.wait_queue import CAPACITY, WaitingDevice, WaitQueue
+from fleettune.coordinator.fleet_view import first_for_updates
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import CloseRound
@@ -77,6 +78,11 @@ async def test_a_device_is_kept_from_the_server_that_failed_it_unless_there_is_n
     devices = [waiting("hurt", avoid="s0"), waiting("other")]
     assert [each.name for each, _ in place(devices, Counter(s0=1), servers=2)] == ["other"]
     assert [each.name for each, _ in place(devices, Counter(s0=1), servers=1)] == ["hurt"]
+
+
+def test_updates_go_to_the_owner_unless_most_aggregators_own_nothing():
+    assert first_for_updates(["a", "b"], {"b"}, "b") == "b"
+    assert {first_for_updates([*"abcde"], {"a", "b", None}, "b") for _ in range(200)} == {*"cde"}
 
 
 def test_a_leg_on_its_way_takes_room_until_its_server_has_it():

@@ -26,7 +26,7 @@ from fleettune.store.context import Context, running
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import VERSION, Label
-from fleettune.store.versions import read_version
+from fleettune.store.versions import read_version, write_version
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +35,8 @@ RETRY_S = 0.2
 SHORTEST_CYCLE_S, LONGEST_REST_S = 0.5, 5.0
 REST_TIMES = 8
 """Between two versions an owner rests so many times as long as the last took, so a loaded store gets fewer."""
+LEGS_A_SECOND = 5000
+"""A version's record names each leg that has stepped, and every reader replays it. So a vast cluster rests longer."""
 
 
 def choose_owners(state: State, aggregators: Sequence[str]) -> dict[str, str]:
@@ -110,8 +112,8 @@ class Owner:
                     snapshot, started = await draft.stepper.snapshot(), time.monotonic()
                     if not await self._publish(draft, snapshot):
                         break
-                    rest_s = min(REST_TIMES * (time.monotonic() - started), LONGEST_REST_S)
-                    publish_at = time.monotonic() + max(rest_s, SHORTEST_CYCLE_S)
+                    rest_s = max(REST_TIMES * (time.monotonic() - started), len(snapshot.legs) / LEGS_A_SECOND)
+                    publish_at = time.monotonic() + min(max(rest_s, SHORTEST_CYCLE_S), LONGEST_REST_S)
                 await asyncio.sleep(0.05)
 
     async def _load(self) -> Draft:
@@ -162,12 +164,12 @@ class Owner:
 
     async def _publish(self, draft: Draft, snapshot: Snapshot) -> bool:
         """Insists until the ledger has judged this very version, so that no step is stored and then taken again."""
-        packed, arithmetic, replica = await asyncio.to_thread(self._assemble, draft, snapshot)
-        label, rank = str(Label(VERSION + self._name, draft.parent + 1)), self._context.recipe.version_rank
+        halves, arithmetic, replica = await asyncio.to_thread(self._assemble, draft, snapshot)
+        label, rank = Label(VERSION + self._name, draft.parent + 1), self._context.recipe.version_rank
         weights, verdict = "", None
         while self._cluster.head.generation == draft.parent and verdict is None:
             try:
-                weights = weights or await self._context.store.blobs.put(label, packed)
+                weights = weights or await write_version(self._context.store, label, *halves)
                 parts = self._name, self._term, draft.parent, weights, rank, draft.weights, arithmetic, replica
                 verdict = await self._ledger.propose(records.Publish(*parts))
             except StoreUnavailable as error:
@@ -181,8 +183,8 @@ class Owner:
 
     def _assemble(
         self, draft: Draft, snapshot: Snapshot
-    ) -> tuple[bytes, records.Arithmetic, records.ReplicaUpdate | None]:
-        """The version's bytes, and probes of them as they are stored."""
+    ) -> tuple[tuple[bytes, bytes], records.Arithmetic, records.ReplicaUpdate | None]:
+        """The version's bytes below and above the cut, and probes of them as they are stored."""
         config, rank = self._context.base.config, self._context.recipe.version_rank
         merged, upper = draft.merge.finish(snapshot.rate, snapshot.tokens), pack(snapshot.upper_layers, VERSION_CODEC)
         before, draft.upper_probe = draft.upper_probe, probe(unpack(upper, config, self._upper, rank, VERSION_CODEC))
@@ -190,4 +192,4 @@ class Owner:
         whole, tolerances = sums.version + draft.upper_probe, (float(sums.sum_tolerance), float(sums.state_tolerance))
         arithmetic = records.Arithmetic(sums.sum.tolist(), sums.step.tolist(), whole.tolist(), *tolerances)
         replica = records.ReplicaUpdate(draft.stepper.id, snapshot.legs, snapshot.tokens, change)
-        return merged.version + upper, arithmetic, replica if snapshot.legs else None
+        return (merged.version, upper), arithmetic, replica if snapshot.legs else None

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from fleettune.ledger.state import State
 from fleettune.store.client import Store
 from fleettune.store.labels import HALF, VERSION, Label
+from fleettune.store.versions import lower_key
 
 AT_ONCE = 16
 
@@ -16,6 +17,7 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     live_keys = {leg.version.weights for leg in state.legs.values()}
     for cluster in state.clusters.values():
         live_keys |= {version.weights for version in cluster.versions}
+    live_keys |= set(map(lower_key, live_keys))
     labels = {key: Label.of(key) for key in keys}
 
     def is_dead(key: str, label: Label) -> bool:

@@ -1,6 +1,7 @@
 """All that a coordinator knows of the fleet: the ledger and the heartbeats."""
 
 import asyncio
+import random
 import time
 from dataclasses import dataclass, field
 from typing import NoReturn
@@ -37,6 +38,14 @@ class FleetView:
             await asyncio.sleep(max(0.1, 50 * (time.thread_time() - started)))
 
     def aggregator_addresses(self, owner: str | None = None) -> list[str]:
-        return [
-            member.address for member in sorted(self.aggregators.serving(), key=lambda member: member.name != owner)
-        ]
+        """A device tries the first, and then the others at random."""
+        serving, owners = self.aggregators.serving(), {each.owner for each in self.ledger.state.clusters.values()}
+        first = first_for_updates([member.name for member in serving], owners, owner)
+        return [member.address for member in sorted(serving, key=lambda member: member.name != first)]
+
+
+def first_for_updates(aggregators: list[str], owners: set[str | None], owner: str | None) -> str | None:
+    """The cluster's owner, which then need not read the update back from the store. But intake delays an owner's
+    steps, so a deployment in which most aggregators own nothing leaves it to those."""
+    spare = [name for name in aggregators if name not in owners]
+    return random.choice(spare) if 2 * len(spare) > len(aggregators) else owner

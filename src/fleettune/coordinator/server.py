@@ -26,6 +26,8 @@ from fleettune.wire.serving import Handlers, Limits, serving, serving_strangers
 
 LIMITS = Limits(request_bytes=4096, read_s=10, connections=1536, idle_s=30)
 """Few enough connections that all their handshakes end before the callers give up: see `journal/large-fleets.md`."""
+MOST_NAMED = 16
+"""Of the split servers, in a heartbeat. Every one of them hears it, so it must not grow with their number."""
 
 
 async def run(context: Context, settings: Settings) -> None:
@@ -51,7 +53,7 @@ async def run(context: Context, settings: Settings) -> None:
                 ledger_time=ledger.now(),
                 terms=ledger.state.terms,
                 waiting=len(queue.devices),
-                unreached=sorted(scheduler.vacancies.unreached),
+                unreached=sorted(scheduler.vacancies.unreached)[:MOST_NAMED],
             )
 
         downloads, joining = ModelDownloads(context.base, catch_up.enrolled), context.joining

@@ -62,7 +62,6 @@ class Servers:
         failures = crowds = 0
         while True:
             earlier_crowds = crowds
-            # The owner first, which spares it reading the update back from the store.
             for address in [*aggregators[:1], *random.sample(aggregators[1:], len(aggregators[1:]))]:
                 try:
                     return self._link.call(address, calls.HAND_IN, request, sending_s + _timeout_s(failures))

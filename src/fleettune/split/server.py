@@ -197,7 +197,7 @@ class SplitServer:
     async def _open(self, slot: Slot) -> pb.OpenReply:
         ticket = slot.ticket
         try:
-            packed = await self._versions.get(ticket.weights)
+            packed = await self._versions.from_below(ticket.weights)
         except StoreUnavailable as error:
             raise TryAgain(f"the version cannot be read: {error}") from None
         slot.begun = True

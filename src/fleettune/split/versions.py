@@ -1,9 +1,11 @@
-"""The latest versions, as they are stored. Each is fetched once for all the legs and replicas that want it."""
+"""The latest versions, as they are stored. Each is fetched once for all the legs and evaluations that want it."""
 
 import asyncio
 
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, pack
 from fleettune.store.context import Context
+from fleettune.store.errors import BlobMissing
+from fleettune.store.versions import lower_key
 
 KEPT = 4
 
@@ -21,6 +23,13 @@ class VersionCache:
         if len(self._loading) > KEPT:
             del self._loading[next(iter(self._loading))]
         return await asyncio.shield(loading)
+
+    async def from_below(self, weights: str) -> bytes:
+        """Bytes that begin with the layers below the cut, and usually have no others."""
+        try:
+            return await self.get(lower_key(weights))
+        except BlobMissing:
+            return await self.get(weights)
 
     async def _load(self, weights: str) -> bytes:
         if weights:

@@ -33,9 +33,7 @@ class Blobs:
 
     async def put(self, label: str, data: bytes) -> str:
         """Returns the key once every chunk is synced on two nodes."""
-        if not _LABEL.fullmatch(label):
-            raise ValueError(f"a blob's label is words joined by dots, not {label!r}")
-        key = f"{label}.{await _digest(data)}"
+        key = await key_of(label, data)
         stream, count = self._stream_of(key), chunks_for(len(data))
 
         async def write(index: int) -> None:
@@ -123,6 +121,12 @@ class Blobs:
             logger.warning("store node %s has a damaged copy of %s", link.address, key)
             raise BlobMissing(key)
         return data
+
+
+async def key_of(label: str, data: bytes) -> str:
+    if not _LABEL.fullmatch(label):
+        raise ValueError(f"a blob's label is words joined by dots, not {label!r}")
+    return f"{label}.{await _digest(data)}"
 
 
 def chunks_for(size: int) -> int:

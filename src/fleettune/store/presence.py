@@ -33,7 +33,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     waiting: int = 0
 
     unreached: list[str] = []
-    """From a coordinator: the split servers at which the devices that were sent there have not arrived."""
+    """From a coordinator: some split servers at which the devices that were sent there have not arrived."""
 
     wants: int = 0
     """From a split server: how many more legs it could use."""

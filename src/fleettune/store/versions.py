@@ -1,4 +1,8 @@
-"""From a version in the ledger to its matrices."""
+"""A version's weights in the store.
+
+Every leg needs the layers below the cut and no others, so those are also stored by themselves. That copy's key is the
+whole's label, so the ledger names both with one key. It is only a short cut: without it, the whole is read.
+"""
 
 import asyncio
 
@@ -6,7 +10,21 @@ from fleettune.ledger.state import Version
 from fleettune.model.adapter import VERSION_CODEC, Adapter, initial_adapter, pack, unpack
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
+from fleettune.store.blobs import key_of
 from fleettune.store.client import Store
+from fleettune.store.labels import Label
+
+
+async def write_version(store: Store, label: Label, lower: bytes, upper: bytes) -> str:
+    """Takes the packed layers below and above the cut, and returns the whole's key."""
+    writes = store.blobs.put(str(label), lower), store.blobs.put(await key_of(str(label), lower), lower + upper)
+    return (await asyncio.gather(*writes))[1]
+
+
+def lower_key(weights: str) -> str:
+    """The key of the layers below the cut, or the whole's own if they were never stored apart."""
+    label = weights.rpartition(".")[0]
+    return label if label.count(".") > 1 else weights
 
 
 async def read_version(store: Store, config: ModelConfig, recipe: Recipe, version: Version) -> Adapter:

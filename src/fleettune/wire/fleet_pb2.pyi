@@ -932,7 +932,7 @@ class CheckInReply(_message.Message):
 
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """with a ticket: the cluster's owner first"""
+        """with a ticket: the one to try first leads"""
 
     def __init__(
         self,

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from bisect import insort
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -28,14 +29,16 @@ ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 def place(waiting: Sequence[WaitingDevice], room: Counter[str], servers: int) -> Iterator[tuple[WaitingDevice, str]]:
     """Each device, in order, goes to the server with the most room, unless its last leg failed there and there is
     another."""
-    names = random.sample(list(room), len(room))
+    roomiest_last = sorted((free, random.random(), name) for name, free in room.items() if free > 0)
     for device in waiting:
-        allowed = (name for name in names if room[name] > 0 and (servers == 1 or name != device.request.avoid))
-        if device.cluster and (name := max(allowed, key=room.__getitem__, default=None)):
-            room[name] -= 1
-            yield device, name
-        elif not room.total():
+        if not roomiest_last:
             return
+        choice = 2 if servers > 1 and roomiest_last[-1][2] == device.request.avoid else 1
+        if device.cluster and choice <= len(roomiest_last):
+            free, lot, name = roomiest_last.pop(-choice)
+            if free > 1:
+                insort(roomiest_last, (free - 1, lot, name))
+            yield device, name
 
 
 class Scheduler:
@@ -57,7 +60,7 @@ class Scheduler:
                     waiting.answer(pb.CheckInReply(finished="the round has closed") if is_over else ASK_AGAIN)
             servers = {server.name: server for server in self._view.split_servers.serving()}
             room = self.vacancies.count(state, list(servers.values()), now)
-            placements = list(place(self._queue.in_order, room, len(servers))) if room.total() else []
+            placements = list(place(self._queue.in_order, room, len(servers)))
             for waiting, _ in placements:
                 self._queue.leave(waiting)
             resting = asyncio.sleep(max(EVERY_S, 30 * (time.perf_counter() - started)))

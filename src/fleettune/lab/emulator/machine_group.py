@@ -1,6 +1,7 @@
 """How the controlling machine and the others keep in step, over the store's bus."""
 
 import asyncio
+import random
 import time
 from collections import Counter
 from contextlib import suppress
@@ -30,6 +31,8 @@ _LOST_AFTER_S = 45.0
 """Longer than any failover of the store."""
 _SHIP_S = 10.0
 _LINGER_S = 3.0
+_MANY_MACHINES = 250
+"""Beyond so many, each reports and ships less often, so that the controller and the store get no more in all."""
 
 
 class MachineGroup:
@@ -100,6 +103,7 @@ async def follow(store: Store, machine: Machine) -> None:
     """Returns when the controller has dismissed the machines, or has fallen silent after it gathered their files."""
     shipper, decode = Shipper(store, machine.share), msgspec.msgpack.Decoder(Directive).decode
     heard_at, shipped = time.monotonic(), START
+    slowness = max(1.0, len(machine.share.deployment.hosts) / _MANY_MACHINES)
 
     def hear(data: bytes) -> None:
         nonlocal heard_at
@@ -113,13 +117,14 @@ async def follow(store: Store, machine: Machine) -> None:
             if machine.stage.phase != Phase.SETTLED or machine.stage == shipped:
                 progress = machine.progress()
             await store.bus.publish(PROGRESS_SUBJECT, msgspec.msgpack.encode(progress))
-            await asyncio.sleep(REPEAT_S)
+            await asyncio.sleep(REPEAT_S * slowness)
 
     await store.bus.subscribe(DIRECTIVE_SUBJECT, hear)
     async with asyncio.TaskGroup() as tasks:
         reporter = tasks.create_task(report())
         while shipped < GATHERING and machine.stage < OVER:
-            await until(lambda: machine.stage != shipped, _SHIP_S)  # noqa: B023
+            wait_s = _SHIP_S * random.uniform(1, 2 * slowness - 1)
+            await until(lambda: machine.stage != shipped, wait_s)  # noqa: B023
             with suppress(StoreUnavailable):
                 stage = machine.stage
                 await shipper.ship()

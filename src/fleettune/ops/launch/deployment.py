@@ -3,6 +3,7 @@
 import ipaddress
 import re
 import socket
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -253,7 +254,7 @@ class Deployment(_Section):
     def _is_whole(self) -> Self:
         if self.proxy is not None and not re.fullmatch(r"[\w.:\[\]-]+:\d{1,5}", self.proxy):
             raise ValueError(f"proxy is {self.proxy!r}: write a name and a port, as in fleet.example.com:443")
-        if twice := [host for host in self.hosts if self.hosts.count(host) > 1]:
+        if twice := [host for host, times in Counter(self.hosts).items() if times > 1]:
             raise ValueError(f"the host {twice[0]!r} is listed twice: give it one [[machines]] table")
         for role in SERVER_ROLES:
             if role != "split" and not self.of_role(role):  # the pool may bring all of those
