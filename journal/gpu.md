@@ -37,12 +37,12 @@ on a Zen 5 whose 32 cores had a load of 19 to 44 from other work ([raw](../bench
 
 | | |
 | --- | --- |
-| the light plan, which Kestrel's scanners use, and a GPU that takes no time | **97,000, 100,000** (69,000 to 101,000 in earlier runs, with a short warm-up) |
+| the light plan, which Kestrel's scanners use, and a GPU that takes no time | **97,000, 99,000, 100,000** (69,000 to 101,000 in earlier runs, with a short warm-up) |
 | the same, with passes of 4 examples and not 16 | 58,000 |
-| eight bits, and every gradient sent down | 67,000 |
+| eight bits, and every gradient sent down | 60,000, 67,000 |
 | the light plan, a GPU of 500 useful TFLOP/s, and devices that take 1.9 s to answer (one run) | 50,000 |
 
-The aim was 100,000. **It is only just reached, in the best case, and otherwise missed.**
+The aim was 100,000. **The best case falls just short of it, and the others well short.**
 
 - The limit is the interpreter's lock. The event loop's thread is 96 to 100% busy, mostly inside gRPC, copying and faulting in pages, and the engine waits for it.
   A shorter switch interval changed nothing. The next step is to take tensors off gRPC's asyncio layer, or to put several processes in front of one GPU.
