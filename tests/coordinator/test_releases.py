@@ -282,6 +282,17 @@ def test_only_a_device_that_trained_is_asked_and_its_name_does_not_decide_the_lo
     assert sum(is_drawn(secret, "7", trainers) for secret in range(2000)) == pytest.approx(200, rel=0.25)
 
 
+@pytest.mark.parametrize(("others_left", "awaited"), [(0, []), (8, ["d0"])])
+def test_a_cluster_does_not_wait_for_a_lone_device_that_left_it_and_fell_silent(others_left, awaited):
+    fleet = Fleet()
+    fleet.open(), fleet.found(), fleet.found()
+    fleet.report_backlog("d0", 16, "c1", measures=True), fleet.leg("d0", "c1", 8), fleet.publish("c1")
+    for name, total in {"d0": 16, "d1": others_left, "d2": others_left}.items():
+        fleet.report_backlog(name, total, "c2", measures=True)
+    fleet.close()
+    assert fleet.cluster.measuring.awaited == awaited
+
+
 def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
     rng = np.random.default_rng(0)
     for devices in (1, 3, 30, 256):

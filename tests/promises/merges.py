@@ -46,6 +46,9 @@ def updates_have_their_share(record: Record) -> Breaches:
 def versions_follow_their_updates(record: Record) -> Breaches:
     """1h. The optimizer turns a sum and mixes it with earlier ones, so only on the whole must steps follow sums."""
     changes = {line["update"]: _probe(line) for line in record.replica_updates()}
+    yield from (
+        f"{update} names steps, and does not move its replica" for update in changes if not changes[update].any()
+    )
     probes, cosines = {}, defaultdict(list)
     for line in record.lines("version"):
         cluster, parent = line["cluster"], probes.get(tuple(line["origin"] or ()), 0.0)

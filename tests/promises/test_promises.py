@@ -2,6 +2,7 @@
 
 import platform
 import shutil
+from base64 import b64encode
 from copy import copy, deepcopy
 
 import numpy as np
@@ -75,6 +76,10 @@ def weigh_an_update_at_nothing(record):
 def step_against_the_updates(record):
     for version in merges(record):
         version["arithmetic"]["step"] = -np.array(version["arithmetic"]["step"])
+
+
+def forget_a_replicas_steps(record):
+    record.replica_updates()[0]["probe"] = b64encode(bytes(256))
 
 
 def take_half_a_step(record):
@@ -289,6 +294,7 @@ FALSEHOODS = {
     merge_an_update_twice: "is in 2 versions",
     weigh_an_update_at_nothing: "gives it no weight",
     step_against_the_updates: "the way that its updates point",
+    forget_a_replicas_steps: "does not move its replica",
     take_half_a_step: "is not its parent plus its updates",
     make_up_a_step: "no update explains",
     lose_the_server_half_of_a_saved_leg: "steps of the server half were",

@@ -40,9 +40,10 @@ def count_work(cluster: Cluster, device: str, examples: int) -> None:
 def begin_measuring(state: State) -> None:
     """Called as a round closes."""
     highest = max((device.highest_version for device in state.devices.values()), default=0)
-    for cluster in state.clusters.values():
+    most_are_done = 2 * sum(device.done for device in state.devices.values()) > len(state.devices)
+    for name, cluster in state.clusters.items():
         if cluster.unreviewed and not cluster.ended:
-            cluster.measuring = Measuring(_panel(state, cluster.unreviewed), in_use(state, cluster))
+            cluster.measuring = Measuring(_panel(state, name, most_are_done), in_use(state, cluster))
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
 
@@ -54,13 +55,18 @@ def in_use(state: State, cluster: Cluster) -> Version:
     return cluster.released
 
 
-def _panel(state: State, trainers: Collection[str]) -> list[str]:
-    """Of the devices that trained it. If most were done at the close, the rest have gone silent and are left out."""
+def _panel(state: State, name: str, most_are_done: bool) -> list[str]:
+    """Of the devices that trained it. If most were done at the close, the rest have gone silent and are left out.
+
+    Those that have moved to another cluster are compared with the whole fleet, since they may be all that it had.
+    """
+    trainers = state.clusters[name].unreviewed
     drawn = [
         each
         for each in trainers
         if (report := (device := state.devices[each]).backlog_report) and report.measures
         if not (device.revoked or device.excuse) and is_drawn(state.round.secret, each, trainers)
+        if device.done or device.cluster == name or not most_are_done
     ]
     done = [each for each in drawn if state.devices[each].done]
     return done if 2 * len(done) >= len(drawn) else drawn
