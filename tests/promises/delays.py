@@ -63,8 +63,7 @@ def delay_of(fault: Line, every: list[Stall]) -> Delay:
 
 def kind_of(fault: Line) -> str:
     at = f" at {fault['point']}" if fault.get("point") else ""
-    way = f" ({fault['direction']})" if fault["action"] == "cut_off" else ""
-    return f"{fault['action']}{way} {len(fault['nodes'])} {fault['role']}{at}"
+    return f"{fault['action']} {len(fault['nodes'])} {fault['role']}{at}"
 
 
 def faults_cost_little(record: Record) -> Breaches:

@@ -97,7 +97,7 @@ class RunningDeployment:
         process.wait()
         for path in state.iterdir() if disk == "empty" else ():
             if path.name != "history.jsonl":
-                shutil.rmtree(path) if path.is_dir() else path.unlink()
+                shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
         note = {"t": time.time(), "night": night, "event": "injected", "what": "restart", "disk": disk}
         with (state / "history.jsonl").open("a") as history:
             print(json.dumps(note), file=history)
