@@ -68,15 +68,17 @@ def retraining_is_bounded(record: Record) -> Breaches:
 
 
 def pull_is_bounded(record: Record) -> Breaches:
-    """1k. A usual night is the median of what the cluster's devices said that they had, when it was highest."""
-    nights, usual = defaultdict[tuple[int, str], dict[str, int]](dict), Counter[tuple[int, str]]()
+    """1k. A usual night is the median of what the cluster's devices said that they had."""
+    sizes, members = Counter[tuple[str, int]](), defaultdict(set)
     for line in record.lines("backlog"):
-        sizes = nights[key := (line["night"], line["cluster"])]
-        sizes[line["device"]] = max(sizes.get(line["device"], 0), line["total"] - line["position"])
-        usual[key] = max(usual[key], median_high(sizes.values()))
+        key = line["device"], line["night"]
+        sizes[key] = max(sizes[key], line["total"] - line["position"])
+    for leg in record.lines("leg"):
+        members[leg["night"], leg["cluster"]].add((leg["device"], leg["night"]))
+    usual = {cluster: median_high(sizes[each] for each in devices) for cluster, devices in members.items()}
     pulls, allowed = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
     for update in record.replica_updates():
-        allowance = ALLOWANCE_TIMES * max(usual[update["night"], update["cluster"]], FEWEST_USUAL)
+        allowance = ALLOWANCE_TIMES * max(usual.get((update["night"], update["cluster"]), 0), FEWEST_USUAL)
         for part in update["legs"]:
             pulls[key := (part["device"], update["night"])] += part["pull"]
             allowed[key] = max(allowed[key], allowance)
