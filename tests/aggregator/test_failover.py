@@ -8,6 +8,7 @@ from contextlib import aclosing
 
 from fleettune.aggregator.owner import Owner
 from fleettune.ledger import records
+from fleettune.model.recipe import Recipe
 from fleettune.model.replica import Replica
 from fleettune.split import slot
 from fleettune.wire import calls
@@ -65,6 +66,7 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
     monkeypatch.setattr(Replica, "add_slow_step", counting(Replica.add_slow_step))
     monkeypatch.setattr(slot, "UNLISTED_S", 600)
     async with running_servers(tmp_path) as servers:
+        servers.recipe = Recipe(cut=2)
         # With the exact codec, no leg is cut short for the light plan when the machine is busy.
         await asyncio.gather(servers.start_all(codec="exact"), servers.start("aggregator", "standby"))
         await servers.open_round(list(SIZES))

@@ -37,7 +37,7 @@ def spoil_field(message: Message, dice: random.Random) -> None:
     if dice.random() < 0.1:
         message.ClearField(field.name)
     elif field.type == Field.TYPE_MESSAGE:
-        spoil_field(value, dice)
+        spoil_field(value.add() if field.is_repeated else value, dice)
     elif field.is_repeated:
         start = dice.randrange(len(value) + 1)
         odd = _FLOATS if field.type == Field.TYPE_FLOAT else _INTEGERS

@@ -9,6 +9,7 @@ from itertools import islice
 import numpy as np
 import pytest
 
+from fleettune.coordinator.admission.legs import ALLOWANCE_TIMES
 from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -183,8 +184,10 @@ async def test_absurd_claims_shut_nobody_out_and_take_no_share(rig):
     leg = await rig.light("ann").get_ticket(check_in())
     assert leg.ticket.weight > 0.99
     await leg.hand_in(leg.update(await leg.train()))
+    async with asyncio.timeout(120):  # until a census has seen a device that is not eve
+        while (await eve.get_ticket(check_in(total=10**7))).ticket.weight * 10**7 > ALLOWANCE_TIMES * 800:
+            await asyncio.sleep(0.5)
     await rig.ledger.propose(records.Tick())
-    assert state.legs[state.devices["eve"].leg].assignment.weight * 10**7 < 50 * 800
     assert FleetCensus.of(state).examples["c1"] < 50 * 800
 
 

@@ -187,6 +187,14 @@ async def test_a_pass_whose_sum_was_lost_is_taken_again_and_counted_once(bench: 
     assert_close(owner.gradient, bench.expected(passes)[1])
 
 
+async def test_a_worker_takes_no_part_in_a_step_at_weights_that_it_lacks(bench: Bench):
+    owner, worker = bench.owner(), Worker(bench.split.name, bench.split.peer_address, [])
+    await owner.step([])
+    for replica, weights, takes_part in (owner.replica, 0, 1), (owner.replica, 1, 0), (owner.replica + 1, 0, 0):
+        (total,) = await owner.tree.gather(Step(owner.cluster, replica, 0, 0, weights, b"", True, 1, 1), [worker])
+        assert total.workers == takes_part
+
+
 async def test_an_old_step_that_a_paused_worker_passes_on_sends_no_device_back(bench: Bench):
     owner, leg = bench.owner(), await bench.opened("haunted")
     old = Step(owner.cluster, owner.replica, 1, 0, 0, encode_flat(owner.parameters, True), True, 1, 1)

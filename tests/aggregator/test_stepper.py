@@ -1,0 +1,71 @@
+"""A replica steps on exactly the passes that it then names, and its workers compute at its present weights."""
+
+import asyncio
+from unittest.mock import Mock
+
+import numpy as np
+
+from fleettune.aggregator.stepper import Stepper, Workers
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.codec import encode_flat
+from fleettune.model.replica import Replica
+from fleettune.store.context import running
+from fleettune.store.presence import Member
+from fleettune.wire.steps import CountedPass, Step, Sum, Worker
+from tests.support.light import CONFIG
+from tests.support.states import Script
+
+
+class FlakyWorkers:
+    """A third of their sums are lost. A pass's gradient is a mark at its leg's number, which outlasts any codec."""
+
+    def __init__(self, replica: Replica, slow_leg: int) -> None:
+        self.replica, self.slow_leg, self.random = replica, slow_leg, np.random.default_rng(0)
+        self.copies: dict[tuple[str, int], tuple[int, bytes]] = {}
+        self.delivered: dict[int, list[int]] = {}
+
+    async def gather(self, step: Step, workers: list[Worker]) -> list[Sum]:
+        sums = [self._part(step, worker) for worker in workers if self.random.random() > 1 / 3]
+        await asyncio.sleep(0.002 * (1 + 10 * step.lane))
+        for each in (each for total in sums for each in total.passes):
+            self.delivered.setdefault(each.leg, []).append(step.number)
+        return sums
+
+    def _part(self, step: Step, worker: Worker) -> Sum:
+        if step.parameters:
+            self.copies[worker.name, step.lane] = step.weights, step.parameters
+        name, parameters = self.copies[worker.name, step.lane]
+        assert name == step.weights
+        assert step.lane or parameters == encode_flat(self.replica.parameters, step.exact)
+        assert all(each.counted == len(self.delivered.get(each.leg, [])) for each in worker.legs)
+        gradient, legs = np.zeros_like(self.replica.parameters), [each.leg for each in worker.legs]
+        gradient[legs] = 1
+        turnarounds_s = {leg: 1.0 if leg == self.slow_leg else 0.01 for leg in legs}
+        return Sum(encode_flat(gradient, step.exact), [CountedPass(leg, 8, 32) for leg in legs], turnarounds_s, 1)
+
+
+async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weights(monkeypatch):
+    script, replica = Script(*"abcd"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    legs = [script.assign(name, server=f"s{index % 2}").number for index, name in enumerate("abcd")]
+    applied, lanes_used = np.zeros_like(replica.parameters), set()
+    for method in Replica.step, Replica.add_slow_step:
+
+        def spy(replica, gradient, tokens, passes, method=method):
+            assert (tokens, passes) == (32 * passes, round(gradient.sum()))
+            applied[:] += gradient
+            lanes_used.add(method)
+            method(replica, gradient, tokens, passes)
+
+        monkeypatch.setattr(Replica, method.__name__, spy)
+    workers, members = FlakyWorkers(replica, legs[0]), [Member("split", f"s{index}", "", 1) for index in range(2)]
+    stepper = Stepper(script.state, "c1", 1, replica, Workers(Mock(alive=lambda: members), workers))
+    named = {leg: [] for leg in legs}
+    async with running(stepper.run()):
+        while len(named[legs[0]]) < 10 or len(lanes_used) < 2:
+            snapshot = await stepper.snapshot()
+            for each in snapshot.legs:
+                named[each.leg] += each.steps
+            assert applied[legs].round().tolist() == [len(steps) for steps in named.values()]
+            assert snapshot.tokens == 32 * sum(map(len, named.values()))
+            await asyncio.sleep(0.01)
+    assert all(steps == workers.delivered[leg][: len(steps)] for leg, steps in named.items())
