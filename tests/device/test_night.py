@@ -75,7 +75,9 @@ async def test_losing_every_reply_once_changes_nothing(tmp_path):
 
         assert {name for name, _ in lost} == {"Hello", "Open", "Forward", "Backward", "Close", "HandIn"}
         assert not history(servers, "a", "abandoned", "refused")
-        assert sum(line["steps"] for line in history(servers, "a", "sent")) == 5
+        sent = history(servers, "a", "sent")
+        assert sum(line["examples"] for line in sent) == 5 * servers.recipe.batch
+        assert sum(line["steps"] for line in sent) == sum(name == "Backward" for name, _ in lost)
 
 
 async def test_a_gradient_under_another_stamp_is_refused_and_the_examples_are_trained_again(tmp_path):
@@ -138,11 +140,11 @@ async def test_an_update_after_the_close_is_carried_into_the_next_round(tmp_path
         (cluster,) = servers.ledger.state.clusters.values()
         await asyncio.sleep(2)
         assert [line["carried"] for line in history(servers, "a", "acked")] == [True]
-        (carried,) = cluster.pending.values()  # the replica's update was saved before the close, and is merged
-        assert (carried.devices, carried.round, cluster.head.generation) == (["a"], 2, 1)
+        (carried,), generation = cluster.pending.values(), cluster.head.generation
+        assert (carried.device, carried.round) == ("a", 2) and cluster.head.tokens  # its steps were stored in time
 
         await servers.open_round([])
-        await servers.until(lambda: cluster.head.generation == 2)
+        await servers.until(lambda: cluster.head.generation == generation + 1)
         assert not cluster.pending
 
 

@@ -175,16 +175,20 @@ async def test_many_late_gradients_are_all_refused_and_in_no_sum(bench: Bench):
 
 
 async def test_a_pass_whose_sum_was_lost_is_taken_again_and_counted_once(bench: Bench):
-    owner, leg = bench.owner(), bench.leg("lost")
-    passes = [random_examples(bench.servers.base.config, 3, seed) for seed in range(3)]
+    config, rank = bench.servers.base.config, bench.servers.recipe.version_rank
+    owner, leg = bench.owner(), bench.leg("lost", rank=rank)
+    passes = [random_examples(config, 3, seed) for seed in range(3)]
     running = asyncio.create_task(asyncio.to_thread(leg.run, map(Batch.of, passes)))
     for lose in False, True:
         while not (await owner.step([leg], window_s=0.2, lose=lose)).passes:
             pass
     async with owner.stepping(leg):
-        receipt = pb.Receipt.FromString((await running).receipt.body)
+        receipt = pb.Receipt.FromString((update := await running).receipt.body)
     assert ([stamp.step for stamp in leg.applied], receipt.steps, receipt.examples) == ([0, 1, 1, 2], 3, 9)
-    assert_close(owner.gradient, bench.expected(passes)[1])
+    _, upper, lowers = bench.expected(passes)
+    assert_close(owner.gradient, upper)
+    change = Reference(bench.servers.base.folder, bench.version, 1).change(lowers, [*range(rank)])
+    assert distance(products(unpack(update.factors, config, range(1), 2 * rank, Codec.EXACT)), change) < 0.03
 
 
 async def test_a_worker_takes_no_part_in_a_step_at_weights_that_it_lacks(bench: Bench):

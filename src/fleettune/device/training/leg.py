@@ -44,7 +44,7 @@ class Leg:
         """Gradients that came after their replica's step had closed."""
         self.failure: Refused | TryAgain | None = None
         """Why it ended early."""
-        self._losses: list[float] = []
+        self._losses: dict[int, float] = {}
         self._receipt: pb.Sealed | None = None
 
     def run(self, batches: Iterator[Batch]) -> pb.HandInRequest | None:
@@ -98,7 +98,7 @@ class Leg:
 
     def update(self, half: DeviceHalf) -> pb.HandInRequest:
         factors = pack(half.change(), update_codec(self._codec))
-        return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses))
+        return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses.values()))
 
     def _train(self, half: DeviceHalf, batches: Iterator[Batch]) -> None:
         taken: list[Batch] = []
@@ -133,12 +133,12 @@ class Leg:
             calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec))
         )
         check_stamp(backward.stamp, stamp)
-        if trains:
+        if trains and self.steps not in self._losses:  # a step that is taken again is in the device's sum already
             half.backward(self._decode(backward.gradient, batch.layout.positions, width))
-            self._losses.append(loss)
+            self._losses[self.steps] = loss
         if backward.HasField("receipt"):
             self._receipt = pb.Sealed.FromString(backward.receipt.SerializeToString())  # a copy frees the tensor
-        self.applied.append(stamp)
+        self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))
         self.steps += 1
 
     @property

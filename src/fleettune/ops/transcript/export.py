@@ -213,7 +213,7 @@ def _versions(
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
             if record.replica:
-                line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
+                line.updates, line.weights = [*line.updates, f"u{state.number}"], [*line.weights, 1.0]
         elif isinstance(record, records.Declare) and record.start:
             line.imported = record.start.probe
         elif name in pending:
