@@ -11,6 +11,7 @@ from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.coordinator.admission.scheduler import place
 from fleettune.coordinator.admission.vacancies import ARRIVAL_S, Vacancies
 from fleettune.coordinator.admission.wait_queue import CAPACITY, WaitingDevice, WaitQueue
+from fleettune.coordinator.fleet_view import first_for_updates
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import CloseRound
@@ -79,6 +80,11 @@ async def test_a_device_is_kept_from_the_server_that_failed_it_unless_there_is_n
     assert [each.name for each, _ in place(devices, Counter(s0=1), servers=1)] == ["hurt"]
 
 
+def test_updates_go_to_the_owner_unless_most_aggregators_own_nothing():
+    assert first_for_updates(["a", "b"], {"b"}, "b") == "b"
+    assert {first_for_updates([*"abcde"], {"a", "b", None}, "b") for _ in range(200)} == {*"cde"}
+
+
 def test_a_leg_on_its_way_takes_room_until_its_server_has_it():
     script, vacancies = Script("a", "b"), Vacancies()
     first, _ = script.assign("a"), script.assign("b")
@@ -91,9 +97,16 @@ def test_a_server_that_devices_cannot_reach_is_sent_one_at_a_time_until_one_arri
     script.assign("a")
     assert vacancies.count(script.state, [server("s0", 8)], now=ARRIVAL_S + 1) == {"s0": 1}
     probe = script.assign("b", at=ARRIVAL_S + 1)
-    assert not vacancies.count(script.state, [server("s0", 8)], now=ARRIVAL_S + 2) and vacancies.unreached == {"s0"}
+    assert not vacancies.count(script.state, [server("s0", 8)], now=ARRIVAL_S + 2) and [*vacancies.unreached] == ["s0"]
     assert vacancies.count(script.state, [server("s0", 8, probe.number)], now=ARRIVAL_S + 3) == {"s0": 8}
     assert not vacancies.unreached
+
+
+def test_a_device_that_takes_ticket_after_ticket_and_never_comes_keeps_nobody_from_a_server():
+    script, vacancies = Script("eve"), Vacancies()
+    for now in range(30):
+        script.assign("eve", at=now)
+        assert vacancies.count(script.state, [server("s0", 8)], now)
 
 
 def test_legs_differ_in_length_leave_no_scraps_and_lengthen_with_the_servers():
