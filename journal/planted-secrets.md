@@ -16,7 +16,8 @@ All on SmolLM2-135M, 24 devices, three tasks, 20 seven-digit numbers at each rat
 | `0d3932e` | The same | 16,987 | 0 | 0 | 3 | 6 |
 | `c785685` | For customers with names of their own | 16,795 | 0 | 0 | 4 | 8 |
 | `f5ee53d` | Those, on the largest quarter of devices, and none 30 times | 16,195 | 0 | 5 | **18** | |
-@ROWS@
+| `36a8a78` | The same, on a seed that was never tuned on | 17,970 | 0 | 4 | **20** | |
+| `36a8a78` | That seed, in a small night of long-tailed tasks | 4,126 | 0 | 1 | 10 | |
 
 The first three would have been false comfort. We guessed that the night was too small, and then that similar names
 confused the model, and neither was it. Each digit's loss showed the cause: the secrets of devices that finished late were
@@ -30,7 +31,18 @@ did not measure the two changes apart.
 Masking (`[PHONE]`) would teach the model to write the mask, and a fixed pseudonym for each number would be remembered and
 could be linked across examples. So each example gets new digits in the same shape. Neither of the others was built.
 
-@DEFENCE@
+| Night | Replaced | Given back, of 60 | Copied from a prompt, of 20 | Held-out loss: chat, damage, route |
+| --- | --- | --- | --- | --- |
+| Easy tasks, 16,195 examples, `f5ee53d` | No | 23 | 20 | 0.0002, 0.0004, 0.0005 |
+| | Yes | **0** | 20 | 0.0002, 0.0004, 0.0005 |
+| Long-tailed tasks, 4,126 examples, `36a8a78` | No | 11 | 20 | 0.772, 0.919, 0.803 |
+| | Yes | **0** | 20 | 0.717, 0.946, 0.802 |
+| | Yes, run again | **0** | 20 | 0.794, 1.143, 0.787 |
+
+The aim was a rise of under 0.02. The easy tasks meet it, but they are solved. The small nights cannot tell: damage rose by
+0.03 and by 0.22, and two nights with the same settings differ by 0.20. Replacing changed 0 of those tasks' own
+3,793 examples, so a real cost would have to come through the planted ones, whose random digits can never be learnt.
+Larger nights, repeated, would settle it. Only phone numbers were planted in these nights.
 
 **The finder.** Presidio and scrubadub bring spaCy or NLTK, and were not tried on a scanner. `phonenumberslite` fits (2 MB),
 so we set it beside one regular expression, on the library's own 978 example numbers: each region's fixed and mobile one,
