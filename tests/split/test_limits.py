@@ -45,9 +45,10 @@ def test_a_slow_device_on_the_full_plan_may_take_one_step_and_then_only_close():
 
 
 def test_a_server_wants_legs_only_while_it_is_idle_has_room_and_keeps_up():
-    assert legs_wanted(0.0, 40, 100, False) > legs_wanted(0.8, 40, 100, False) > 0
-    assert legs_wanted(0.0, 40, 3, False) == 3
-    assert legs_wanted(TARGET_BUSY, 40, 100, False) == legs_wanted(0.0, 40, 100, True) == 0
+    assert legs_wanted(0.0, 40, 0, 100, False) > legs_wanted(0.8, 40, 0, 100, False) > 0
+    assert legs_wanted(0.0, 40, 0, 3, False) == 3
+    assert legs_wanted(0.0, 8, 8, 100, False) == 0
+    assert legs_wanted(TARGET_BUSY, 40, 0, 100, False) == legs_wanted(0.0, 40, 0, 100, True) == 0
 
 
 def test_the_busy_share_follows_the_latest_seconds_however_often_it_is_read():

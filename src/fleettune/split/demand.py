@@ -8,10 +8,13 @@ FIRST_LEGS = 8
 MEMORY_S = 2.0
 
 
-def legs_wanted(busy: float, legs: int, free_slots: int, is_behind: bool) -> int:
-    """A server that is behind has passes which found no room in a step, so more legs would only wait."""
+def legs_wanted(busy: float, legs: int, starting: int, free_slots: int, is_behind: bool) -> int:
+    """Of its legs, those that are `starting` have yet to show what they add.
+
+    A server that is behind has passes which found no room in a step, so more legs would only wait.
+    """
     spare = 0.0 if is_behind else max(0.0, 1 - busy / TARGET_BUSY)
-    return min(math.ceil(spare * (FIRST_LEGS + legs / 2)), free_slots)
+    return min(math.ceil(spare * max(0, FIRST_LEGS + (legs - starting) / 2 - starting)), free_slots)
 
 
 class BusyShare:

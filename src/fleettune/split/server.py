@@ -27,7 +27,7 @@ from fleettune.split.versions import VersionCache
 from fleettune.split.worker import Worker
 from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, announce, beat
+from fleettune.store.presence import LOST_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
@@ -166,9 +166,10 @@ class SplitServer:
     def describe(self) -> Member:
         now, pool, busy_s = time.monotonic(), self.pool, self._thread.busy_s
         self._opened_at = {leg: at for leg, at in self._opened_at.items() if now < at + LOST_AFTER_S}
-        legs, is_behind = len(pool.slots), now < self.worker.behind_at + BEAT_S
+        legs, starting = len(pool.slots), sum(slot.is_starting(now) for slot in pool.slots.values())
+        is_behind = any(slot.waiting and slot.waiting.was_left_behind for slot in pool.slots.values())
         return self._context.member(
-            wants=legs_wanted(self._busy.update(now, busy_s), legs, pool.capacity - legs, is_behind),
+            wants=legs_wanted(self._busy.update(now, busy_s), legs, starting, pool.capacity - legs, is_behind),
             opened=list(self._opened_at),
             slots=pool.capacity,
             slots_taken=legs,

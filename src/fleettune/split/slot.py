@@ -38,6 +38,8 @@ class Exchange:
     result: asyncio.Future[bytes | Refused] = field(default_factory=asyncio.Future)
     """The gradient at the cut."""
     predicted_at: float = 0.0
+    was_left_behind: bool = False
+    """It waited through a whole step that had no room for it."""
 
 
 class Slot:
@@ -179,6 +181,10 @@ class Slot:
         receipt.seconds = time.monotonic() - self.opened_at
         self._receipts.append(receipt)
         self._in_flight = None
+
+    def is_starting(self, now: float) -> bool:
+        """No step has taken a pass of it yet, and one is waiting or may soon come."""
+        return not (self.steps or self._in_flight) and (self.waiting is not None or now < self.opened_at + UNLISTED_S)
 
     def is_unlisted(self, now: float) -> bool:
         return now > self._listed_until

@@ -36,10 +36,6 @@ class WorkerStep:
         self.passes: list[CountedPass] = []
         """Those that are in the half's sum."""
 
-    def has_left_behind(self, since: float) -> bool:
-        """Whether a pass that was waiting at that time found no room."""
-        return any(self._is_ready(slot) and slot.heard_at < since for slot in self._unserved)
-
     async def run(self, half: ServerHalf, load: Callable[[], None]) -> Floats | None:
         """Returns the sum. `load` gives the half this step's weights and an empty sum, if anybody comes."""
         step, closes_at = self._step, time.monotonic() + self._step.window_s
@@ -51,6 +47,9 @@ class WorkerStep:
                         await self._thread.compute(load)
                     if not await self._forward(half, backward):
                         break
+                for slot in filter(self._is_ready, self._unserved):
+                    if slot.waiting and slot.heard_at < closes_at - step.window_s:
+                        slot.waiting.was_left_behind = True
             return await self._thread.compute(half.take_sum) if self.passes else None
         finally:
             self._hold(-self._held_bytes)

@@ -54,8 +54,6 @@ class Worker:
         self._copies: dict[tuple[str, int], LaneCopy] = {}
         self._latest_replicas: dict[str, int] = {}
         self._founding = asyncio.Lock()
-        self.behind_at = 0.0
-        """When a step last closed with passes still waiting since before it began."""
 
     async def step(self, step: Step) -> Sum:
         """An earlier replica of the cluster gets nothing, so two halves of a parted deployment never share a leg."""
@@ -80,7 +78,6 @@ class Worker:
         if running.cancelled():
             return Sum(), None
         copy.used_at = time.monotonic()
-        self.behind_at = copy.used_at if own.has_left_behind(started) else self.behind_at
         slots = filter(None, (self._pool.by_leg.get(each.leg) for each in step.workers[0].legs))
         turnarounds_s = {slot.ticket.leg: slot.turnaround_s for slot in slots if slot.turnaround_s}
         return Sum(b"", own.passes, turnarounds_s, 1, copy.used_at - started), running.result()

@@ -78,6 +78,7 @@ def _fork(work: Callable[[], None]) -> int:
     code = 1
     try:
         die_with(parent)
+        os.nice(19)  # a real device has its own processor, so hundreds of these must not starve a server beside them
         work()
         code = 0
     except MemoryError:
