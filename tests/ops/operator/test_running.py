@@ -44,12 +44,16 @@ def test_a_rolling_restart_loses_no_leg_and_a_new_split_server_takes_legs_in_mid
         site.edit("\nsplit = 2\n", "\nsplit = 1\n")
         site.run("reload")
         everyone_goes_on()
+        assert [site.history(name, "abandoned", "refused") for name in DEVICES] == [[], [], []]
         site.run("close", "--wait")
         assert [site.processes[name].wait(120) for name in DEVICES] == [0, 0, 0]
 
-        for name in DEVICES:
-            assert site.history(name, "abandoned", "refused") == []
-            assert len(site.history(name, "handed")) == len(site.history(name, "acked"))
+        for name in DEVICES:  # the close ends the replica, and so may cut a last leg short
+            *earlier, last = (line["leg"] for line in site.history(name, "handed"))
+            assert {line["leg"] for line in site.history(name, "abandoned", "refused")} <= {last}
+            acked = [line["update"] for line in site.history(name, "acked")]
+            assert acked == [line["update"] for line in site.history(name, "sent")]
+            assert acked[: len(earlier)] == [f"u{leg}" for leg in earlier]
         sent = sum(line["examples"] for name in DEVICES for line in site.history(name, "sent"))
         until(lambda: site.metric("coordinator-1", "fleettune_examples") == sent)
         assert "ended with code" not in site.log("up")
