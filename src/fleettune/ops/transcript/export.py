@@ -176,7 +176,7 @@ def _happenings(
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
-            steps = [lines.LegSteps(each.leg, each.device, each.examples, list(each.steps)) for each in legs]
+            steps = [lines.LegSteps(leg.leg, leg.device, leg.examples, list(leg.steps), leg.pull) for leg in legs]
             yield lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)
@@ -213,7 +213,7 @@ def _versions(
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())
             line.arithmetic = lines.Arithmetic(**msgspec.structs.asdict(record.arithmetic))
             if record.replica:
-                line.updates, line.weights = [*line.updates, f"u{head.number}"], [*line.weights, 1.0]
+                line.updates, line.weights = [*line.updates, f"u{state.number}"], [*line.weights, 1.0]
         elif isinstance(record, records.Declare) and record.start:
             line.imported = record.start.probe
         elif name in pending:
