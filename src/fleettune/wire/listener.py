@@ -8,8 +8,9 @@ import logging
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
+from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, suppress
-from typing import Protocol
+from typing import Literal, Protocol
 
 from fleettune.errors import UserError
 
@@ -17,8 +18,12 @@ log = logging.getLogger(__name__)
 
 GRACE_S = 2
 """For the calls that are under way when a server stops."""
+HANDSHAKE_THREADS = 4
+"""On the loop, a crowd's handshakes would hold up every call and heartbeat for seconds."""
 _RECORD_BYTES = 1 << 14
 _RECORDS_A_TURN, _CALLERS_A_TURN, _BACKLOG = 16, 256, 1 << 16
+
+Deed = Literal["read", "write"] | None
 
 
 class Session(Protocol):
@@ -35,20 +40,23 @@ class Session(Protocol):
 class Line:
     """One caller's socket. Nothing is read from it while it has not taken what it was sent."""
 
-    def __init__(self, tls: ssl.SSLSocket, begin: Callable[["Line"], Session], lines: set["Line"]) -> None:
-        self._socket, self._fd, self._begin, self._lines = tls, tls.fileno(), begin, lines
+    def __init__(
+        self, tls: ssl.SSLSocket, begin: Callable[["Line"], Session], lines: set["Line"], threads: Executor
+    ) -> None:
+        self._socket, self._fd, self._begin, self._lines, self._threads = tls, tls.fileno(), begin, lines, threads
         self._loop = asyncio.get_running_loop()
-        self._is_writing = False
+        self._waiting_to: Deed = None
+        """Neither while a thread has the socket."""
         self.session: Session | None = None
         self.due = bytearray()
         self.age_s = 0
         self.peer = ""
         """The common name in the caller's certificate, if it was asked for one."""
         lines.add(self)
-        self._loop.add_reader(self._fd, self._attempt, self._proceed)
+        self._wait_to("read")
 
     def send_due(self) -> None:
-        if not self._is_writing:
+        if self._waiting_to == "read":
             self._attempt(self._send)
 
     def note_second(self, handshake_s: float, life_s: float) -> None:
@@ -61,8 +69,9 @@ class Line:
     def close(self) -> None:
         if self in self._lines:
             self._lines.remove(self)
-            (self._loop.remove_writer if self._is_writing else self._loop.remove_reader)(self._fd)
-            self._socket.close()
+            if self._waiting_to:
+                self._wait_to(None)
+                self._socket.close()
             session, self.session = self.session, None
             if session:
                 session.note_closed()
@@ -73,21 +82,47 @@ class Line:
         try:
             action()
         except ssl.SSLWantReadError:
-            self._wait_to(write=False)
+            self._wait_to("read")
         except ssl.SSLWantWriteError:
-            self._wait_to(write=True)
+            self._wait_to("write")
         except Exception as error:
             log.log(logging.DEBUG if isinstance(error, OSError) else logging.ERROR, "closed a line", exc_info=True)
             self.close()
 
+    def _shake_hands(self) -> Deed:
+        """As far as it can without waiting, on a thread. Returns what it must wait for."""
+        try:
+            self._socket.do_handshake()
+        except ssl.SSLWantReadError:
+            return "read"
+        except ssl.SSLWantWriteError:
+            return "write"
+        return None
+
+    def _note_shaken(self, step: asyncio.Future[Deed]) -> None:
+        if step.exception() or self not in self._lines:
+            log.debug("a handshake failed: %s", step.exception())
+            self.close()
+            self._socket.close()
+        elif deed := step.result():
+            self._wait_to(deed)
+        else:
+            self._wait_to("read")
+            self._attempt(self._greet)
+
+    def _greet(self) -> None:
+        subject: tuple = (self._socket.getpeercert() or {}).get("subject", ())  # type: ignore[assignment]
+        self.peer = next((value for part in subject for key, value in part if key == "commonName"), "")
+        self.session = self._begin(self)
+        self._proceed()
+
     def _proceed(self) -> None:
         if self.session is None:
-            self._socket.do_handshake()
-            subject: tuple = (self._socket.getpeercert() or {}).get("subject", ())  # type: ignore[assignment]
-            self.peer = next((value for part in subject for key, value in part if key == "commonName"), "")
-            self.session = self._begin(self)
+            self._wait_to(None)
+            self._loop.run_in_executor(self._threads, self._shake_hands).add_done_callback(self._note_shaken)
+            return
         self._send()
-        self._wait_to(write=False)
+        self._wait_to("read")
         for _ in range(_RECORDS_A_TURN):
             if not (data := self._socket.recv(_RECORD_BYTES)):
                 raise ConnectionError("the caller hung up")
@@ -102,11 +137,14 @@ class Line:
                 del self.due[: self._socket.send(self.due)]
             self.session.note_sent()
 
-    def _wait_to(self, write: bool) -> None:
-        if write != self._is_writing:
-            (self._loop.remove_reader if write else self._loop.remove_writer)(self._fd)
-            (self._loop.add_writer if write else self._loop.add_reader)(self._fd, self._attempt, self._proceed)
-            self._is_writing = write
+    def _wait_to(self, deed: Deed) -> None:
+        if deed != self._waiting_to:
+            if self._waiting_to:
+                (self._loop.remove_reader if self._waiting_to == "read" else self._loop.remove_writer)(self._fd)
+            if deed:
+                watch = self._loop.add_reader if deed == "read" else self._loop.add_writer
+                watch(self._fd, self._attempt, self._proceed)
+            self._waiting_to = deed
 
 
 @asynccontextmanager
@@ -114,7 +152,7 @@ async def listening(
     address: str, tls: ssl.SSLContext, begin: Callable[[Line], Session], most: int, handshake_s: float, life_s: float
 ) -> AsyncIterator[None]:
     """Seconds are counted and not read from a clock, so that a server that was held up blames no caller."""
-    loop, lines = asyncio.get_running_loop(), set[Line]()
+    loop, lines, threads = asyncio.get_running_loop(), set[Line](), ThreadPoolExecutor(HANDSHAKE_THREADS, "handshake")
 
     def accept(port: socket.socket) -> None:
         with suppress(OSError):  # nobody more is waiting, or the rest must wait for the next turn
@@ -124,7 +162,8 @@ async def listening(
                         plain.setblocking(False)
                         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                         plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-                        Line(tls.wrap_socket(plain, server_side=True, do_handshake_on_connect=False), begin, lines)
+                        wrapped = tls.wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
+                        Line(wrapped, begin, lines, threads)
 
     async def count_seconds() -> None:
         while True:
@@ -143,6 +182,7 @@ async def listening(
     finally:
         clock.cancel()
         await _close_when_idle(lines)
+        threads.shutdown(wait=False)
 
 
 def _bind(address: str) -> list[socket.socket]:
