@@ -35,8 +35,8 @@ def words(count: int) -> str:
     return " ".join(random.choices(WORDS, k=count))
 
 
-def run_round(site: Site, number: int, window_s: float = 4 * 3600) -> None:
-    command = [*FLEETTUNE, "open", f"--window={window_s}"]
+def run_round(site: Site, number: int, window_s: int = 4 * 3600) -> None:
+    command = [*FLEETTUNE, "open", f"--window={window_s}s"]
     until(lambda: subprocess.run(command, cwd=site.folder, capture_output=True).returncode == 0, 900)
     while any(len(site.history(kind, "finished")) < number for kind in MEMORY_MB):
         assert all(process.poll() is None for process in site.processes.values())
@@ -72,7 +72,7 @@ def scanners_night(site: Site, batch: int) -> dict:
     }
 
 
-def fill_passes(site: Site, batch: int, window_s: float) -> None:
+def fill_passes(site: Site, batch: int, window_s: int) -> None:
     for kind in MEMORY_MB:
         longest = [(words(DEFAULT_LIMIT // 2 - 4), words(4)) for _ in range(len(MEMORY_MB) * batch**2)]
         site.write(f"{kind}/day.jsonl", longest)
@@ -105,7 +105,7 @@ def main(folder: Path, window: int) -> None:
     config = ModelConfig.load(write_model(folder))
     with tempfile.TemporaryDirectory(dir=folder.parent) as scratch, free_ports() as port:
         site = Site(Path(scratch))
-        site.run("init", "--port", port, "--model", folder.resolve())
+        site.run("init", "--port", port, "--model", folder.resolve(), "--set=coordinator.idle_call_s=1")
         site.edit(f"\nsplit = {site.deployment.machines[0].split}\n", f"\nsplit = {len(MEMORY_MB)}\n")
         try:
             site.up()

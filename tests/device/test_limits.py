@@ -95,8 +95,14 @@ async def test_what_the_process_already_holds_is_not_offered_for_training(tmp_pa
         assert history(servers, "b", "acked")
 
 
-async def test_a_leg_that_runs_far_over_its_time_hands_in_the_steps_that_it_took(tmp_path, monkeypatch):
-    monkeypatch.setattr(Slot, "_is_out_of_time", lambda slot, now: slot.receipt.steps >= 2)
+async def test_a_leg_that_its_server_cuts_short_hands_in_the_steps_that_it_took(tmp_path, monkeypatch):
+    check_forward = Slot.check_forward
+
+    def slow_after_two_steps(slot, *arguments):
+        slot._is_slow = slot.steps >= 2
+        return check_forward(slot, *arguments)
+
+    monkeypatch.setattr(Slot, "check_forward", slow_after_two_steps)
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         await servers.open_round(["a"])

@@ -15,13 +15,11 @@ async def test_only_accepted_records_appear_as_updates_and_versions(tmp_path):
             await ledger.propose(r.OpenRound(1, 60))
             await ledger.propose(r.Regroup(0, {}, [r.NewCluster(b"", None)], "the first"))
             await ledger.propose(r.Takeover("c1", "a", 1))
-            leg = await ledger.propose(r.Assignment("d", 1, "c1", 0, 0, PLAN, "s", 1, 0.1, 5, 1, 9, "k", 0))
+            leg = await ledger.propose(r.Assignment("d", 1, "c1", 0, 0, PLAN, "s", 1, "k", 0))
             update = r.Update(leg.number, "", r.Work(2, 16, 800, 80, 1.0), 1.0, bytes(256))
-            sums = r.Arithmetic([], 0, [], [], [], 0, 0)
-            publish = r.Publish("c1", 1, 0, "blob", 32, {leg.number: 1.0, leg.number + 1: 1.0}, sums, 0)
-            stored = r.ReplicaUpdate(
-                "s", 1, 1, 7, "c1", 0, "", 2, [r.LegSteps(leg.number, "d", 16, [0, 1])], bytes(256)
-            )
+            sums, steps = r.Arithmetic([], [], [], 0, 0), [r.LegSteps(leg.number, "d", 16, (0, 1))]
+            stored = r.Publish("c1", 1, 0, "first", 32, {}, sums, r.ReplicaUpdate(leg.number, steps, 80, bytes(256)))
+            publish = r.Publish("c1", 1, 1, "blob", 32, {leg.number: 1.0}, sums)
             for record in (stored, stored, update, update, publish, publish, update):
                 await ledger.propose(record)
             merged = ledger.state.clusters["c1"].head.number
@@ -37,9 +35,10 @@ async def test_only_accepted_records_appear_as_updates_and_versions(tmp_path):
     ]
     assert [(line["cause"], line["updates"]) for line in lines if line["kind"] == "version"] == [
         ("start", []),
-        ("merge", [leg.update_id, f"u{leg.number + 1}"]),
+        ("merge", [f"u{leg.number + 1}"]),
+        ("merge", [leg.update_id]),
         ("republish", []),
         ("rollback", []),
         ("restore", []),
     ]
-    assert [line["record"] for line in lines if line["kind"] == "rejected"] == ["ReplicaUpdate", "Publish"]
+    assert [line["record"] for line in lines if line["kind"] == "rejected"] == ["Publish", "Publish"]
