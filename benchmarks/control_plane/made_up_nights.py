@@ -26,8 +26,12 @@ Batches = Iterator[list[r.AnyRecord]]
 """The state must include each before the next is asked for. The records of one may land in any order."""
 
 
+def device_name(number: int) -> str:
+    return f"depot-{number:016x}"
+
+
 def device_names(devices: int) -> list[str]:
-    return [f"depot-{number:016x}" for number in range(devices)]
+    return [*map(device_name, range(devices))]
 
 
 def enrollment(names: Sequence[str]) -> Batches:
@@ -52,7 +56,7 @@ def night(state: State, names: Sequence[str], cycles_a_leg: int = CYCLES_A_LEG) 
         yield [assignment(state, names[index], index % servers) for index in wave]
         legs = [state.legs[state.devices[names[index]].leg] for index in wave]
         yield from _training(state, legs, cycles_a_leg)
-        yield [_update(leg) for leg in legs]
+        yield [update(leg) for leg in legs]
         yield versions(state, {})
     yield [r.CloseRound(number, "every device is done")]
 
@@ -91,9 +95,9 @@ def _training(state: State, legs: list[Leg], cycles: int) -> Batches:
         yield versions(state, {name: r.ReplicaUpdate(state.number, each, 1, _PROBE) for name, each in stored.items()})
 
 
-def _update(leg: Leg) -> r.Update:
+def update(leg: Leg, work: r.Work = _WORK) -> r.Update:
     """A device that has a new file each day soon has a bookmark of the largest size."""
-    return r.Update(leg.number, f"half.{leg.number}.{_HASH}", _WORK, 1.0, _PROBE, bookmark=leg.number.to_bytes(241))
+    return r.Update(leg.number, f"half.{leg.number}.{_HASH}", work, 1.0, _PROBE, bookmark=leg.number.to_bytes(241))
 
 
 def versions(state: State, replicas: dict[str, r.ReplicaUpdate]) -> list[r.AnyRecord]:

@@ -1,133 +1,173 @@
-"""One real coordinator in the middle of a night of 400,000 devices, while light devices check in with it.
+"""Real coordinators and a real store, as a night of 400,000 devices begins and every one of them calls.
 
     python -m benchmarks.control_plane.ten_times
 
-The night's records are made up, and go through a real store at their real pace: first every device's report, then the
-first legs, with the split servers' heartbeats and a version every 1.5 s. Then the round closes.
+The devices are light, and their calls real. Split servers and aggregators are made up: their heartbeats and records go
+through the store, for legs of about three minutes, which is a pace of three legs a device in three hours.
 """
 
 import asyncio
 import json
+import sys
 import tempfile
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
-from itertools import pairwise
+from collections import Counter, defaultdict
+from contextlib import AsyncExitStack
 from pathlib import Path
+from typing import NoReturn
 
 import click
+import psutil
 import uvloop
 
-from benchmarks.control_plane import crowd, made_up_nights
-from benchmarks.control_plane.year import DAY_S, FILE, pass_by, propose_all, running_store
+from benchmarks.control_plane import callers, made_up_nights
+from benchmarks.control_plane.year import FILE, pass_by, propose_all, running_store
 from fleettune.ledger import records
-from fleettune.ledger.state import State
+from fleettune.ledger.state import Leg, State
 from fleettune.ops.launch.health import health_of
 from fleettune.ops.launch.supervisor import Supervised, supervising
+from fleettune.ops.status.questions import Question, ask
 from fleettune.store import snapshots
 from fleettune.store.context import running
 from fleettune.store.follower import Ledger
-from fleettune.store.presence import Member, beat
+from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, beat
 from fleettune.wire.identity import Authority
 from tests.support.rig import Rig
 
-CYCLE_S = 1.5
-COORDINATOR = "coordinator-1"
+LEGS_A_SERVER = 16
+CYCLE_S = 3.0
+LINE_S = 30.0
+WORK = records.Work(125, callers.EXAMPLES // callers.LEGS, 48_000, 8_000, 180.0)
 
 
 class Gauge:
-    """What each phase costs the coordinator. A gap between its heartbeats shows how long its event loop stood still."""
+    """What each stretch of the night costs. A gap between heartbeats shows how long a coordinator stood still."""
 
     def __init__(self, rig: Rig) -> None:
-        self._rig = rig
-        self._beats: list[float] = []
+        self._rig, self._began = rig, time.monotonic()
+        self._heard_at: dict[bytes, float] = {}
+        self._silence_s, self._cpu_s = 0.0, rig.cpu_s()
 
-    def hear(self, _: bytes) -> None:
-        self._beats.append(time.monotonic())
+    def hear(self, data: bytes) -> None:
+        sender, now = data.partition(b"coordinator-")[2][:1], time.monotonic()
+        self._silence_s = max(self._silence_s, now - self._heard_at.get(sender, now))
+        self._heard_at[sender] = now
 
-    @asynccontextmanager
-    async def phase(self, name: str) -> AsyncIterator[dict]:
-        rig, figures, started = self._rig, {}, time.monotonic()
-        before, first = rig.cpu_s(), rig.ledger.state.sequence
-        self._beats = self._beats[-1:]
-        yield figures
-        seconds, cpu_s = time.monotonic() - started, rig.cpu_s_since(before)[COORDINATOR]
+    def say(self, phase: str, **figures: object) -> None:
+        rig, state = self._rig, self._rig.ledger.state
         figures |= {
-            "records": rig.ledger.state.sequence - first,
-            "seconds": round(seconds, 1),
-            "cpu_s": cpu_s,
-            "longest_silence_s": round(max((b - a for a, b in pairwise(self._beats)), default=0), 1),
-            "memory_mb": rig.memory_mb()[COORDINATOR],
+            "records": state.sequence,
+            "legs_open": len(state.legs),
+            "legs_saved": sum(cluster.trained for cluster in state.clusters.values()) // WORK.examples,
+            "cpu_s": [*rig.cpu_s_since(self._cpu_s).values()],
+            "memory_mb": max(rig.memory_mb().values()),
+            "longest_silence_s": round(self._silence_s, 1),
+            "load": round(psutil.getloadavg()[0]),
         }
-        print(json.dumps({"phase": name} | figures), flush=True)
+        self._silence_s, self._cpu_s = 0.0, rig.cpu_s()
+        print(json.dumps({"phase": phase, "at_s": round(time.monotonic() - self._began)} | figures), flush=True)
 
 
-async def train(rig: Rig, batches: made_up_nights.Batches) -> None:
-    """Each cycle brings a version of each cluster."""
-    legs = list(rig.ledger.state.legs.values())
-    servers = {(leg.assignment.server, leg.assignment.server_boot) for leg in legs}
-    members = [Member("split", name, "nowhere:1", boot, slots=64, wants=8) for name, boot in servers]
-    for _ in range(made_up_nights.CYCLES_A_LEG):
-        ends_at = time.monotonic() + CYCLE_S
-        for member in members:
-            await beat(rig.store, member)
-        await propose_all(rig.ledger, next(batches))
-        await asyncio.sleep(ends_at - time.monotonic())
+async def beat_for_split_servers(rig: Rig, servers: int) -> NoReturn:
+    while True:
+        resting, legs = asyncio.create_task(asyncio.sleep(BEAT_S)), defaultdict(list)
+        for leg in rig.ledger.state.legs.values():
+            legs[leg.assignment.server].append(leg)
+        for name in (f"machine-{number}-split-1" for number in range(servers)):
+            opened = [leg.number for leg in legs[name] if rig.ledger.now() < leg.assigned_at + LOST_AFTER_S]
+            wants = max(0, min(8, LEGS_A_SERVER - len(legs[name])))
+            await beat(rig.store, Member("split", name, "nowhere:1", 1, wants=wants, opened=opened))
+        await resting
 
 
-async def night(rig: Rig, names: list[str], callers: int) -> None:
-    ledger, gauge = rig.ledger, Gauge(rig)
+async def write_for_aggregators(ledger: Ledger) -> NoReturn:
+    """Each cycle brings a version of each cluster that names all of its legs, and the updates of those that end."""
+    state = ledger.state
+
+    def stepped(leg: Leg) -> records.LegSteps:
+        done = min(1.0, (ledger.now() - leg.assigned_at) / callers.leg_s(leg.number))
+        steps, examples = int(done * WORK.steps) - leg.stored_steps, int(done * WORK.examples) - leg.stored_examples
+        return records.LegSteps(leg.number, leg.assignment.device, examples, (*range(1000, 1000 + steps),), examples)
+
+    while True:
+        resting, stored = asyncio.create_task(asyncio.sleep(CYCLE_S)), defaultdict(list)
+        for leg in state.legs.values():
+            stored[leg.assignment.cluster].append(stepped(leg))
+        replicas = {name: records.ReplicaUpdate(state.number, each, 1, b"") for name, each in stored.items()}
+        await propose_all(ledger, made_up_nights.versions(state, replicas))
+        ended = [leg for leg in state.legs.values() if leg.stored_examples == WORK.examples]
+        await propose_all(ledger, [made_up_nights.update(leg, WORK) for leg in ended])
+        await resting
+
+
+async def tally_of(clients: list[asyncio.subprocess.Process]) -> Counter[str]:
+    for client in clients:
+        client.stdin.write(b"\n")
+    return sum([Counter(json.loads(await client.stdout.readline())) for client in clients], Counter())
+
+
+async def night(rig: Rig, clients: list[asyncio.subprocess.Process], seconds: float) -> None:
+    ledger, state, gauge = rig.ledger, rig.ledger.state, Gauge(rig)
     await rig.store.bus.subscribe("members.coordinator", gauge.hear)
-    batches = made_up_nights.night(ledger.state, names[callers:])
-    async with gauge.phase("start"):
-        while (await health_of(rig.deployment.servers[COORDINATOR], True)).trouble:
-            await asyncio.sleep(0.2)
-    async with crowd.crowd(rig, callers, "call_once", within_s=20, night=ledger.state.round.number + 1) as go:
-        async with gauge.phase("every device's report, and the first legs"):
-            while not ledger.state.legs:
-                await propose_all(ledger, next(batches))
-        async with running(train(rig, batches)):
-            async with gauge.phase("training"):
-                await asyncio.sleep(20)
-            async with gauge.phase("training and check-ins") as figures:
-                figures |= await go()
-                figures["recorded"] = sum(bool(ledger.state.devices[name].backlog_report) for name in names[:callers])
-    async with gauge.phase("the close, and its snapshot") as figures:
-        await ledger.propose(records.CloseRound(ledger.state.round.number, "by hand"))
+    servers = len(state.devices) // made_up_nights.DEVICES_A_SERVER
+    await ledger.propose(records.OpenRound(1, 4 * 3600))
+    async with running(beat_for_split_servers(rig, servers), write_for_aggregators(ledger)):
+        await asyncio.sleep(10)
+        gauge.say("only heartbeats", split_servers=servers)
+        for client in clients:
+            client.stdin.write(b"\n")
+        for _ in range(round(seconds / LINE_S)):
+            await asyncio.sleep(LINE_S)
+            reported = sum(bool(device.backlog_report) for device in state.devices.values())
+            gauge.say("calling", reported=reported, **await tally_of(clients))
         started = time.monotonic()
-        await ledger.save_snapshot()
-        figures["saving_s"] = round(time.monotonic() - started, 1)
-        figures["snapshot_mb"] = (await snapshots.listed(rig.store))[0][-1].size >> 20
-        await asyncio.sleep(5)
+        await ask(rig.store, Question(sequence=state.sequence))
+        answer_s = round(time.monotonic() - started, 1)
+        await asyncio.sleep(10)
+        gauge.say("a question for the status", answer_s=answer_s)
+    for client in clients:
+        client.kill()
+    await ledger.propose(records.CloseRound(1, "by hand"))
+    started = time.monotonic()
+    await ledger.save_snapshot()
+    saving_s, size = round(time.monotonic() - started, 1), (await snapshots.listed(rig.store))[0][-1].size
+    gauge.say("the close, and its snapshot", saving_s=saving_s, snapshot_mb=size >> 20)
 
 
-async def measure(folder: Path, devices: int, callers: int, earlier_nights: int) -> None:
-    names, state = crowd.names(devices), State()
-    pass_by(state, made_up_nights.enrollment(names))
-    for _ in range(earlier_nights):
-        pass_by(state, made_up_nights.night(state, names[callers:], cycles_a_leg=1))
-    state.time += DAY_S
-    async with running_store(folder) as (deployment, store):
+async def measure(folder: Path, devices: int, coordinators: int, processes: int, seconds: float) -> None:
+    async with AsyncExitStack() as stack:
+        deployment, store = await stack.enter_async_context(running_store(folder, coordinators))
+        clients, pipe = [], asyncio.subprocess.PIPE
+        for first in range(processes):
+            command = sys.executable, "-m", callers.__name__, *map(str, (folder / FILE, first, devices, processes))
+            clients.append(client := await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe))
+            stack.callback(lambda client=client: client.returncode is None and client.kill())
+        pass_by(state := State(), made_up_nights.enrollment(made_up_nights.device_names(devices)))
+        state.invitations = {}
         await snapshots.save(store, state)
         await store.log.trim(state.sequence)
-        del state
-        coordinator = Supervised(deployment, folder / FILE, deployment.servers[COORDINATOR])
-        async with Ledger.following(store) as ledger, supervising([coordinator], 0):
-            authority = Authority.load(deployment.authority)
-            rig = Rig(folder / FILE, deployment, authority, store, ledger, {COORDINATOR: coordinator})
-            await rig.until(lambda: coordinator.child)
-            await night(rig, names, callers)
-            assert not rig.trouble(), rig.trouble()
+        servers = {each.name: Supervised(deployment, folder / FILE, each) for each in deployment.of_role("coordinator")}
+        ledger = await stack.enter_async_context(Ledger.following(store))
+        await stack.enter_async_context(supervising([*servers.values()], 0))
+        for server in servers.values():
+            while (await health_of(server.server, True)).trouble:
+                await asyncio.sleep(0.2)
+        for client in clients:
+            await client.stdout.readline()
+        rig = Rig(folder / FILE, deployment, Authority.load(deployment.authority), store, ledger, servers)
+        await night(rig, clients, seconds)
+        assert not rig.trouble(), rig.trouble()
 
 
 @click.command(help=__doc__)
 @click.option("--devices", default=400_000)
-@click.option("--callers", default=8000, help="Those of the devices that really call, each once.")
-@click.option("--earlier-nights", default=7, help="The ledger's state stops growing after seven.")
-def main(devices: int, callers: int, earlier_nights: int) -> None:
-    print(json.dumps({"devices": devices, "callers": callers, "earlier_nights": earlier_nights}), flush=True)
+@click.option("--coordinators", default=3)
+@click.option("--processes", default=3, help="Those that the devices share.")
+@click.option("--seconds", default=1200.0, help="How much of the night to run.")
+def main(**options: float) -> None:
+    print(json.dumps(options), flush=True)
     with tempfile.TemporaryDirectory() as folder:
-        uvloop.run(measure(Path(folder), devices, callers, earlier_nights))
+        uvloop.run(measure(Path(folder), **options))
 
 
 if __name__ == "__main__":

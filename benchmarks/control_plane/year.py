@@ -45,9 +45,9 @@ FILE = "cluster.toml"
 
 
 @asynccontextmanager
-async def running_store(folder: Path) -> AsyncIterator[tuple[Deployment, Store]]:
+async def running_store(folder: Path, coordinators: int = 1) -> AsyncIterator[tuple[Deployment, Store]]:
     with free_ports() as port:
-        machine = {"hosts": [LOOPBACK], "port": port, "store": 3, "coordinator": 1, "aggregator": 1, "split": 1}
+        machine = {"hosts": [LOOPBACK], "port": port, "store": 3, "coordinator": coordinators, "aggregator": 1}
         deployment = Deployment.of({"machines": [machine]}, folder, "the benchmark")
         authority = Authority.create(deployment.authority)
         authority.issue("operator", "operator").save(deployment.operator_keys)

@@ -5,6 +5,7 @@ and the garbage collector's walks over them took most of a reader's time.
 """
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
 from fleettune.ledger.records import (
@@ -277,6 +278,13 @@ class State(Struct):
     def title(self, cluster: str) -> str:
         """The cluster's name as it is shown to a person."""
         return self.clusters[cluster].label or cluster
+
+    def steady_copy(self) -> "State":
+        """For another thread to walk while the ledger goes on. Its devices and legs are still the live ones."""
+        clusters = {name: replace(each, pending=dict(each.pending)) for name, each in self.clusters.items()}
+        return replace(
+            self, round=replace(self.round), clusters=clusters, devices=dict(self.devices), legs=dict(self.legs)
+        )
 
     def void_leg(self, device: Device) -> None:
         if device.leg is not None:

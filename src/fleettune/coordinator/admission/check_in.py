@@ -51,12 +51,13 @@ class CheckInService:
         state, local = self._ledger.state, datetime.datetime.now()
         this, is_due = state.round, timing.window_to_open(state, self._settings, self._ledger.now(), local)
         again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
+        spread_s = min(again_s, timing.SPREAD_S * timing.crowding(len(state.devices)))
         return pb.HelloReply(
             round=this.number,
             open=this.open,
             token_limit=self._planner.token_limit,
             aggregators=self._view.aggregator_addresses(),
-            call_again_s=again_s + random.uniform(0, min(again_s, timing.SPREAD_S)),
+            call_again_s=again_s + random.uniform(0, spread_s),
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
             replace=self._replace,

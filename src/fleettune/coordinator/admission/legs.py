@@ -4,6 +4,7 @@ import math
 import random
 
 from fleettune.coordinator.admission.planning import SLOW_TIMES
+from fleettune.coordinator.rounds.timing import crowding
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_SERVER = 0.15
@@ -38,5 +39,6 @@ def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: fl
 
     One that is `size` times as urgent as is usual returns that much sooner, or the night would end waiting for it.
     """
-    spread_s = min(waiting / max(legs_per_s, 1e-9), 5 + elapsed_s, left_s / 4, LONGEST_AWAY_S)
+    patience_s = min(5 + elapsed_s, LONGEST_AWAY_S) * crowding(waiting)
+    spread_s = min(waiting / max(legs_per_s, 1e-9), patience_s, left_s / 4)
     return max(spread_s, 0.0) / min(max(size, 1.0), MAX_RETRY_SPEEDUP)

@@ -6,10 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from copy import copy
 from typing import NoReturn
-
-from msgspec.structs import replace
 
 from fleettune.coordinator.clusters import founding, proposing
 from fleettune.coordinator.clusters.fingerprints import Report
@@ -62,7 +59,7 @@ async def keep_clusters(view: FleetView, discovers: bool, leads: Callable[[], bo
             continue
         if timing.may_regroup(state, view.census, ledger.now()):
             started, reports = time.monotonic(), view.fingerprints.of_enrolled(state)
-            record = await asyncio.to_thread(regrouper.next_record, _steady_copy(state), reports)
+            record = await asyncio.to_thread(regrouper.next_record, state.steady_copy(), reports)
             pause_s = max(REGROUP_EVERY_S, 5 * (time.monotonic() - started))
             if record:
                 log.info("regrouping: %s", record.why)
@@ -72,9 +69,3 @@ async def keep_clusters(view: FleetView, discovers: bool, leads: Callable[[], bo
                 seen = seeing
             if state.centres:
                 await asyncio.sleep(pause_s)
-
-
-def _steady_copy(state: State) -> State:
-    """For another thread, while the ledger goes on. The rules replace a list of centres, and never change one."""
-    clusters = {name: copy(cluster) for name, cluster in state.clusters.items()}
-    return replace(state, clusters=clusters, devices=dict(state.devices))

@@ -12,6 +12,12 @@ QUIET_S = 1.0
 SPREAD_S = 30.0
 """Devices that wait for a round spread their next calls over this long."""
 LONGEST_IDLE_S = 3600
+LARGE_FLEET = 40_000
+
+
+def crowding(devices: int) -> float:
+    """Stretches devices' waits, so that no number of them calls more often in all than a large fleet does."""
+    return max(1.0, devices / LARGE_FLEET)
 
 
 def why_close(state: State, census: FleetCensus, now: float, close_at_share: float) -> str | None:

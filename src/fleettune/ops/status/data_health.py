@@ -1,6 +1,7 @@
 """Which lines the devices could not use in this round, and on which devices."""
 
 from heapq import nlargest
+from operator import attrgetter
 
 from msgspec import Struct
 from msgspec.structs import asdict
@@ -30,11 +31,16 @@ class Problem(Struct):
     """The devices with the most."""
 
 
+_counts_of = attrgetter(*PROBLEMS.keys() & set(LineCounts.__struct_fields__))
+
+
 def problems(state: State) -> dict[str, Problem]:
     said = {
         name: asdict(each.backlog_report.lines) | {"nothing_usable": int(each.found_nothing_usable)}
         for name, each in state.devices.items()
-        if each.backlog_report and not each.revoked
+        if each.backlog_report
+        and not each.revoked
+        and (each.found_nothing_usable or any(_counts_of(each.backlog_report.lines)))
     }
     found = {}
     for kind in PROBLEMS:

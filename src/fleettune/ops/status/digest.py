@@ -3,6 +3,7 @@
 from array import array
 from collections.abc import Callable
 from contextlib import aclosing, suppress
+from copy import copy
 from typing import NoReturn
 
 from fleettune.ledger import records, rules
@@ -52,6 +53,12 @@ class Digest:
         elif isinstance(line, lines.Opened):
             self._merges.pop(line.night - NIGHTS_REMEMBERED, None)
             self.trends.nights.pop(line.night - NIGHTS_REMEMBERED, None)
+
+    def steady_copy(self) -> "Digest":
+        """For another thread, while this one goes on."""
+        steady = copy(self)
+        steady.state, steady.trends = self.state.steady_copy(), self.trends.steady_copy(self.state.round.number)
+        return steady
 
     def version_with(self, update: int) -> tuple[str, int] | None:
         """The cluster and the version that an update was merged in, if that was seen."""

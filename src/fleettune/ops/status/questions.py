@@ -74,21 +74,27 @@ async def answer_questions(context: Context, close_at_share: float) -> NoReturn:
         await asyncio.sleep(BEAT_S / 20)
     digest, questions = Digest(ledger.state), asyncio.Queue[Question](_MOST_WAITING)
     ledger.apply = digest.apply
+    in_hand: Question | None = None
 
     def hear(data: bytes) -> None:
         if version_of(data) == RULES and not questions.full():
-            questions.put_nowait(msgspec.msgpack.decode(data[1:], type=Question))
+            if (heard := msgspec.msgpack.decode(data[1:], type=Question)) != in_hand:
+                questions.put_nowait(heard)
 
     await context.store.bus.subscribe(_QUESTIONS, hear)
     while True:
-        question = await questions.get()
+        in_hand = None
+        in_hand = question = await questions.get()
         with suppress(TimeoutError):
             async with asyncio.timeout(_CATCHING_UP_S):
                 while ledger.state.sequence < question.sequence:
                     await ledger.changed(ledger.state.sequence, _CATCHING_UP_S)
         try:
-            reply = msgspec.msgpack.encode(answer(question, digest, ledger.now(), close_at_share))
+            if question.device or question.update:
+                reply = answer(question, digest, ledger.now(), close_at_share)
+            else:  # it walks every device, which in a large fleet would stop the heartbeats
+                reply = await asyncio.to_thread(answer, question, digest.steady_copy(), ledger.now(), close_at_share)
         except Exception:  # no question is worth a coordinator
             log.exception("Could not answer %s", question)
         else:
-            await context.store.bus.publish(question.reply_to, reply)
+            await context.store.bus.publish(question.reply_to, msgspec.msgpack.encode(reply))

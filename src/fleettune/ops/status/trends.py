@@ -2,7 +2,8 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from copy import copy
+from dataclasses import dataclass, field, replace
 from statistics import median
 from typing import NamedTuple
 
@@ -56,6 +57,12 @@ class Trends:
     def rates(self) -> dict[str, float]:
         """The examples a second of each device's latest legs, from their assignment to their acknowledgement."""
         return {device: examples / seconds for device, (examples, seconds) in self._effort.items() if examples}
+
+    def steady_copy(self, night: int) -> "Trends":
+        """With that night alone. Its lists are shared, since they only grow."""
+        steady, trend = copy(self), self.nights[night]
+        steady.nights, steady._effort = {night: replace(trend, refusals=trend.refusals.copy())}, dict(self._effort)
+        return steady
 
     def hear(self, line: lines.AnyLine) -> None:
         trend = self.nights[line.night]
