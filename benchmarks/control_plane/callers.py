@@ -9,6 +9,7 @@ import asyncio
 import gc
 import heapq
 import json
+import os
 import ssl
 import sys
 import time
@@ -23,7 +24,7 @@ from fleettune.device.servers import KEEP_LINE_S
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.identity import Authority
+from fleettune.wire.identity import Authority, Credentials
 from tests.support.light import Light, check_in
 
 EXAMPLES, LEGS = 3000, 3
@@ -33,6 +34,23 @@ DIALLING = 24
 def leg_s(leg: int) -> float:
     """The same for the device and for whoever makes its records up."""
     return 150.0 + leg % 70
+
+
+class Trusting(Light):
+    """It does not check the server's certificate. That spares the client, and the server nothing."""
+
+    def __init__(self, credentials: Credentials, coordinator: str) -> None:
+        self.name, self.coordinator, self._lines = credentials.name, coordinator, {}
+        self._tls = tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        tls.check_hostname, tls.verify_mode, tls.minimum_version = False, ssl.CERT_NONE, ssl.TLSVersion.TLSv1_3
+        tls.set_alpn_protocols(["h2"])
+        with os.fdopen(os.memfd_create("key"), "wb", buffering=0) as file:
+            file.write(credentials.key_pem + credentials.certificate_pem)
+            tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+
+    async def connect(self) -> None:
+        with suppress(OSError):
+            self._lines["coordinator"] = self.coordinator, await self.dial(self.coordinator, "coordinator")
 
 
 class Callers:
@@ -57,12 +75,10 @@ class Callers:
 
     async def _call(self, number: int) -> None:
         coordinator = self._coordinators[hash((number,)) % len(self._coordinators)].address
-        device = Light(self._authority.issue("device", device_name(number)), coordinator)
-        device._tls.check_hostname, device._tls.verify_mode = False, ssl.CERT_NONE  # only the client is spared by it
+        device = Trusting(self._authority.issue("device", device_name(number)), coordinator)
         try:
             if number in self._positions:
-                with suppress(OSError):
-                    device._lines["coordinator"] = coordinator, await device.dial(coordinator, "coordinator")
+                await device.connect()
             else:
                 await device.insist([coordinator], calls.HELLO, pb.HelloRequest())
                 self._positions[number] = 0

@@ -37,6 +37,8 @@ from tests.support.rig import Rig
 LEGS_A_SERVER = 16
 CYCLE_S = 3.0
 LINE_S = 30.0
+AFTERWARDS_S = 300.0
+"""How long the night goes on once every device has called."""
 WORK = records.Work(125, callers.EXAMPLES // callers.LEGS, 48_000, 8_000, 180.0)
 
 
@@ -116,10 +118,13 @@ async def night(rig: Rig, clients: list[asyncio.subprocess.Process], seconds: fl
         gauge.say("only heartbeats", split_servers=servers)
         for client in clients:
             client.stdin.write(b"\n")
-        for _ in range(round(seconds / LINE_S)):
+        ends_at = time.monotonic() + seconds
+        while time.monotonic() < ends_at:
             await asyncio.sleep(LINE_S)
             reported = sum(bool(device.backlog_report) for device in state.devices.values())
             gauge.say("calling", reported=reported, **await tally_of(clients))
+            if reported == len(state.devices):
+                ends_at = min(ends_at, time.monotonic() + AFTERWARDS_S)
         started = time.monotonic()
         await ask(rig.store, Question(sequence=state.sequence))
         answer_s = round(time.monotonic() - started, 1)
@@ -163,7 +168,7 @@ async def measure(folder: Path, devices: int, coordinators: int, processes: int,
 @click.option("--devices", default=400_000)
 @click.option("--coordinators", default=3)
 @click.option("--processes", default=3, help="Those that the devices share.")
-@click.option("--seconds", default=1200.0, help="How much of the night to run.")
+@click.option("--seconds", default=1800.0, help="The most of the night to run.")
 def main(**options: float) -> None:
     print(json.dumps(options), flush=True)
     with tempfile.TemporaryDirectory() as folder:

@@ -133,6 +133,12 @@ def test_devices_come_back_as_legs_start_and_an_urgent_one_sooner_within_a_limit
     assert away_s(1, waiting=0) == 0 and away_s(1, elapsed_s=1) < 10
 
 
+def test_ten_times_the_devices_call_no_more_often_in_all():
+    for elapsed_s in 1, 3600:
+        large, vast = (legs.longest_away_s(devices, 80, elapsed_s, 14_400, 1) for devices in (40_000, 400_000))
+        assert vast == 10 * large
+
+
 def test_the_schedule_opens_one_round_a_night_for_what_is_left_of_its_window():
     script, settings = Script(), Settings(opens_at=datetime.time(23), window_s=4 * 3600)
     script.write(CloseRound(1, ""), at=900)

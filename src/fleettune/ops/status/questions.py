@@ -77,9 +77,9 @@ async def answer_questions(context: Context, close_at_share: float) -> NoReturn:
     in_hand: Question | None = None
 
     def hear(data: bytes) -> None:
-        if version_of(data) == RULES and not questions.full():
-            if (heard := msgspec.msgpack.decode(data[1:], type=Question)) != in_hand:
-                questions.put_nowait(heard)
+        heard = msgspec.msgpack.decode(data[1:], type=Question) if version_of(data) == RULES else None
+        if heard and heard != in_hand and not questions.full():
+            questions.put_nowait(heard)
 
     await context.store.bus.subscribe(_QUESTIONS, hear)
     while True:
