@@ -2,7 +2,7 @@
 
 import math
 
-TARGET_BUSY = 0.93
+TARGET_BUSY = 0.9
 """Any busier, and a step would spend longer in the server's queue than on the devices' links."""
 FIRST_LEGS = 8
 MEMORY_S = 2.0

@@ -29,6 +29,7 @@ Group = dict[Slot, Exchange]
 class WorkerStep:
     def __init__(self, context: Context, thread: ComputeThread, pool: SlotPool, step: Step) -> None:
         self._context, self._thread, self._pool, self._step = context, thread, pool, step
+        self._closes_at = time.monotonic() + step.window_s
         self._stirred = asyncio.Event()
         self._unserved: list[Slot] = []
         self._taken: list[Exchange] = []
@@ -38,22 +39,21 @@ class WorkerStep:
 
     async def run(self, half: ServerHalf, load: Callable[[], None]) -> Floats | None:
         """Returns the sum. `load` gives the half this step's weights and an empty sum, if anybody comes."""
-        step, closes_at = self._step, time.monotonic() + self._step.window_s
         try:
             async with asyncio.TaskGroup() as backward:
                 self._unserved = self._name_legs()
-                while await self._wait_for_passes(closes_at):
+                while await self._wait_for_passes():
                     if not self._taken:
                         await self._thread.compute(load)
                     if not await self._forward(half, backward):
                         break
                 for slot in filter(self._is_ready, self._unserved):
-                    if slot.waiting and slot.heard_at < closes_at - step.window_s:
-                        slot.waiting.was_left_behind = True
+                    assert slot.waiting
+                    slot.waiting.was_left_behind = True
             return await self._thread.compute(half.take_sum) if self.passes else None
         finally:
             self._hold(-self._held_bytes)
-            late = Refused(Reason.LATE_GRADIENT, f"step {step.number} has closed: send the activations again")
+            late = Refused(Reason.LATE_GRADIENT, f"step {self._step.number} has closed: send the activations again")
             for exchange in self._taken:
                 if not exchange.prediction.done():
                     exchange.prediction.set_exception(late)
@@ -68,22 +68,26 @@ class WorkerStep:
         return slots
 
     def _is_ready(self, slot: Slot) -> bool:
-        """A leg that has proved too slow for lane 0 waits to be named by a slower one. Those take anyone."""
-        return slot.waiting is not None and (self._step.lane > 0 or slot.turnaround_s <= self._step.patience_s)
+        """Its pass came while the window was open. A leg that has proved too slow waits for a slower lane."""
+        has_come = slot.waiting is not None and slot.waiting.arrived_at < self._closes_at
+        return has_come and slot.turnaround_s <= self._step.patience_s
 
     def _is_expected(self, slot: Slot, now: float) -> bool:
         return not (slot.waiting or slot.is_closing) and now < slot.heard_at + self._step.patience_s
 
-    async def _wait_for_passes(self, closes_at: float) -> bool:
-        """False once the window has closed, which is early if nobody else is about to come."""
-        while (now := time.monotonic()) < closes_at:
+    async def _wait_for_passes(self) -> bool:
+        """False once all that came in the window have gone forward, or a second window has passed in trying.
+
+        The window closes early if nobody else is about to come.
+        """
+        while (now := time.monotonic()) < self._closes_at + self._step.window_s:
             if any(map(self._is_ready, self._unserved)):
                 return True
-            if not any(self._is_expected(slot, now) for slot in self._unserved):
+            if now > self._closes_at or not any(self._is_expected(slot, now) for slot in self._unserved):
                 break
             self._stirred.clear()
             with suppress(TimeoutError):
-                async with asyncio.timeout(closes_at - now):
+                async with asyncio.timeout(self._closes_at - now):
                     await self._stirred.wait()
         return False
 

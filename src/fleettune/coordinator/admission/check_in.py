@@ -118,8 +118,8 @@ class CheckInService:
         """Its passes are sized by its whole night's examples, so that they do not dwindle as the night goes on."""
         census, backlog = self._view.census, request.backlog
         left = backlog.total - backlog.position
-        own, all_told = left + round(device.pull), round(census.examples.get(cluster or "", 0))
-        examples = pass_examples(own, max(all_told, own), census.sizes[cluster], self._planner.recipe)
+        own, (cluster_examples, devices) = left + round(device.pull), census.expected(cluster)
+        examples = pass_examples(own, max(cluster_examples, own), devices, self._planner.recipe)
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
         return WaitingDevice(name, cluster, plan, urgency(left, fitting, device.is_slow), request)

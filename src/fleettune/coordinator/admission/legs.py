@@ -14,12 +14,13 @@ LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
 
 
-def leg_examples(left: int, batch: int, servers: int) -> int:
+def leg_examples(left: int, batch: int, servers: int, is_first: bool = False) -> int:
     """Half of what is left, within limits, so that a cluster's devices take turns and its last legs are short.
 
-    Each leg costs two records and an update. So with very many split servers, legs lengthen to keep those few.
+    A night's first is short too, since it is planned before much of the fleet has called. But each leg costs two
+    records and an update, so with very many split servers, legs lengthen to keep those few.
     """
-    passes = max(min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, servers * PASSES_A_SERVER)
+    passes = max(0 if is_first else min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, servers * PASSES_A_SERVER)
     examples = batch * round(passes * random.uniform(0.8, 1.2))  # or legs that began together would end together
     return left if left < 1.5 * examples else examples
 

@@ -82,7 +82,7 @@ class Scheduler:
         assert waiting.cluster
         state, request, backlog = self._ledger.state, waiting.request, waiting.request.backlog
         device, left = state.devices[waiting.name], backlog.total - backlog.position
-        examples = legs.leg_examples(left, waiting.plan.batch, len(self._view.servers))
+        examples = legs.leg_examples(left, waiting.plan.batch, len(self._view.servers), is_first=not device.pull)
         assignment = Assignment(
             device=waiting.name,
             round=request.round,

@@ -59,6 +59,11 @@ class FleetCensus:
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
         return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, usual)
 
+    def expected(self, cluster: str | None) -> tuple[int, int]:
+        """Its examples and its devices in this round, if those that have yet to call or to choose are like the rest."""
+        examples = self.examples.get(cluster or "", 0) * self.enrolled / max(self.reported, 1)
+        return round(examples), round(self.sizes[cluster] * self.enrolled / max(self.reported - self.sizes[None], 1))
+
     def usual_examples(self, cluster: str) -> float:
         return max(self.usual.get(cluster, 0.0), FEWEST_USUAL)
 
