@@ -1,0 +1,30 @@
+"""Who may call a step: whoever can would choose the weights that devices train on, and get their gradients."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from fleettune.wire.identity import Authority
+from fleettune.wire.steps import Step, Sum, Worker
+from fleettune.wire.tree import Tree, serving_steps
+from tests.support.store import reserve_ports
+
+
+@pytest.fixture
+def address():
+    with ExitStack() as claims:
+        yield f"127.0.0.1:{reserve_ports(claims)}"
+
+
+@pytest.mark.parametrize(("role", "heard"), [("aggregator", 1), ("split", 1), ("coordinator", 0), ("device", 0)])
+async def test_only_aggregators_and_split_servers_may_call_a_step(tmp_path, address, role, heard):
+    authority, steps = Authority.create(tmp_path / "keys"), []
+
+    async def work(step: Step) -> Sum:
+        steps.append(step)
+        return Sum(workers=1)
+
+    async with serving_steps(address, authority.issue("split", "split-1"), work):
+        step = Step("c1", 1, 0, 1, 0, b"", True, 1, 1)
+        [total] = await Tree(authority.issue(role, "caller")).gather(step, [Worker("split-1", address, [])])
+    assert total.workers == len(steps) == heard
