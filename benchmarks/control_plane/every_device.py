@@ -1,6 +1,6 @@
 """The processor time of each walk over all devices, in the middle of a night.
 
-    python -m benchmarks.control_plane.every_device
+python -m benchmarks.control_plane.every_device
 """
 
 import json

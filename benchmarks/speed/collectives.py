@@ -88,7 +88,7 @@ def main(count: int) -> None:
     spawn = get_context("spawn")
     with tempfile.TemporaryDirectory() as folder, free_ports() as port:
         authority, results = Authority.create(Path(folder)), spawn.Queue()
-        workers = [Worker(f"w{index}", f"127.0.0.1:{port + 1 + index}", []) for index in range(count)]
+        workers = [Worker(f"w{index}", f"127.0.0.1:{port + 1 + index}", [], index) for index in range(count)]
         by_gloo = [spawn.Process(target=gloo_worker, args=(rank, count, port, results)) for rank in range(count)]
         by_tree = [
             spawn.Process(target=tree_worker, args=(authority.issue("split", w.name), w.address)) for w in workers

@@ -16,7 +16,7 @@ from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, encode, encode_flat
 from fleettune.split import slot
 from fleettune.store.context import Context
-from fleettune.wire import calls, tree
+from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
@@ -122,8 +122,7 @@ async def test_a_leg_equals_peft_on_one_machine(bench: Bench, skips: int):
     assert receipt.tokens == sum(len(ids) for examples in passes for ids, _ in examples)
 
 
-async def test_a_step_down_a_deep_tree_equals_peft_without_a_dead_worker_or_a_bad_tensor(bench: Bench, monkeypatch):
-    monkeypatch.setattr(tree, "FAN_OUT", 1)
+async def test_a_step_down_a_deep_tree_equals_peft_without_a_dead_worker_or_a_bad_tensor(bench: Bench):
     others = await asyncio.gather(*(bench.servers.start("split", f"deep-{index}") for index in range(2)))
     dead = replace(bench.split, credentials=replace(bench.split.credentials, name="dead"), peer_address="127.0.0.1:1")
     owner, plans = bench.owner(dead, bench.split, dead, *others), [bench.split, bench.split, *others]

@@ -33,6 +33,7 @@ class ScriptedOwner:
     async def step(
         self, legs: Sequence[Leg], patience_s: float = 120, window_s: float = 120, lose: bool = False, lane: int = 0
     ) -> Sum:
+        """The workers have no places, so they form a chain: the deepest tree."""
         workers = [Worker(server.name, server.peer_address, self._progress(legs, server)) for server in self.servers]
         number, weights = next(_numbers), encode_flat(self.parameters, True)
         step = Step(self.cluster, self.replica, lane, number, 0, weights, True, window_s, patience_s)

@@ -181,13 +181,12 @@ class Stepper:
                 LegProgress(number, each.counted, each.leg.stored_steps)
             )
         alive = self._workers.roster.alive() if by_server else []
-        workers = [
-            steps.Worker(server.name, server.peer_address, legs)
-            for server in alive
+        first = zlib.crc32(f"{self._cluster} {lane.number}".encode()) % max(len(alive), 1)
+        return [
+            steps.Worker(server.name, server.peer_address, legs, place)
+            for place, server in enumerate(alive[first:] + alive[:first])
             if (legs := by_server.get((server.name, server.boot)))
         ]
-        first = zlib.crc32(f"{self._cluster} {lane.number}".encode()) % max(len(workers), 1)
-        return workers[first:] + workers[:first]
 
     async def _apply(self, lane: Lane, gathered: Gathered) -> None:
         def move(gradient: Floats) -> bytes:

@@ -24,6 +24,8 @@ class Worker(Struct, array_like=True):
     name: str
     address: str
     legs: list[LegProgress]
+    place: int = 0
+    """Among all split servers, with legs or without. A step lists its workers in this order, and it shapes the tree."""
 
 
 class Step(Struct):

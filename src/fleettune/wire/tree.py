@@ -9,7 +9,8 @@ import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
-from typing import Any, TypeVar
+from itertools import groupby
+from typing import Any
 
 import grpc
 import msgspec
@@ -20,8 +21,6 @@ from fleettune.wire.identity import Credentials, dns_name, role_and_name
 from fleettune.wire.steps import Step, Sum, Worker
 
 log = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 FAN_OUT = 8
 SILENCE_MS = 2000
@@ -46,10 +45,15 @@ _DIALLING = [
 ]
 
 
-def branches(workers: list[T]) -> list[list[T]]:
-    """Runs of neighbours, so that a machine's workers mostly sum among themselves first."""
-    size = max(1, -(-len(workers) // FAN_OUT))
-    return [workers[first : first + size] for first in range(0, len(workers), size)]
+def branches(workers: list[Worker]) -> list[list[Worker]]:
+    """Parts the workers by the leading digit in which their places differ, in base `FAN_OUT`.
+
+    So neighbours sum among themselves first, and a worker that comes or goes changes few others' connections.
+    """
+    span = 1
+    while workers and workers[0].place // (span * FAN_OUT) != workers[-1].place // (span * FAN_OUT):
+        span *= FAN_OUT
+    return [list(branch) for _, branch in groupby(workers, lambda worker: worker.place // span)]
 
 
 class Tree:
