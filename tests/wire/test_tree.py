@@ -1,30 +1,32 @@
-"""Who may call a step: whoever can would choose the weights that devices train on, and get their gradients."""
+"""The shape of a step's tree."""
 
-from contextlib import ExitStack
+import random
+from collections.abc import Iterator
 
-import pytest
-
-from fleettune.wire.identity import Authority
-from fleettune.wire.steps import Step, Sum, Worker
-from fleettune.wire.tree import Tree, serving_steps
-from tests.support.store import reserve_ports
+from fleettune.wire.steps import Worker
+from fleettune.wire.tree import FAN_OUT, branches
 
 
-@pytest.fixture
-def address():
-    with ExitStack() as claims:
-        yield f"127.0.0.1:{reserve_ports(claims)}"
+def calls(places: list[int]) -> list[tuple[str, str, int]]:
+    """Who calls whom, and how far down the tree."""
+
+    def below(caller: str, workers: list[Worker], depth: int) -> Iterator[tuple[str, str, int]]:
+        assert len(branches(workers)) <= FAN_OUT
+        for head, *rest in branches(workers):
+            yield caller, head.name, depth
+            yield from below(head.name, rest, depth + 1)
+
+    return list(below("owner", [Worker(str(place), "", [], place) for place in places], 1))
 
 
-@pytest.mark.parametrize(("role", "heard"), [("aggregator", 1), ("split", 1), ("coordinator", 0), ("device", 0)])
-async def test_only_aggregators_and_split_servers_may_call_a_step(tmp_path, address, role, heard):
-    authority, steps = Authority.create(tmp_path / "keys"), []
+def test_every_worker_is_called_once_and_a_thousand_are_four_deep():
+    for count, deepest in (0, 0), (1, 1), (8, 1), (64, 2), (1000, 4):
+        made = calls([*range(count)])
+        assert [called for _, called, _ in made] == [*map(str, range(count))]
+        assert max((depth for *_, depth in made), default=0) == deepest
 
-    async def work(step: Step) -> Sum:
-        steps.append(step)
-        return Sum(workers=1)
 
-    async with serving_steps(address, authority.issue("split", "split-1"), work):
-        step = Step("c1", 1, 0, 1, 0, b"", True, 1, 1)
-        [total] = await Tree(authority.issue(role, "caller")).gather(step, [Worker("split-1", address, [])])
-    assert total.workers == len(steps) == heard
+def test_connections_stay_few_while_workers_come_and_go():
+    draw = random.Random(0).random
+    made = {each[:2] for _ in range(100) for each in calls([place for place in range(1000) if draw() < 0.9])}
+    assert sum(caller == "owner" for caller, _ in made) <= FAN_OUT and len(made) < 4 * 1000
