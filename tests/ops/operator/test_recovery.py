@@ -2,11 +2,11 @@
 
 import asyncio
 import json
-import os
 import shutil
-import signal
+import sys
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from fleettune.device.trainer import Trainer
@@ -115,16 +115,30 @@ def test_after_a_rekey_the_stolen_keys_open_nothing_and_devices_keep_their_place
         assert site.json("open", "--wait")["examples"] == 24
 
 
+STOPS_AFTER_ITS_FIRST_LEG = """
+import os, signal
+from fleettune.cli import main
+from fleettune.device.training.leg import Leg
+
+def close_and_stop(leg, close=Leg.close):
+    close(leg)
+    Leg.close = close
+    os.kill(os.getpid(), signal.SIGSTOP)
+
+Leg.close = close_and_stop
+main()
+"""
+
+
 def test_an_acknowledged_update_that_the_backup_lacks_is_reported_and_trained_again(tmp_path):
     with running_site(tmp_path) as site:
         site.write("a/1.jsonl", 1600)
-        site.device("a")
-        aggregator = json.loads(site.page("aggregator-1", "/health"))["pid"]
-        os.kill(aggregator, signal.SIGSTOP)
+        site.device("a", command=[sys.executable, "-c", STOPS_AFTER_ITS_FIRST_LEG])
         site.run("open")
-        until(lambda: site.history("a", "sent"))
+        device = psutil.Process(site.processes["a"].pid)
+        until(lambda: device.status() == psutil.STATUS_STOPPED)
         site.run("close")  # so the leg's update is carried, and stays unmerged
-        os.kill(aggregator, signal.SIGCONT)
+        device.resume()
         until(lambda: site.history("a", "acked"))
         carried = site.history("a", "acked")[-1]
         assert carried["carried"]
