@@ -68,9 +68,9 @@ class WorkerStep:
         return slots
 
     def _is_ready(self, slot: Slot) -> bool:
-        """Its pass came while the window was open. A leg that has proved too slow waits for a slower lane."""
+        """Its pass came while the window was open. A leg that has proved too slow for lane 0 waits for another."""
         has_come = slot.waiting is not None and slot.waiting.arrived_at < self._closes_at
-        return has_come and slot.turnaround_s <= self._step.patience_s
+        return has_come and (self._step.lane > 0 or slot.turnaround_s <= self._step.patience_s)
 
     def _is_expected(self, slot: Slot, now: float) -> bool:
         return not (slot.waiting or slot.is_closing) and now < slot.heard_at + self._step.patience_s
