@@ -51,12 +51,13 @@ class CheckInService:
         state, local = self._ledger.state, datetime.datetime.now()
         this, is_due = state.round, timing.window_to_open(state, self._settings, self._ledger.now(), local)
         again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
+        spread_s = min(again_s, timing.SPREAD_S * timing.crowding(len(state.devices)))
         return pb.HelloReply(
             round=this.number,
             open=this.open,
             token_limit=self._planner.token_limit,
             aggregators=self._view.aggregator_addresses(),
-            call_again_s=again_s + random.uniform(0, min(again_s, timing.SPREAD_S)),
+            call_again_s=again_s + random.uniform(0, spread_s),
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
             replace=self._replace,
@@ -117,8 +118,8 @@ class CheckInService:
         """Its passes are sized by its whole night's examples, so that they do not dwindle as the night goes on."""
         census, backlog = self._view.census, request.backlog
         left = backlog.total - backlog.position
-        own, all_told = left + round(device.pull), round(census.examples.get(cluster or "", 0))
-        examples = pass_examples(own, max(all_told, own), census.sizes[cluster], self._planner.recipe)
+        own, (cluster_examples, devices) = left + round(device.pull), census.expected(cluster)
+        examples = pass_examples(own, max(cluster_examples, own), devices, self._planner.recipe)
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
         return WaitingDevice(name, cluster, plan, urgency(left, fitting, device.is_slow), request)
