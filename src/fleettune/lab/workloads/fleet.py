@@ -7,10 +7,11 @@ from random import Random
 
 from fleettune.lab.workloads import kestrel
 from fleettune.lab.workloads.poisons import POISONS
+from fleettune.lab.workloads.thefts import THEFTS
 from fleettune.ops.capacity.device_kinds import LINKS, MEMORY_MB, SIZE_SPREAD, SLOWDOWN
 
 KINDS = {"scanner": 0.75, "tablet": 0.20, "box": 0.05}
-BEHAVIOURS = ("duplicate", "late", "replay", *POISONS)
+BEHAVIOURS = ("duplicate", "late", "replay", *POISONS, *THEFTS)
 
 _TRAITS = ("task", "kind", "depot", "slow", "silent", "behaviour", "drift", "empty", "broken")
 _STRIDES = dict(zip(_TRAITS, map(math.sqrt, (2, 3, 5, 7, 11, 13, 19, 23, 29)), strict=True))

@@ -13,12 +13,14 @@ from fleettune.device.limits import Limits
 from fleettune.device.program import Device
 from fleettune.lab.emulator.devices import behaviours, links, tap
 from fleettune.lab.emulator.devices.status_table import StatusTable
+from fleettune.lab.emulator.devices.thief import Thief
 from fleettune.lab.emulator.disks import copy_disk
 from fleettune.lab.emulator.messages import Phase
 from fleettune.lab.emulator.meter import status_bytes
 from fleettune.lab.emulator.share import Share
 from fleettune.lab.workloads.poisons import POISONS
 from fleettune.lab.workloads.spec import DeviceSpec, night_files
+from fleettune.lab.workloads.thefts import THEFTS
 from fleettune.model.base import BaseModel
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink, Link
@@ -128,6 +130,8 @@ class DeviceProcess:
                 link = behaviours.Replay(link, setting)
             case poison if poison in POISONS:
                 link = behaviours.Poisonous(link, setting, self.base.config)
+            case theft if theft in THEFTS:
+                link = Thief(link, setting, self.base, self.share.workload)
         if spec.silent_at is not None:
             link = links.Silent(link, setting)
         if spec.restart_at is not None:

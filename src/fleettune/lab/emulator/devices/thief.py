@@ -1,0 +1,83 @@
+"""A stolen device. Once its honest program has found a cluster, the thief's takes over until the round ends."""
+
+import itertools
+import time
+from contextlib import suppress
+from typing import Any
+
+from fleettune.device.examples.encoding import Examples, encoder
+from fleettune.device.examples.sources import jsonl_source
+from fleettune.device.training.leg import Leg
+from fleettune.lab.emulator.devices.links import Setting, Wrapper
+from fleettune.lab.emulator.messages import Phase
+from fleettune.lab.workloads.spec import Workload, night_files
+from fleettune.lab.workloads.thefts import THEFTS
+from fleettune.model.base import BaseModel
+from fleettune.model.codec import Codec, decode, encode, encoded_size
+from fleettune.model.tokens import DEFAULT_LIMIT, Encoded
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import BACKWARD, CHECK_IN, HAND_IN, MEASURE, Call
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import Refused, TryAgain
+
+WORST_LOSS = 30.0
+
+
+class Thief(Wrapper):
+    def __init__(self, inner: Link, setting: Setting, base: BaseModel, workload: Workload) -> None:
+        super().__init__(inner, setting)
+        self._base, self._workload, self._theft = base, workload, THEFTS[str(setting.spec.behaviour)]
+        self._codec = Codec.EXACT
+
+    def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
+        if call is BACKWARD:
+            time.sleep(self._theft.delay_s)
+            request = pb.BackwardRequest(stamp=request.stamp, gradient=self._reversed(request.gradient))
+        elif call is MEASURE:
+            request.losses[:] = [WORST_LOSS] * len(request.losses)
+        reply = self.inner.call(address, call, request, timeout_s)
+        return self._steal(address, request, timeout_s) if call is CHECK_IN and reply.HasField("ticket") else reply
+
+    def _steal(self, coordinator: str, request: pb.CheckInRequest, timeout_s: float) -> pb.CheckInReply:
+        while self._theft.lurks and not (self._others_are_done() or self.setting.wait_for(Phase.CLOSED, 0.5)):
+            pass
+        examples = self._examples()
+        request.ClearField("grouping")
+        while not self.setting.wait_for(Phase.CLOSED, 0.05):
+            request.backlog.total = request.backlog.position + self._theft.claim
+            with suppress(Refused, TryAgain):
+                reply = self.inner.call(coordinator, CHECK_IN, request, timeout_s)
+                if reply.HasField("position"):
+                    request.backlog.position = reply.position
+                elif reply.HasField("ticket"):
+                    self._run_leg(reply, examples, timeout_s)
+        return pb.CheckInReply(finished="the round has closed")
+
+    def _run_leg(self, reply: pb.CheckInReply, examples: Examples, timeout_s: float) -> None:
+        leg = Leg(self, self._base, reply.ticket)
+        ticket, self._codec = leg.ticket, Codec(leg.ticket.codec)
+        batches = itertools.cycle(examples.batches(0, len(examples), ticket.batch, ticket.max_positions))
+        update = leg.run(batches)  # until the server says that the ticket is used up
+        self.setting.note(str(self.spec.behaviour), steps=leg.steps, weight=ticket.weight)
+        if update and self._theft.hands_in:
+            self.inner.call(reply.aggregators[0], HAND_IN, update, timeout_s)
+
+    def _examples(self) -> Examples:
+        files = night_files(self._workload.data_folder(self.spec), self.setting.night)
+        true = Examples.of(jsonl_source(files[0]).read(), encoder(self._base.folder, DEFAULT_LIMIT))
+        if not self._theft.pads:
+            return true
+        padded = Examples()
+        for ids, *_ in true.some(0, len(true)):
+            padded.add(Encoded(ids.tolist(), len(ids) - 1, False))
+        return padded
+
+    def _reversed(self, gradient: bytes) -> bytes:
+        width = self._base.config.width
+        rows = len(gradient) // encoded_size((1, width), self._codec)
+        return encode(-decode(gradient, (rows, width), self._codec), self._codec)
+
+    def _others_are_done(self) -> bool:
+        rows = self.setting.status_table.rows
+        thieves = sum(device.behaviour in THEFTS for device in self._workload.devices)
+        return int((rows["trained"] < rows["examples"]).sum()) <= thieves
