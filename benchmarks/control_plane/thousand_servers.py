@@ -46,7 +46,7 @@ class AnsweringTree:
         for branch in branches(workers):
             msgspec.msgpack.encode(msgspec.structs.replace(step, workers=branch))
             legs = [each.leg for worker in branch for each in worker.legs]
-            passes = [steps.CountedPass(leg, 8, 64.0) for leg in legs]
+            passes = [steps.CountedPass(leg, 8) for leg in legs]
             sums.append(steps.Sum(b"", passes, dict.fromkeys(legs, 0.05), len(branch)))
         return sums
 

@@ -21,7 +21,7 @@ from tests.promises.trials import rewrite_devices
 
 ALLOWED_LOSS = 0.05
 ONE_IN = 100
-FLEET = "--devices=100", "--examples=200", "--tasks=damage=1", "--declare", "--window=180", "--heldout=2000"
+FLEET = "--devices=100", "--examples=200", "--tasks=damage=1", "--declare", "--window=240", "--heldout=2000"
 STEADY = "--drift=0", "--silent=0", "--broken=0"
 RESTART = '\n[[faults]]\nnight = 1\nat = 0.97\nrole = "aggregator"\naction = "kill"\nfor_s = 1\n'
 

@@ -41,12 +41,12 @@ class FlakyWorkers:
         gradient, legs = np.zeros_like(self.replica.parameters), [each.leg for each in worker.legs]
         gradient[legs] = 1
         turnarounds_s = {leg: 1.0 if leg == self.slow_leg else 0.01 for leg in legs}
-        return Sum(encode_flat(gradient, step.exact), [CountedPass(leg, 8, 32) for leg in legs], turnarounds_s, 1)
+        return Sum(encode_flat(gradient, step.exact), [CountedPass(leg, 8) for leg in legs], turnarounds_s, 1)
 
 
 async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weights(monkeypatch):
     script, replica = Script(*"abcd"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-    legs = [script.assign(name, server=f"s{index % 2}").number for index, name in enumerate("abcd")]
+    legs = [script.assign(name, server=f"s{index % 2}", answer_tokens=4).number for index, name in enumerate("abcd")]
     applied, lanes_used = np.zeros_like(replica.parameters), set()
     for method in Replica.step, Replica.add_slow_step:
 
@@ -69,3 +69,13 @@ async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weight
             assert snapshot.tokens == 32 * sum(map(len, named.values()))
             await asyncio.sleep(0.01)
     assert all(steps == workers.delivered[leg][: len(steps)] for leg, steps in named.items())
+
+
+async def test_a_device_whose_allowance_is_spent_moves_nothing_however_many_steps_it_takes():
+    script, replica = Script("eve"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    leg, before = script.assign("eve", weight=1e-4, answer_tokens=4).number, replica.parameters.copy()
+    workers, members = FlakyWorkers(replica, 0), [Member("split", "s0", "", 1)]
+    async with running(Stepper(script.state, "c1", 1, replica, Workers(Mock(alive=lambda: members), workers)).run()):
+        while len(workers.delivered.get(leg, [])) < 10:
+            await asyncio.sleep(0.01)
+    assert replica.tokens == 0 and (replica.parameters == before).all()

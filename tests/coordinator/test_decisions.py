@@ -13,8 +13,9 @@ from fleettune.coordinator.admission.vacancies import ARRIVAL_S, Vacancies
 from fleettune.coordinator.admission.wait_queue import CAPACITY, WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import first_for_updates
 from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import CloseRound
+from fleettune.ledger.records import BacklogReport, CloseRound
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
@@ -165,3 +166,13 @@ def test_a_high_token_limit_costs_only_devices_with_long_examples_and_is_lowered
     )
     memory = Planner(LLAMA_1B, Recipe(), 2048, Codec.INT8).bytes_for(PlanSize(4, 1))
     assert memory < 800 << 20 and high.limit_within(memory) == 2048 > high.limit_within(memory - 1)
+
+
+def test_an_example_counts_for_the_usual_answer_and_an_endless_claim_goes_last_in_the_end():
+    script = Script("ann", "bob", "eve")
+    for name, total, answer in ("ann", 200, 4.0), ("bob", 200, 5.0), ("eve", 10**7, 90.0):
+        script.write(BacklogReport(name, 1, "scanner", total, "c1", mean_answer=answer))
+    script.write(script.replica_update(script.assign("eve"), examples=10**4))
+    census = FleetCensus.of(script.state)
+    assert census.answer_tokens == {"c1": 5.0}
+    assert census.believed("c1", 10**7, script.state.devices["eve"].stepped) == 0 < census.believed("c1", 1, 199)

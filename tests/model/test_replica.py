@@ -48,6 +48,16 @@ def test_a_tail_of_tiny_steps_moves_the_published_mean_less_than_one_usual_step_
     assert np.std(flatten(replica.published()) - before) < 0.1 * usual_step
 
 
+def test_a_replica_that_begins_again_in_the_tail_gives_it_no_more_say():
+    first, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
+    second = Replica(CONFIG, first.published(), 1, first.tokens)
+    second.resume(*first.stride)
+    for _ in range(300):
+        second.add_slow_step(pull, TOKENS // 100, 1)
+        second.step(pull, TOKENS // 100, 1)
+    assert np.std(flatten(second.published()) - flatten(first.published())) < 0.2 * first.rate * TOKENS
+
+
 def test_a_slow_step_descends_and_leaves_the_quick_lanes_next_step_as_it_was():
     plain, with_slow = (trained_towards(flatten(UPPER), 20) for _ in range(2))
     slow, quick = (noise(np.random.default_rng(seed)) for seed in (3, 4))

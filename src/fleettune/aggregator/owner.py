@@ -118,11 +118,12 @@ class Owner:
 
     async def _load(self) -> Draft:
         context, head, state = self._context, self._cluster.head, self._ledger.state
-        config, recipe, number = context.base.config, context.recipe, state.number
+        config, recipe, number, stride = context.base.config, context.recipe, state.number, self._cluster.stride
         version = await read_version(context.store, config, recipe, head)
 
         def prepare() -> Draft:
             replica = Replica(config, version, recipe.cut, head.tokens, recipe.rate)
+            replica.resume(stride.tokens, stride.usual_tokens)
             merge = Merge(config, of_layers(version, range(recipe.cut)), head.tokens)
             stepper = Stepper(state, self._name, number, replica, self._workers)
             return Draft(head.generation, merge, stepper, probe(of_layers(version, self._upper)))
@@ -191,5 +192,5 @@ class Owner:
         change, sums = (draft.upper_probe - before).astype("<f4").tobytes(), merged.arithmetic
         whole, tolerances = sums.version + draft.upper_probe, (float(sums.sum_tolerance), float(sums.state_tolerance))
         arithmetic = records.Arithmetic(sums.sum.tolist(), sums.step.tolist(), whole.tolist(), *tolerances)
-        replica = records.ReplicaUpdate(draft.stepper.id, snapshot.legs, snapshot.tokens, change)
+        replica = records.ReplicaUpdate(draft.stepper.id, snapshot.legs, snapshot.tokens, change, snapshot.stride)
         return (merged.version, upper), arithmetic, replica if snapshot.legs else None

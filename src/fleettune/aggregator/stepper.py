@@ -14,7 +14,7 @@ from statistics import median_low
 from typing import NamedTuple, NoReturn
 
 from fleettune.aggregator import lanes
-from fleettune.ledger.records import LegSteps
+from fleettune.ledger.records import LegSteps, Stride
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import Codec, encode_flat
@@ -43,6 +43,10 @@ class SteppingLeg:
     """Its passes in this replica, and in the version that this began from."""
     is_slow: bool = False
 
+    def tokens_for(self, counted: CountedPass) -> float:
+        """A step's length goes by its tokens, so they come from nothing that the device can inflate."""
+        return counted.examples * self.leg.assignment.weight * self.leg.assignment.answer_tokens
+
 
 @dataclass
 class Lane:
@@ -67,6 +71,7 @@ class Snapshot(NamedTuple):
     legs: list[LegSteps]
     tokens: int
     rate: float
+    stride: Stride
 
 
 class Stepper:
@@ -96,7 +101,8 @@ class Stepper:
         """The weights to publish, with exactly the passes that have moved them since the last snapshot."""
         async with self._fixed:
             unstored, self._unstored, replica = self._unstored, defaultdict(list), self._replica
-            return Snapshot(replica.published(), [*map(_leg_steps, unstored.items())], replica.tokens, replica.rate)
+            legs = [*map(_leg_steps, unstored.items())]
+            return Snapshot(replica.published(), legs, replica.tokens, replica.rate, Stride(*replica.stride))
 
     async def _run_usual_lane(self) -> NoReturn:
         lane, judge_at = self._lanes[0], 0.0
@@ -191,7 +197,7 @@ class Stepper:
 
     async def _apply(self, lane: Lane, gathered: Gathered) -> None:
         def move(gradient: Floats) -> bytes:
-            tokens = max(1, round(sum(counted.tokens for _, counted, _ in gathered.passes)))
+            tokens = round(sum(each.tokens_for(counted) for each, counted, _ in gathered.passes))
             (self._replica.add_slow_step if lane.number else self._replica.step)(gradient, tokens, len(gathered.passes))
             return encode_flat(self._replica.parameters, self._is_exact)
 

@@ -101,6 +101,8 @@ class BacklogReport(Record, frozen=True):
     """Why its application has told it to wait."""
     measures: bool = False
     """It holds examples back, and will stay to measure the night's last version."""
+    mean_answer: float = 0.0
+    """The scored tokens in one of its examples."""
 
 
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):
@@ -176,6 +178,8 @@ class Assignment(Record, frozen=True):
     """The last sequence that the coordinator had read when it chose the server."""
     weight: float = 1.0
     """Of the leg's gradients. It is less than one only for a device with far more examples than is usual."""
+    answer_tokens: float = 1.0
+    """What each example counts for in a step. It is the cluster's usual number, so that padding gains nothing."""
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -210,6 +214,14 @@ class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """It steps on a slower lane than the cluster's usual device."""
 
 
+class Stride(msgspec.Struct, frozen=True, array_like=True):
+    """How a cluster's replica has stepped in this round, for one that begins again to go on from."""
+
+    tokens: int = 0
+    usual_tokens: float = 1.0
+    """In one step."""
+
+
 class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     """The steps that a cluster's replica has taken since the last version."""
 
@@ -219,6 +231,7 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     """The scored tokens behind its weights now, from all nights."""
     probe: bytes
     """Of what they changed in the layers above the cut."""
+    stride: Stride = Stride()
 
 
 class Refusal(Record, frozen=True):

@@ -120,9 +120,10 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number)
     for device in state.devices.values():
-        device.backlog_report, device.excuse, device.strikes, device.pull = None, None, 0, 0.0
+        device.backlog_report, device.excuse, device.strikes = None, None, 0
+        device.pull, device.stepped = 0.0, 0
     for cluster in state.clusters.values():
-        cluster.trained = 0
+        cluster.trained, cluster.stride = 0, r.Stride()
     releases.begin_round(state, secret)
     return None
 
@@ -234,9 +235,11 @@ def _publish(state: State, record: r.Publish) -> Verdict:
         return Rejected("its replica's round, or its cluster, has ended")
     for number in record.updates:
         del cluster.pending[number]
-    for each in record.replica.legs if record.replica else ():
-        _count_stored(state, each)
-    tokens = record.replica.tokens if record.replica else cluster.head.tokens
+    tokens = cluster.head.tokens
+    if replica := record.replica:
+        tokens, cluster.stride = replica.tokens, replica.stride
+        for each in replica.legs:
+            _count_stored(state, each)
     cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens)
     cluster.kept[state.round.number] = cluster.head
     return None
@@ -246,6 +249,7 @@ def _count_stored(state: State, steps: r.LegSteps) -> None:
     """A device answers for its steps whether or not it hands them in."""
     if device := state.devices.get(steps.device):
         device.pull, device.is_slow = device.pull + steps.pull, steps.is_slow
+        device.stepped += steps.examples
     if leg := state.legs.get(steps.leg):
         leg.stored_steps += len(steps.steps)
         leg.stored_examples += steps.examples

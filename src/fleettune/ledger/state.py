@@ -13,6 +13,7 @@ from fleettune.ledger.records import (
     BacklogReport,
     Measurement,
     Review,
+    Stride,
     Terms,
     Update,
 )
@@ -128,6 +129,7 @@ class Cluster(Struct):
     pending: dict[int, Saved] = {}
     trained: int = 0
     """Examples acknowledged in this round."""
+    stride: Stride = Stride()
     kept: dict[int, Version] = {}
     """The last version of each recent round."""
     founded_from: Version = Version(0, 0)
@@ -189,6 +191,8 @@ class Device(Struct, gc=False):
     """Refused updates in a row."""
     pull: float = 0.0
     """Its examples that have moved a replica in this round, handed in or not, each times its leg's weight."""
+    stepped: int = 0
+    """The same examples, without the weights."""
     excuse: Reason | None = None
     """Why it is excluded from the rest of this round."""
     is_slow: bool = False

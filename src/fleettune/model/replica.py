@@ -44,6 +44,16 @@ class Replica:
         age = max(self.tokens, WARM_STEPS * self._usual_tokens)
         return self._base_rate / math.sqrt(self._usual_tokens) / age**AGE_POWER
 
+    @property
+    def stride(self) -> tuple[int, float]:
+        """The tokens of this night, and of its usual step."""
+        return self._own_tokens, self._usual_tokens
+
+    def resume(self, tokens_tonight: int, usual_tokens: float) -> None:
+        """Takes up an earlier replica's stride. Otherwise a night's last few devices would count as a whole night."""
+        self._own_tokens = self._quick_tokens = tokens_tonight
+        self._usual_tokens = usual_tokens
+
     def step(self, gradient: Floats, tokens: int, passes: int) -> None:
         """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""
         if tokens > 0:
@@ -57,7 +67,7 @@ class Replica:
     def add_slow_step(self, gradient: Floats, tokens: int, passes: int) -> None:
         """Merges the one step of a slow replica, whose gradient was computed at earlier parameters."""
         if tokens > 0:
-            if not self._steps:
+            if not self._quick_tokens:
                 self._usual_tokens = tokens
             self._move(gradient, tokens, SLOW_WEIGHT)
 

@@ -136,11 +136,8 @@ class WorkerStep:
             if isinstance(result, BadTensor):
                 exchange.result.set_result(refusal_of(result))
             elif result is not None:
-                layout, ticket = exchange.work.layout, slot.ticket
-                slot.count_step(layout)
-                self.passes.append(
-                    CountedPass(ticket.leg, len(layout.lengths), ticket.weight * layout.answer_positions)
-                )
+                slot.count_step(layout := exchange.work.layout)
+                self.passes.append(CountedPass(slot.ticket.leg, len(layout.lengths)))
                 exchange.result.set_result(result)
 
     def _weight(self, slot: Slot, exchange: Exchange) -> float:

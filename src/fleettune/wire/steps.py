@@ -47,8 +47,6 @@ class Step(Struct):
 class CountedPass(Struct, array_like=True, gc=False):
     leg: int
     examples: int
-    tokens: float
-    """Scored ones, times the leg's weight."""
 
 
 class Sum(Struct):

@@ -1,5 +1,7 @@
 """Records in the ledger what a device says of its examples, when that is news and within the device's rate limit."""
 
+import math
+
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.ledger.records import BacklogReport, LineCounts
 from fleettune.ledger.state import Device
@@ -40,6 +42,7 @@ class BacklogReporter:
             lines,
             request.pause,
             request.measures,
+            request.backlog.mean_answer if math.isfinite(request.backlog.mean_answer) else 0.0,
         )
         try:
             await self._ledger.propose(backlog_report)

@@ -122,7 +122,8 @@ class CheckInService:
         examples = pass_examples(own, max(all_told, own), census.sizes[cluster], self._planner.recipe)
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
-        return WaitingDevice(name, cluster, plan, urgency(left, fitting, device.is_slow), request)
+        believed = census.believed(cluster or "", left, device.stepped)
+        return WaitingDevice(name, cluster, plan, urgency(believed, fitting, device.is_slow), request)
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
         self._queue.enter(waiting)

@@ -29,7 +29,7 @@ def leg_weight(left: int, pull: float, usual: float) -> float:
     return min(1.0, max(ALLOWANCE_TIMES * usual - pull, math.ulp(usual)) / (left + usual))
 
 
-def urgency(left: int, batch: float, is_slow: bool) -> float:
+def urgency(left: float, batch: float, is_slow: bool) -> float:
     """About how long a device needs, in usual passes. The longest goes first, so that all finish together."""
     return left / batch * (SLOW_TIMES if is_slow else 1)
 

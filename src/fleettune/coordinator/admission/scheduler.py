@@ -83,6 +83,7 @@ class Scheduler:
         state, request, backlog = self._ledger.state, waiting.request, waiting.request.backlog
         device, left = state.devices[waiting.name], backlog.total - backlog.position
         examples = legs.leg_examples(left, waiting.plan.batch, len(self._view.servers))
+        answer_tokens = self._view.census.answer_tokens.get(waiting.cluster, backlog.mean_answer)
         assignment = Assignment(
             device=waiting.name,
             round=request.round,
@@ -95,6 +96,7 @@ class Scheduler:
             coordinator=self._context.name,
             seen=state.sequence,
             weight=legs.leg_weight(left, device.pull, self._view.census.usual_examples(waiting.cluster)),
+            answer_tokens=min(answer_tokens, self._context.token_limit),
         )
         verdict: Verdict = None
         with suppress(StoreUnavailable):

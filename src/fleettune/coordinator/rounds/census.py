@@ -31,12 +31,15 @@ class FleetCensus:
     """Each cluster's devices that have called in this round."""
     usual: dict[str | None, float] = field(default_factory=dict)
     """The examples in this round of each cluster's median device."""
+    answer_tokens: dict[str | None, float] = field(default_factory=dict)
+    """The scored tokens in one example of each cluster's median device."""
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
         enrolled = unfinished = unable = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
         nights: dict[str | None, list[float]] = defaultdict(list)
+        answers: dict[str | None, list[float]] = defaultdict(list)
         for device in state.devices.values():
             if not device.revoked:
                 enrolled += 1
@@ -45,6 +48,8 @@ class FleetCensus:
                     continue
                 claims[device.cluster].append(left := device.remaining)
                 nights[device.cluster].append(left + device.pull)
+                if (answer := device.backlog_report.mean_answer) >= 1:
+                    answers[device.cluster].append(answer)
                 if left or not device.done:
                     unfinished += 1
                 elif device.excuse or device.is_blocked_by_data:
@@ -57,10 +62,15 @@ class FleetCensus:
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
         number, usual = state.round.number, {name: median_low(each) for name, each in nights.items()}
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
-        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, usual)
+        answer_tokens = {name: median_low(each) for name, each in answers.items()}
+        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, usual, answer_tokens)
 
     def usual_examples(self, cluster: str) -> float:
         return max(self.usual.get(cluster, 0.0), FEWEST_USUAL)
+
+    def believed(self, cluster: str, left: int, stepped: int) -> float:
+        """How many of the examples that a device says it has left may go before other devices'."""
+        return max(0.0, min(left, MOST_OVER_USUAL * self.usual_examples(cluster) - stepped))
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
