@@ -1,4 +1,4 @@
-"""What stolen devices cost each task, when 1% of the fleet trains on reversed gradients for the whole window.
+"""What stolen devices cost each task, when 1% of the fleet trains on reversed gradients for the whole night.
 
     python -m benchmarks.robustness.thieves FOLDER [--case NAME]... [-- OPTIONS OF fleettune workload]
 
@@ -21,8 +21,12 @@ from tests.promises.trials import rewrite_devices
 
 ALLOWED_LOSS = 0.05
 ONE_IN = 100
-FLEET = "--devices=100", "--examples=200", "--tasks=damage=1", "--declare", "--window=240", "--heldout=2000"
-STEADY = "--drift=0", "--silent=0", "--broken=0"
+SQUATTERS_ONE_IN = 10
+"""They act on a server and not on a cluster, and 1% of 40,000 devices are ten for each of forty servers."""
+FLEET = "--devices=100", "--examples=100", "--tasks=damage=1", "--declare", "--heldout=2000"
+STEADY = "--drift=0", "--silent=0", "--broken=0", "--slow=0", "--no-links"
+SERVERS = "--split-servers=1", "--slots=24"
+"""As in a large fleet, few devices train at once, so thieves are a large part of a step."""
 RESTART = '\n[[faults]]\nnight = 1\nat = 0.97\nrole = "aggregator"\naction = "kill"\nfor_s = 1\n'
 
 
@@ -49,14 +53,14 @@ def night(clean: Path, folder: Path, case: str) -> dict:
     if not (run / "report.json").exists():
         shutil.rmtree(folder / case, ignore_errors=True)
         with rewrite_devices(shutil.copytree(clean, workload)) as rows:
-            for row in rows[::ONE_IN]:
+            for row in rows[:: SQUATTERS_ONE_IN if theft == "squatting" else ONE_IN]:
                 if theft in THEFTS:
                     row |= {"behaviour": theft, "slowdown": 1, "rtt_ms": 0, "mbit_s": 0}
                 else:
                     (workload / "data" / row["id"] / "night-1.jsonl").unlink()
         with (workload / "workload.toml").open("a") as header:
             header.write(RESTART if restarts else "")
-        emulate = fleettune("emulate", workload, f"--out={run}", "--split-servers=1", "--no-capture")
+        emulate = fleettune("emulate", workload, f"--out={run}", *SERVERS, "--no-capture")
         subprocess.run(emulate, check=True, stdout=sys.stderr)
     [scores] = last_json(*fleettune("score", run, "--losses-only", "--json"))["nights"]
     report = night_of(run)

@@ -168,11 +168,12 @@ def test_a_high_token_limit_costs_only_devices_with_long_examples_and_is_lowered
     assert memory < 800 << 20 and high.limit_within(memory) == 2048 > high.limit_within(memory - 1)
 
 
-def test_an_example_counts_for_the_usual_answer_and_an_endless_claim_goes_last_in_the_end():
+def test_an_example_counts_for_the_usual_answer_and_a_device_that_hoards_tickets_goes_last():
     script = Script("ann", "bob", "eve")
-    for name, total, answer in ("ann", 200, 4.0), ("bob", 200, 5.0), ("eve", 10**7, 90.0):
+    for name, total, answer, tickets in ("ann", 200, 4.0, 1), ("bob", 200, 5.0, 6), ("eve", 10**7, 90.0, 40):
         script.write(BacklogReport(name, 1, "scanner", total, "c1", mean_answer=answer))
-    script.write(script.replica_update(script.assign("eve"), examples=10**4))
-    census = FleetCensus.of(script.state)
+        for _ in range(tickets):
+            script.assign(name)
+    census, devices = FleetCensus.of(script.state), script.state.devices
     assert census.answer_tokens == {"c1": 5.0}
-    assert census.believed("c1", 10**7, script.state.devices["eve"].stepped) == 0 < census.believed("c1", 1, 199)
+    assert [name for name in devices if legs.has_had_its_turns(devices[name].legs, census.legs["c1"])] == ["eve"]

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 
+from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.store.client import Store
 from fleettune.store.labels import HALF, VERSION, Label
@@ -14,9 +15,7 @@ AT_ONCE = 16
 def garbage(state: State, keys: Iterable[str]) -> list[str]:
     """The blobs to delete. Safe on a state that lags: newer blobs are spared, and garbage never becomes live again."""
     live_legs = {*state.legs, *(leg for cluster in state.clusters.values() for leg in cluster.pending)}
-    live_keys = {leg.version.weights for leg in state.legs.values()}
-    for cluster in state.clusters.values():
-        live_keys |= {version.weights for version in cluster.versions}
+    live_keys = needed_blobs(state) | {leg.version.weights for leg in state.legs.values()}
     live_keys |= set(map(lower_key, live_keys))
     labels = {key: Label.of(key) for key in keys}
 

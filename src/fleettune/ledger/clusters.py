@@ -34,7 +34,7 @@ def declare(state: State, record: Declare) -> str | None:
         cluster = state.clusters[record.cluster]
     elif start := record.start:
         cluster = _found(state, Version(0, 0, start.weights, start.rank))
-        cluster.released = cluster.head
+        cluster.released = cluster.kept[state.round.merging_in - 1] = cluster.head
     else:
         cluster = _found(state, Version(0, 0))
     cluster.label, cluster.centres, cluster.is_declared, cluster.ended = record.label, [record.centre], True, False

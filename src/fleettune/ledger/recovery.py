@@ -10,7 +10,7 @@ _LOST = "the update was saved, but is not in the backup that has been restored"
 
 
 def needed_blobs(state: State) -> set[str]:
-    keys: set[str] = set()
+    keys = {cluster.measuring.released.weights for cluster in state.clusters.values() if cluster.measuring}
     for cluster in state.clusters.values():
         keys |= {cluster.evaluation_set, *(version.weights for version in cluster.versions)}
         keys |= {saved.update.factors for saved in cluster.pending.values()}
@@ -30,10 +30,18 @@ def do_without(state: State, missing: set[str]) -> None:
         if cluster.evaluation_set in missing:
             cluster.evaluation_set = ""
         if cluster.released.weights in missing:
-            cluster.released, cluster.measuring = Version(0, 0), None
+            cluster.released = Version(0, 0)
+        if cluster.measuring and cluster.measuring.released.weights in missing:
+            cluster.measuring = None
         if cluster.head.weights in missing:
-            older = max(cluster.kept.values(), key=lambda kept: kept.number, default=Version(0, 0))
+            sound = (each for each in (cluster.released, *cluster.kept.values()) if _is_sound(cluster, each))
+            older = max(sound, key=lambda each: each.number, default=Version(0, 0))
             cluster.head = replace(older, number=state.number, generation=cluster.head.generation + 1)
+
+
+def _is_sound(cluster: Cluster, version: Version) -> bool:
+    """It is the released one, or was released and has not been withdrawn."""
+    return version == cluster.released or bool((review := cluster.review_of(version)) and review.is_release)
 
 
 def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:

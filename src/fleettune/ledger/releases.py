@@ -72,11 +72,18 @@ def _panel(state: State, name: str, most_are_done: bool) -> list[str]:
     return done if 2 * len(done) >= len(drawn) else drawn
 
 
+def strike_off(state: State, device: str) -> None:
+    """A revoked device's vote is not counted, and not waited for."""
+    for measuring in filter(None, (cluster.measuring for cluster in state.clusters.values())):
+        measuring.awaited = [each for each in measuring.awaited if each != device]
+        measuring.reports = [(at, report) for at, report in measuring.reports if report.device != device]
+
+
 def measure(state: State, record: Measurement) -> str | None:
     cluster = state.clusters.get(record.cluster)
     if cluster is None or cluster.measuring is None or not _is_last(state, cluster, record):
         return "that version is not being measured"
-    if record.device not in cluster.measuring.awaited or state.devices[record.device].revoked:
+    if record.device not in cluster.measuring.awaited:
         return "the device is not awaited"
     cluster.measuring.awaited.remove(record.device)
     cluster.measuring.reports.append((state.time, record))
@@ -108,6 +115,8 @@ def overrule(state: State, record: Release) -> str | None:
         return f"version {record.version} is not waiting to be released"
     if (version := next((each for each in cluster.versions if each.weights == latest.weights), None)) is None:
         return f"version {record.version} is no longer kept"
+    if cluster.measuring or (state.round.open and cluster.unreviewed):
+        return f"that would throw away what round {state.round.number} has trained, which has had no verdict yet"
     lineage.begin(state, record.cluster, version, f"the operator released version {record.version}")
     cluster.reviews[-1] = replace(latest, outcome="overruled", set_aside=0)
     _release_head(state, cluster)

@@ -111,6 +111,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
         return Rejected("no such device")
     device.revoked = True
     enrollment.withdraw_known_to(state, record.device)
+    releases.strike_off(state, record.device)
     lineage.shut_out(state, record.device)
     return None
 
@@ -121,7 +122,7 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number)
     for device in state.devices.values():
         device.backlog_report, device.excuse, device.strikes = None, None, 0
-        device.pull, device.stepped = 0.0, 0
+        device.pull, device.legs = 0.0, 0
     for cluster in state.clusters.values():
         cluster.trained, cluster.stride = 0, r.Stride()
     releases.begin_round(state, secret)
@@ -178,6 +179,7 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     state.void_leg(device)
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
+    device.legs += 1
     return leg
 
 
@@ -249,7 +251,6 @@ def _count_stored(state: State, steps: r.LegSteps) -> None:
     """A device answers for its steps whether or not it hands them in."""
     if device := state.devices.get(steps.device):
         device.pull, device.is_slow = device.pull + steps.pull, steps.is_slow
-        device.stepped += steps.examples
     if leg := state.legs.get(steps.leg):
         leg.stored_steps += len(steps.steps)
         leg.stored_examples += steps.examples
@@ -271,6 +272,7 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     state.epoch, state.invitations = record.epoch, {}
     for name in record.revoked:
         state.devices.setdefault(name, Device()).revoked = True
+        releases.strike_off(state, name)
     recovery.do_without(state, set(record.missing))
     lineage.resume_from_backup(state)
     return None

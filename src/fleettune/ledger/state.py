@@ -191,8 +191,8 @@ class Device(Struct, gc=False):
     """Refused updates in a row."""
     pull: float = 0.0
     """Its examples that have moved a replica in this round, handed in or not, each times its leg's weight."""
-    stepped: int = 0
-    """The same examples, without the weights."""
+    legs: int = 0
+    """How many it has been given in this round."""
     excuse: Reason | None = None
     """Why it is excluded from the rest of this round."""
     is_slow: bool = False

@@ -5,7 +5,7 @@ import datetime
 import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
-from fleettune.coordinator.admission.legs import urgency
+from fleettune.coordinator.admission.legs import has_had_its_turns, urgency
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in
@@ -122,7 +122,7 @@ class CheckInService:
         examples = pass_examples(own, max(all_told, own), census.sizes[cluster], self._planner.recipe)
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
-        believed = census.believed(cluster or "", left, device.stepped)
+        believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left
         return WaitingDevice(name, cluster, plan, urgency(believed, fitting, device.is_slow), request)
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:

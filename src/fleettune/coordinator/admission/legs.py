@@ -10,6 +10,7 @@ SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_SERVER = 0.15
 ALLOWANCE_TIMES = 4
 """However much it trains, a device pulls on a replica in one night as this many usual devices' examples at most."""
+SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
 
@@ -29,7 +30,12 @@ def leg_weight(left: int, pull: float, usual: float) -> float:
     return min(1.0, max(ALLOWANCE_TIMES * usual - pull, math.ulp(usual)) / (left + usual))
 
 
-def urgency(left: float, batch: float, is_slow: bool) -> float:
+def has_had_its_turns(legs: int, usual_legs: int) -> bool:
+    """Such a device goes last. Otherwise a few that claim to have most left could take every ticket, and use none."""
+    return legs > ALLOWANCE_TIMES * (usual_legs + SPARE_LEGS)
+
+
+def urgency(left: int, batch: float, is_slow: bool) -> float:
     """About how long a device needs, in usual passes. The longest goes first, so that all finish together."""
     return left / batch * (SLOW_TIMES if is_slow else 1)
 

@@ -3,10 +3,13 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from statistics import median_low
+from typing import TypeVar
 
 import numpy as np
 
 from fleettune.ledger.state import State
+
+T = TypeVar("T", int, float)
 
 MOST_OVER_USUAL = 30
 """A device's examples count for at most this many usual devices', so that a false claim cannot take the servers."""
@@ -33,6 +36,8 @@ class FleetCensus:
     """The examples in this round of each cluster's median device."""
     answer_tokens: dict[str | None, float] = field(default_factory=dict)
     """The scored tokens in one example of each cluster's median device."""
+    legs: dict[str | None, int] = field(default_factory=dict)
+    """How many each cluster's median device has been given in this round."""
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
@@ -40,6 +45,7 @@ class FleetCensus:
         claims: dict[str | None, list[int]] = defaultdict(list)
         nights: dict[str | None, list[float]] = defaultdict(list)
         answers: dict[str | None, list[float]] = defaultdict(list)
+        legs: dict[str | None, list[int]] = defaultdict(list)
         for device in state.devices.values():
             if not device.revoked:
                 enrolled += 1
@@ -48,6 +54,7 @@ class FleetCensus:
                     continue
                 claims[device.cluster].append(left := device.remaining)
                 nights[device.cluster].append(left + device.pull)
+                legs[device.cluster].append(device.legs)
                 if (answer := device.backlog_report.mean_answer) >= 1:
                     answers[device.cluster].append(answer)
                 if left or not device.done:
@@ -60,20 +67,20 @@ class FleetCensus:
         # Devices that are not in a cluster yet are taken to divide as the others do.
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
-        number, usual = state.round.number, {name: median_low(each) for name, each in nights.items()}
+        number = state.round.number
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
-        answer_tokens = {name: median_low(each) for name, each in answers.items()}
-        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, usual, answer_tokens)
+        usual = _medians(nights), _medians(answers), _medians(legs)
+        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, *usual)
 
     def usual_examples(self, cluster: str) -> float:
         return max(self.usual.get(cluster, 0.0), FEWEST_USUAL)
 
-    def believed(self, cluster: str, left: int, stepped: int) -> float:
-        """How many of the examples that a device says it has left may go before other devices'."""
-        return max(0.0, min(left, MOST_OVER_USUAL * self.usual_examples(cluster) - stepped))
-
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
+
+
+def _medians(values: dict[str | None, list[T]]) -> dict[str | None, T]:
+    return {cluster: median_low(each) for cluster, each in values.items()}
 
 
 def _believed(state: State, claims: dict[str | None, list[int]]) -> Counter[str | None]:

@@ -1,4 +1,4 @@
-"""What a thief does with a stolen device. Each trains on reversed gradients for as long as it is let."""
+"""What a thief does with a stolen device. All of its gradients are reversed, and it reports the worst losses."""
 
 from typing import NamedTuple
 
@@ -13,6 +13,8 @@ class Theft(NamedTuple):
     lurks: bool = False
     """It begins when the honest devices have finished."""
     hands_in: bool = True
+    squats_s: float = 0.0
+    """It opens each leg, sends nothing for so long, and asks for another."""
 
 
 THEFTS = {
@@ -22,5 +24,6 @@ THEFTS = {
     "dawdling": Theft(400, pads=True, delay_s=1.5),
     "lurking": Theft(400, pads=True, lurks=True),
     "abandoning": Theft(16, pads=True, hands_in=False),
+    "squatting": Theft(10**7, squats_s=10),
 }
 """By its name as a `behaviour` in `devices.csv`."""

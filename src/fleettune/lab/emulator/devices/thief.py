@@ -1,6 +1,7 @@
-"""A stolen device. Once its honest program has found a cluster, the thief's takes over until the round ends."""
+"""A stolen device. Once its honest program has found a cluster, the thief's takes over."""
 
 import itertools
+import math
 import time
 from contextlib import suppress
 from typing import Any
@@ -21,6 +22,8 @@ from fleettune.wire.link import Link
 from fleettune.wire.refusals import Refused, TryAgain
 
 WORST_LOSS = 30.0
+TAIL_S = 40.0
+"""How long it goes on alone, so that a trial need not wait for the window's end."""
 
 
 class Thief(Wrapper):
@@ -43,7 +46,10 @@ class Thief(Wrapper):
             pass
         examples = self._examples()
         request.ClearField("grouping")
-        while not self.setting.wait_for(Phase.CLOSED, 0.05):
+        ends_at = math.inf
+        while time.monotonic() < ends_at and not self.setting.wait_for(Phase.CLOSED, 0.05):
+            if self._others_are_done():
+                ends_at = min(ends_at, time.monotonic() + TAIL_S)
             request.backlog.total = request.backlog.position + self._theft.claim
             with suppress(Refused, TryAgain):
                 reply = self.inner.call(coordinator, CHECK_IN, request, timeout_s)
@@ -51,10 +57,16 @@ class Thief(Wrapper):
                     request.backlog.position = reply.position
                 elif reply.HasField("ticket"):
                     self._run_leg(reply, examples, timeout_s)
-        return pb.CheckInReply(finished="the round has closed")
+        request.backlog.total = request.backlog.position
+        while (reply := self.inner.call(coordinator, CHECK_IN, request, timeout_s)).HasField("position"):
+            request.backlog.total = request.backlog.position = reply.position
+        return pb.CheckInReply(finished="the thief has had enough")
 
     def _run_leg(self, reply: pb.CheckInReply, examples: Examples, timeout_s: float) -> None:
         leg = Leg(self, self._base, reply.ticket)
+        if self._theft.squats_s:
+            leg.open()
+            return time.sleep(self._theft.squats_s)
         ticket, self._codec = leg.ticket, Codec(leg.ticket.codec)
         batches = itertools.cycle(examples.batches(0, len(examples), ticket.batch, ticket.max_positions))
         update = leg.run(batches)  # until the server says that the ticket is used up
