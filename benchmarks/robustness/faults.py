@@ -3,7 +3,7 @@ the real commands; then each role alone; then poisoning.
 
     python -m benchmarks.robustness.faults FOLDER
 
-It takes about an hour on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
+It takes about two hours on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
 A run that is already in FOLDER is checked again, and not run again.
 Real text needs `fleettune workload --text`'s packages.
 """
@@ -152,7 +152,7 @@ def check_alone(folder: Path) -> list[str]:
     for fault in record.faults:
         others_s, any_s, _ = delays.delay_of(fault, stalls)
         kind = f"{delays.kind_of(fault)}, with {split_servers} workers"
-        print(f"{kind}: other workers {others_s:.1f} s, any device {any_s:.1f} s", flush=True)
+        print(f"{kind}: other workers {others_s:.1f} s, any device {any_s:.1f} s\n", end="", flush=True)
     unfired = ["a fault did not fire"] * (len(faults) - len(record.faults))
     return [
         f"{folder.name}: {each}"

@@ -39,7 +39,7 @@ class Trial:
     nights: int = 2
     split_servers: int = 3
     window_allows: bool = True  # otherwise it is too short on purpose, so that updates race the close
-    converges: bool = False  # each night the tasks blend into one, so that clusters end under load
+    converges: bool = False  # each night the tasks blend into one, so that devices move between clusters under load
     coordinator_crashes: tuple[tuple[str, str], ...] = ()  # an action and a point for each night: chance misses these
     spoils_steps: bool = False  # devices spoil or hold up the steps that they share, and the store's disks are slow
     step_faults: int = 0  # more faults, aimed at workers in mid-step and at owners; and gradients come late
