@@ -66,6 +66,7 @@ def device_estimate_and_peak(folder, cut, rank, examples, exact):
     tracemalloc.reset_peak()
     version = unpack(data, config, range(cut), VERSION_RANK, VERSION_CODEC)
     half = DeviceHalf(base, version, cut, rank, 1e-3, exact)
+    half.forward(batch)  # and is sent back, with no gradient
     for _ in range(2):
         hidden_TD = half.forward(batch)
         half.loss(Prediction(rows_AD, rows_AD, rows_AD[:, 0]))

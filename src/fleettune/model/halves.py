@@ -39,7 +39,7 @@ class DeviceHalf:
         self._sum = np.zeros_like(self._stack.parameters)
 
     def forward(self, batch: Batch, keep_graph: bool = True) -> Floats:
-        self._batch = batch
+        self._batch, self._graphs = batch, []  # a pass from which the device was sent back has left its graph
         hidden_TD, self._graphs = self._stack.forward(self._base.embed(batch.inputs_T), batch.layout, keep_graph)
         return hidden_TD
 
