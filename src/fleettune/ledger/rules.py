@@ -111,6 +111,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
         return Rejected("no such device")
     device.revoked = True
     enrollment.withdraw_known_to(state, record.device)
+    releases.strike_off(state, record.device)
     lineage.shut_out(state, record.device)
     return None
 
@@ -120,9 +121,10 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number)
     for device in state.devices.values():
-        device.backlog_report, device.excuse, device.strikes, device.pull = None, None, 0, 0.0
+        device.backlog_report, device.excuse, device.strikes = None, None, 0
+        device.pull, device.legs = 0.0, 0
     for cluster in state.clusters.values():
-        cluster.trained = 0
+        cluster.trained, cluster.stride = 0, r.Stride()
     releases.begin_round(state, secret)
     return None
 
@@ -177,6 +179,7 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     state.void_leg(device)
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
+    device.legs += 1
     return leg
 
 
@@ -234,9 +237,11 @@ def _publish(state: State, record: r.Publish) -> Verdict:
         return Rejected("its replica's round, or its cluster, has ended")
     for number in record.updates:
         del cluster.pending[number]
-    for each in record.replica.legs if record.replica else ():
-        _count_stored(state, each)
-    tokens = record.replica.tokens if record.replica else cluster.head.tokens
+    tokens = cluster.head.tokens
+    if replica := record.replica:
+        tokens, cluster.stride = replica.tokens, replica.stride
+        for each in replica.legs:
+            _count_stored(state, each)
     cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens)
     cluster.kept[state.round.number] = cluster.head
     return None
@@ -267,6 +272,7 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     state.epoch, state.invitations = record.epoch, {}
     for name in record.revoked:
         state.devices.setdefault(name, Device()).revoked = True
+        releases.strike_off(state, name)
     recovery.do_without(state, set(record.missing))
     lineage.resume_from_backup(state)
     return None

@@ -3,10 +3,13 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from statistics import median_low
+from typing import TypeVar
 
 import numpy as np
 
 from fleettune.ledger.state import State
+
+T = TypeVar("T", int, float)
 
 MOST_OVER_USUAL = 30
 """A device's examples count for at most this many usual devices', so that a false claim cannot take the servers."""
@@ -31,12 +34,18 @@ class FleetCensus:
     """Each cluster's devices that have called in this round."""
     usual: dict[str | None, float] = field(default_factory=dict)
     """The examples in this round of each cluster's median device."""
+    answer_tokens: dict[str | None, float] = field(default_factory=dict)
+    """The scored tokens in one example of each cluster's median device."""
+    legs: dict[str | None, int] = field(default_factory=dict)
+    """How many each cluster's median device has been given in this round."""
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
         enrolled = unfinished = unable = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
         nights: dict[str | None, list[float]] = defaultdict(list)
+        answers: dict[str | None, list[float]] = defaultdict(list)
+        legs: dict[str | None, list[int]] = defaultdict(list)
         for device in state.devices.values():
             if not device.revoked:
                 enrolled += 1
@@ -45,6 +54,9 @@ class FleetCensus:
                     continue
                 claims[device.cluster].append(left := device.remaining)
                 nights[device.cluster].append(left + device.pull)
+                legs[device.cluster].append(device.legs)
+                if (answer := device.backlog_report.mean_answer) >= 1:
+                    answers[device.cluster].append(answer)
                 if left or not device.done:
                     unfinished += 1
                 elif device.excuse or device.is_blocked_by_data:
@@ -55,9 +67,10 @@ class FleetCensus:
         # Devices that are not in a cluster yet are taken to divide as the others do.
         scale = remaining.total() / max(1, sum(remaining[name] for name in centres))
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
-        number, usual = state.round.number, {name: median_low(each) for name, each in nights.items()}
+        number = state.round.number
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
-        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, usual)
+        usual = _medians(nights), _medians(answers), _medians(legs)
+        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, *usual)
 
     def expected(self, cluster: str | None) -> tuple[int, int]:
         """Its examples and its devices in this round, if those that have yet to call or to choose are like the rest."""
@@ -69,6 +82,10 @@ class FleetCensus:
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
+
+
+def _medians(values: dict[str | None, list[T]]) -> dict[str | None, T]:
+    return {cluster: median_low(each) for cluster, each in values.items()}
 
 
 def _believed(state: State, claims: dict[str | None, list[int]]) -> Counter[str | None]:

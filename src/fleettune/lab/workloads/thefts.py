@@ -1,0 +1,29 @@
+"""What a thief does with a stolen device. All of its gradients are reversed, and it reports the worst losses."""
+
+from typing import NamedTuple
+
+
+class Theft(NamedTuple):
+    claim: int
+    """The examples that it says it has left, however many it has trained."""
+    pads: bool = False
+    """It has every position scored, so that its passes seem to hold many tokens."""
+    delay_s: float = 0.0
+    """Before each gradient. That gets it a slow lane, where no honest gradient may be beside its own."""
+    lurks: bool = False
+    """It begins when the honest devices have finished."""
+    hands_in: bool = True
+    squats_s: float = 0.0
+    """It opens each leg, sends nothing for so long, and asks for another."""
+
+
+THEFTS = {
+    "greedy": Theft(400),
+    "boasting": Theft(10**7),
+    "padding": Theft(400, pads=True),
+    "dawdling": Theft(400, pads=True, delay_s=1.5),
+    "lurking": Theft(400, pads=True, lurks=True),
+    "abandoning": Theft(16, pads=True, hands_in=False),
+    "squatting": Theft(10**7, squats_s=10),
+}
+"""By its name as a `behaviour` in `devices.csv`."""
