@@ -23,7 +23,7 @@ from fleettune.wire.identity import Authority
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.serving import Limits, serving
 
-CALLERS, CONNECTIONS = 8, 400
+CALLERS, CONNECTIONS = 8, 800
 CALLS_OF_SIZE = {100: 6000, 20_000: 4000, 350_000: 800, 2_700_000: 160}
 
 
