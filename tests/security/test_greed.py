@@ -32,8 +32,8 @@ async def test_padded_answers_weigh_no_more_than_honest_ones(rig):
         version = records.decode(entry.data).record
         if isinstance(version, records.Publish) and leg.ticket.leg in version.updates:
             break
-    padded, *honest = (version.updates[leg.ticket.leg] for leg, _ in updates.values())
-    assert padded == pytest.approx(min(honest))
+    padded, *honest = (version.updates[leg.ticket.leg] / leg.ticket.weight for leg, _ in updates.values())
+    assert padded == pytest.approx(min(honest))  # each leg's own weight depends on when the census was taken
 
 
 @with_rig
