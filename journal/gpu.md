@@ -45,7 +45,7 @@ on a Zen 5 whose 32 cores had a load of 19 to 44 from other work ([raw](../bench
 The aim was 100,000. **The best case falls just short of it, and the others well short.**
 
 - The limit is the interpreter's lock. The event loop's thread is 96 to 100% busy, mostly inside gRPC, copying and faulting in pages, and the engine waits for it.
-  A shorter switch interval changed nothing. Devices' tensors have since been [taken off gRPC's asyncio layer](answering-calls.md). Several processes in front of one GPU are untried.
+  A shorter switch interval changed nothing. [Taking devices' tensors off gRPC's asyncio layer](answering-calls.md) helped only small passes. The next step is to put several processes in front of one GPU.
 - The last row is the one to plan on. A call waits for the GPU, so the host's work and the GPU's do not overlap. And 1.9 s of graphs do not fit, so most are worked out twice.
   The budget counts them in float32, which is about twice what they take.
 

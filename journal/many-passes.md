@@ -42,7 +42,7 @@ From 600 to 2,500 positions in a product the rate is level. A group has 1,024, o
 - I expected packing once a step, a rotation with fewer shuffles and the folding to give a third together. The products were already near what a core with a
   busy neighbour can do, and the rest is spread thin: attention 15%, the factors' gradients 9%, rounding 8%, Python a tenth.
 - In a real server with passes of three or four short examples, the kernels were only 38% of the process. Most of the rest is gRPC's asyncio layer,
-  with no single hot spot. That is where [the next gain](answering-calls.md) was, and it shrinks as passes fill.
+  with no single hot spot. It shrinks as passes fill, and [a server of our own](answering-calls.md) won back too little of it.
 - Keeping a large model's joined factors on a device raised its peak by up to a quarter, for no gain worth having. Only small models keep them.
 - Protobuf's Python module calls `malloc_trim` from time to time, so a server does return freed memory after all, and faults it in again. It has no setting for that.
 - Building the kernels with `-j` gave a module of the wrong instruction set, since all builds shared one object file. Each now has its own folder.

@@ -19,13 +19,14 @@ from hpack import Decoder, HPACKError
 
 from fleettune.wire import frames
 from fleettune.wire.addresses import dial, note_timeout, tls_name
-from fleettune.wire.frames import PREFIX, frame
+from fleettune.wire.frames import frame
 from fleettune.wire.traffic import SocketMeter, Traffic
 
 MAX_REPLY_BYTES = 256 << 20
 SILENCE_S = 8
 """A server that shows no sign of life for this long is given up. It is sent a ping halfway through."""
 
+_PREFIX = struct.Struct(">?I")  # whether the message is compressed, and its length
 _SETTINGS = {frames.ENABLE_PUSH: 0, frames.INITIAL_WINDOW_SIZE: frames.LARGEST_WINDOW, frames.MAX_FRAME_SIZE: 1 << 20}
 _OPENING = frames.PREFACE + frame(frames.SETTINGS, 0, 0, b"".join(frames.SETTING.pack(*x) for x in _SETTINGS.items()))
 _UNKNOWN = 2
@@ -94,7 +95,7 @@ class Connection:
 
     def _exchange(self, path: str, message: bytes, deadline: float) -> Response:
         self._begin(_headers(path, self._server_name, math.ceil(_until(deadline))))
-        unsent = memoryview(PREFIX.pack(False, len(message)) + message)
+        unsent = memoryview(_PREFIX.pack(False, len(message)) + message)
         headers: dict[bytes, bytes] = {}
         body, block, ended = bytearray(), bytearray(), False
         while not ended or block:
@@ -117,7 +118,7 @@ class Connection:
             self._due += frame(frames.RESET, 0, self._stream, bytes(4))
         self._receiving_room -= len(body)
         details = unquote(headers.get(b"grpc-message", b""))
-        return Response(int(headers.get(b"grpc-status", _UNKNOWN)), details, bytes(memoryview(body)[PREFIX.size :]))
+        return Response(int(headers.get(b"grpc-status", _UNKNOWN)), details, bytes(memoryview(body)[_PREFIX.size :]))
 
     def _begin(self, headers: bytes) -> None:
         if self._receiving_room < 2 * MAX_REPLY_BYTES:

@@ -1,18 +1,15 @@
-"""HTTP/2's frames (RFC 9113), as far as unary gRPC calls need them."""
+"""HTTP/2's frames (RFC 9113), as far as a client that makes one call at a time needs them."""
 
 import struct
 from typing import NamedTuple
 
-from hpack.hpack import encode_integer
-
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 DATA, HEADERS, RESET, SETTINGS, PING, GO_AWAY, WINDOW_UPDATE, CONTINUATION = 0, 1, 3, 4, 6, 7, 8, 9
 END_STREAM, ACK, END_HEADERS, PADDED, PRIORITY = 1, 1, 4, 8, 32
-ENABLE_PUSH, MAX_CONCURRENT_STREAMS, INITIAL_WINDOW_SIZE, MAX_FRAME_SIZE = 2, 3, 4, 5
+ENABLE_PUSH, INITIAL_WINDOW_SIZE, MAX_FRAME_SIZE = 2, 4, 5
 FIRST_WINDOW, LARGEST_WINDOW, FIRST_FRAME_BYTES = 2**16 - 1, 2**31 - 1, 2**14
 
 SETTING = struct.Struct(">HI")
-PREFIX = struct.Struct(">?I")  # whether a gRPC message is compressed, and its length
 _HEAD = struct.Struct(">IBI")  # three bytes of length and one of kind, the flags, the stream
 
 
@@ -23,7 +20,7 @@ class Frame(NamedTuple):
     payload: bytes | bytearray
 
 
-def frame(kind: int, flags: int, stream: int, payload: bytes | bytearray | memoryview = b"") -> bytes:
+def frame(kind: int, flags: int, stream: int, payload: bytes | bytearray = b"") -> bytes:
     return _HEAD.pack(len(payload) << 8 | kind, flags, stream) + payload
 
 
@@ -45,9 +42,5 @@ def take_frame(received: bytearray) -> Frame | None:
 
 
 def literal_headers(headers: dict[str, str]) -> bytes:
-    """Uncompressed, so the same bytes serve on any connection."""
-    return b"".join(b"\0" + _string(name) + _string(value) for name, value in headers.items())
-
-
-def _string(text: str) -> bytes:
-    return bytes(encode_integer(len(text), 7)) + text.encode("ascii")
+    """Uncompressed, so the same bytes serve on any connection. Each name and value must be under 127 bytes."""
+    return "".join(f"\0{len(name):c}{name}{len(value):c}{value}" for name, value in headers.items()).encode("ascii")

@@ -6,10 +6,8 @@ never where. The store trusts only the servers' authority, which keeps every dev
 
 import hmac
 import ipaddress
-import os
 import re
 import secrets
-import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
@@ -55,11 +53,6 @@ class Credentials:
     devices_ca_pem: bytes = field(repr=False)
     bookmark_key: bytes = field(default=b"", repr=False)
     """A device encrypts its bookmark with this. The operator's is the one that those derive from. No server has one."""
-
-    def present_in(self, tls: ssl.SSLContext) -> None:
-        with os.fdopen(os.memfd_create("key"), "wb", buffering=0) as file:  # `ssl` reads a key only from a path
-            file.write(self.key_pem + self.certificate_pem)
-            tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
 
     def save(self, folder: Path) -> None:
         if self.bookmark_key:

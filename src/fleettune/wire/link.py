@@ -1,5 +1,6 @@
 """The calling end: a device's connections to servers, over gRPC with mutual TLS."""
 
+import os
 import ssl
 import time
 from typing import Protocol
@@ -101,5 +102,7 @@ def _tls_context(credentials: Credentials) -> ssl.SSLContext:
     tls.minimum_version = ssl.TLSVersion.TLSv1_3
     tls.set_alpn_protocols(["h2"])
     if credentials.key_pem:
-        credentials.present_in(tls)
+        with os.fdopen(os.memfd_create("key"), "wb", buffering=0) as file:  # `ssl` reads a key only from a path
+            file.write(credentials.key_pem + credentials.certificate_pem)
+            tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     return tls

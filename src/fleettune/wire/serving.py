@@ -1,25 +1,25 @@
 """The answering end: a gRPC server that knows who is calling before it reads what they send."""
 
+import asyncio
 import logging
-import math
-import ssl
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
-from contextlib import AbstractAsyncContextManager, nullcontext
-from functools import partial
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from typing import Any, NamedTuple
 
+import grpc
 from google.protobuf.message import DecodeError
 
+from fleettune.errors import UserError
 from fleettune.wire import meters
 from fleettune.wire.calls import Call
 from fleettune.wire.identity import Credentials
-from fleettune.wire.listener import listening
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
-from fleettune.wire.streams import Stream, Streams, Terms
 
 log = logging.getLogger(__name__)
+# gRPC logs a traceback for each caller that hangs up with its reply half sent, which any device can do at will.
+logging.getLogger("grpc._cython.cygrpc").addFilter(lambda record: "ExecuteBatchError" not in str(record.msg))
 
 Handler = Callable[[str, Any], Awaitable[Any]]
 """Takes the calling device's name and its request, and returns the reply."""
@@ -30,10 +30,10 @@ Admission = Callable[[str, Call], AbstractAsyncContextManager[object]]
 
 CALLS_AT_ONCE = 4
 """For each device. It makes one at a time, but the server may not know yet that it has given up the last."""
-HANDSHAKE_S = 30
+UNREAD_BYTES = 128 << 10
+"""How much a caller may send ahead of its admission."""
 MAX_STRANGERS = 256
 STRANGER_S = 10
-_UNKNOWN, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION, _UNIMPLEMENTED, _UNAVAILABLE = 2, 8, 9, 12, 14
 
 
 class Limits(NamedTuple):
@@ -46,80 +46,141 @@ class Limits(NamedTuple):
     """Before a connection with no call is closed."""
 
 
-def serving(
+@asynccontextmanager
+async def serving(
     listen: str,
     credentials: Credentials,
     handlers: Handlers,
     limits: Limits,
     admit: Admission = lambda device, call: nullcontext(),
-) -> AbstractAsyncContextManager[None]:
-    tls = _tls_context(credentials)
-    tls.verify_mode = ssl.CERT_REQUIRED
-    tls.load_verify_locations(cadata=credentials.devices_ca_pem.decode())
-    answerer = _Answerer(handlers, admit, limits.read_s, CALLS_AT_ONCE)
-    begin = partial(Streams, answerer.answer, Terms(limits.request_bytes, CALLS_AT_ONCE, limits.idle_s))
-    return listening(listen, tls, begin, limits.connections, HANDSHAKE_S, life_s=math.inf)
+) -> AsyncIterator[None]:
+    server = grpc.aio.server(
+        options=[
+            ("grpc.so_reuseport", 0),
+            ("grpc.max_receive_message_length", limits.request_bytes),
+            ("grpc.compression_enabled_algorithms_bitset", 1),
+            ("grpc.max_concurrent_streams", CALLS_AT_ONCE),
+            ("grpc.max_allowed_incoming_connections", limits.connections),
+            ("grpc.max_connection_idle_ms", round(limits.idle_s * 1000)),
+            ("grpc.server_handshake_timeout_ms", 30_000),
+            ("grpc.server.max_pending_requests", 50_000),
+            ("grpc.server.max_pending_requests_hard_limit", 60_000),
+            ("grpc.http2.bdp_probe", 0),
+            ("grpc.http2.lookahead_bytes", UNREAD_BYTES),
+            ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # a waiting device asks for a sign of life
+        ]
+    )
+    tls = grpc.ssl_server_credentials(
+        [(credentials.key_pem, credentials.certificate_pem)], credentials.devices_ca_pem, require_client_auth=True
+    )
+    calling: Counter[str] = Counter()
+
+    def admit_few(device: str, call: Call) -> AbstractAsyncContextManager[object]:
+        """A call counts until gRPC has sent its reply, or a device that never read one could pile them up."""
+        if calling[device] >= CALLS_AT_ONCE:
+            raise TryAgain("this device has too many calls at once")
+        calling[device] += 1
+        task = asyncio.current_task()
+        assert task is not None
+        task.add_done_callback(lambda _: end_call(device))
+        return admit(device, call)
+
+    def end_call(device: str) -> None:
+        calling[device] -= 1
+        if not calling[device]:
+            del calling[device]
+
+    async with _started(server, listen, tls, handlers, admit_few, limits.read_s):
+        yield
 
 
-def serving_strangers(listen: str, credentials: Credentials, handlers: Handlers) -> AbstractAsyncContextManager[None]:
+@asynccontextmanager
+async def serving_strangers(listen: str, credentials: Credentials, handlers: Handlers) -> AsyncIterator[None]:
     """Serves callers with no certificate, with tight limits on connections, time and request size. Their name is
     empty."""
-    answerer = _Answerer(handlers, lambda device, call: nullcontext(), STRANGER_S, MAX_STRANGERS)
-    begin = partial(Streams, answerer.answer, Terms(request_bytes=512, streams=1, idle_s=STRANGER_S))
-    return listening(listen, _tls_context(credentials), begin, MAX_STRANGERS, STRANGER_S, life_s=2 * STRANGER_S)
+    server = grpc.aio.server(
+        options=[
+            ("grpc.so_reuseport", 0),
+            ("grpc.max_receive_message_length", 512),
+            ("grpc.compression_enabled_algorithms_bitset", 1),
+            ("grpc.max_concurrent_streams", 1),
+            ("grpc.max_allowed_incoming_connections", MAX_STRANGERS),
+            ("grpc.server_handshake_timeout_ms", STRANGER_S * 1000),
+            ("grpc.max_connection_age_ms", STRANGER_S * 1000),
+            ("grpc.max_connection_age_grace_ms", STRANGER_S * 1000),
+            ("grpc.http2.bdp_probe", 0),
+            ("grpc.http2.lookahead_bytes", 1024),
+        ]
+    )
+    tls = grpc.ssl_server_credentials([(credentials.key_pem, credentials.certificate_pem)])
+    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext(), STRANGER_S):
+        yield
 
 
-def _tls_context(credentials: Credentials) -> ssl.SSLContext:
-    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls.minimum_version, tls.num_tickets = ssl.TLSVersion.TLSv1_3, 0
-    tls.set_alpn_protocols(["h2"])
-    credentials.present_in(tls)
-    return tls
+@asynccontextmanager
+async def _started(
+    server: grpc.aio.Server,
+    listen: str,
+    tls: grpc.ServerCredentials,
+    handlers: Handlers,
+    admit: Admission,
+    read_s: float,
+) -> AsyncIterator[None]:
+    for call, handler in handlers.items():
+        # On the wire a stream of one request is a unary call. Served as a stream, it is read only when asked for.
+        method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit, read_s))
+        server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(call.service, {call.name: method})])
+    try:
+        server.add_secure_port(listen, tls)
+    except RuntimeError:
+        raise UserError(f"cannot listen on {listen}: stop what is using that port, or choose another") from None
+    await server.start()
+    try:
+        yield
+    finally:
+        await server.stop(grace=2)
 
 
-class _Answerer:
-    def __init__(self, handlers: Handlers, admit: Admission, read_s: float, calls_at_once: int) -> None:
-        self._routes = {call.path.encode(): (call, each, meters.CallMeter(call)) for call, each in handlers.items()}
-        self._admit, self._read_s, self._calls_at_once = admit, read_s, calls_at_once
-        self._calling: Counter[str] = Counter()
+def _answerer(call: Call, handler: Handler, admit: Admission, read_s: float) -> Callable[..., Awaitable[bytes]]:
+    meter = meters.CallMeter(call)
 
-    async def answer(self, stream: Stream) -> None:
-        if stream.path not in self._routes:
-            stream.fail(_UNIMPLEMENTED, "this server has no such call")
-            return
-        (call, handler, meter), device = self._routes[stream.path], stream.peer.removeprefix("device:")
-        # A call counts until its reply has been sent, or a device that never read one could pile them up.
-        self._calling[device] += 1
+    async def answer(_requests: object, context: Any) -> bytes:
+        started = time.perf_counter()
+        device = context.auth_context().get("x509_common_name", [b""])[0].decode().removeprefix("device:")
         try:
-            if self._calling[device] > self._calls_at_once:
-                raise TryAgain("this device has too many calls at once")
-            await stream.reply(await self._reply(stream, device, call, handler, meter))
+            async with admit(device, call):
+                reply = await handler(device, _parse(call, await _read(context, read_s), meter))
+            data = reply.SerializeToString()
+            meter.bytes_out.inc(len(data))
+            meter.seconds.observe(time.perf_counter() - started)
+            return data
         except Refused as refusal:
             meters.refusals[refusal.reason.value] += 1
             log.debug("refused %s from %s: %s", call.name, device, refusal)
-            stream.fail(_FAILED_PRECONDITION, str(refusal))
+            context.set_code(grpc.StatusCode.FAILED_PRECONDITION)
+            context.set_details(str(refusal))
         except TryAgain as delay:
             meter.delays.inc()
-            stream.fail(_RESOURCE_EXHAUSTED if isinstance(delay, Crowded) else _UNAVAILABLE, str(delay))
-        except Exception:
-            log.exception("failed to answer %s from %s", call.name, device)
-            stream.fail(_UNKNOWN, "the server failed: its log says why")
-        finally:
-            self._calling[device] -= 1
-            if not self._calling[device]:
-                del self._calling[device]
+            context.set_code(
+                grpc.StatusCode.RESOURCE_EXHAUSTED if isinstance(delay, Crowded) else grpc.StatusCode.UNAVAILABLE
+            )
+            context.set_details(str(delay))
+        return b""
 
-    async def _reply(self, stream: Stream, device: str, call: Call, handler: Handler, meter: meters.CallMeter) -> bytes:
-        started = time.perf_counter()
-        async with self._admit(device, call):
-            reply = await handler(device, _parse(call, await stream.read(self._read_s), meter))
-        data = reply.SerializeToString()
-        meter.bytes_out.inc(len(data))
-        meter.seconds.observe(time.perf_counter() - started)
-        return data
+    return answer
 
 
-def _parse(call: Call, data: bytes, meter: meters.CallMeter) -> Any:
+async def _read(context: Any, read_s: float) -> object:
+    try:
+        async with asyncio.timeout(read_s):
+            return await context.read()
+    except TimeoutError:
+        raise TryAgain("the request was too long in arriving") from None
+
+
+def _parse(call: Call, data: object, meter: meters.CallMeter) -> Any:
+    if not isinstance(data, bytes):
+        raise TryAgain("the request did not arrive whole")
     meter.bytes_in.inc(len(data))
     try:
         return call.request.FromString(data)
