@@ -56,6 +56,7 @@ class Setup:
     steps_a_version: int = 2
     slow: float = 0.15
     slow_steps: int = 10
+    slow_at_mean: bool = False
     skips: int = 0
     """The passes in which a quick scanner does not train its own layers, for each in which it does."""
     scanner_rank: int = 32
@@ -63,6 +64,8 @@ class Setup:
     """How often in a night the replica is made anew, as after a failure."""
     keeps_replica: bool = False
     """From night to night, which the product does not."""
+    keeps: str = ""
+    """Parts of it: `w` the last weights, `o` the optimizer's statistics, `s` the count of steps, `h` all."""
     attack: str = ""
     """Of one device in a hundred. `tail`: wrong labels after all others have finished. `lower`: harmful updates."""
     pass_scaling: str = "error"

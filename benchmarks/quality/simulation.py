@@ -22,7 +22,6 @@ import numpy as np
 from benchmarks.quality.simulated_fleet import Fleet, Setup, Worker, read_fleet
 from fleettune.aggregator import merge
 from fleettune.coordinator.admission import legs as admission
-from fleettune.coordinator.admission.planning import SLOW_TIMES
 from fleettune.lab.scoring import pooled
 from fleettune.model import adapter, muon, recipe, replica
 from fleettune.model.arrays import Adapter
@@ -80,7 +79,7 @@ class Night:
         for device in waiting[np.argsort(-urgency, kind="stable")[:room]]:
             left, setup = int(self.left[device]), self.setup
             batch = recipe.pass_examples(left, int(self.left.sum()), np.count_nonzero(self.left), self.cluster.recipe)
-            batch = setup.pass_examples or (min(SLOW_TIMES * batch, FITTING) if setup.is_slow(device) else batch)
+            batch = setup.pass_examples or (min(admission.SLOW_TIMES * batch, FITTING) if setup.is_slow(device) else batch)
             examples = admission.leg_examples(left, batch, setup.workers)
             leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])), batch, examples)
             self.is_busy[device] = True
@@ -137,11 +136,22 @@ class Cluster:
 
     def restart(self) -> None:
         config, cut = self.base.config, self.setup.cut
+        old, old_merge = getattr(self, "replicas", [None])[0], getattr(self, "merge", None)
         self.replicas = [
             replica.Replica(config, self.version, cut, self.tokens, self.recipe.rate)
             for _ in range(self.setup.replicas)
         ]
         self.merge = merge.Merge(config, adapter.of_layers(self.version, range(cut)), self.tokens)
+        new, keeps = self.replicas[0], self.setup.keeps if old else ""
+        if "h" in keeps:
+            self.replicas = [old]
+            old.begin_night()
+        if "w" in keeps:
+            new.parameters[:] = old.parameters
+        if "o" in keeps:
+            new._optimizer, self.merge._optimizer = old._optimizer, old_merge._optimizer
+        if "s" in keeps:
+            new._steps = old._steps
         self.slow_parameters = self.replicas[0].parameters.copy()
 
     def train(self, orders: list[list[tuple]], slow: bool) -> None:
@@ -156,7 +166,8 @@ class Cluster:
             gradient = sum(worker.gradient for worker in self.workers[index::count])
             (each.add_slow_step if slow else each.step)(gradient, sum(tokens[index::count]), sum(passes[index::count]))
         if slow:
-            self.slow_parameters = self.replicas[0].parameters.copy()
+            first = self.replicas[0]
+            self.slow_parameters = (first._mean if self.setup.slow_at_mean else first.parameters).copy()
         else:
             self.steps, self.step_s = self.steps + 1, self.step_s + time.thread_time() - started
         for change, examples in (update for own in updates for update in own):
@@ -189,6 +200,7 @@ def simulate(base: BaseModel, fleet: Fleet, setup: Setup) -> dict:
         honest = [own[: 0 if setup.attack == "tail" and setup.is_hostile(n) else None] for n, own in enumerate(rows)]
         Night(cluster, honest).run()
         cluster.look(f"night {number}")
+        print(sys.argv[3:], cluster.losses[f"night {number}"], number, cluster.steps, file=sys.stderr)
     if setup.attack == "tail":
         cluster.setup = replace(setup, pass_examples=1, slow=0, keeps_replica=True)
         Night(cluster, [own[: None if setup.is_hostile(n) else 0] for n, own in enumerate(rows)]).run()
@@ -213,7 +225,7 @@ def main(workload: str, task: str, *settings: str) -> None:
     setup, started = Setup(), time.monotonic()
     for key, value in (setting.split("=") for setting in settings):
         module, _, name = key.rpartition(".")
-        value = value if name in ("model", "attack", "pooled", "pass_scaling") else ast.literal_eval(value)
+        value = value if name in ("model", "attack", "pooled", "pass_scaling", "keeps") else ast.literal_eval(value)
         if module:
             getattr(modules[module], name)
             setattr(modules[module], name, value)

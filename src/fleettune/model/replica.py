@@ -18,6 +18,7 @@ AGE_POWER = 0.25
 RECENCY_TONIGHT, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the replica's own tokens, and of all tokens so far."""
 SLOW_WEIGHT = 0.5
+SLOW_DRAIN = 0.0
 
 
 class Replica:
@@ -35,6 +36,7 @@ class Replica:
         self._optimizer = Muon(self._shapes)
         self._momentum, self._mean = np.zeros_like(self.parameters), self.parameters.copy()
         self._steps = self._own_tokens = self._quick_tokens = 0
+        self._slow, self._slow_tokens = np.zeros_like(self.parameters), 0.0
         self._usual_tokens = 1.0
         """The size of the step that the quick lane's average token was in. A tail of small steps hardly moves it."""
 
@@ -44,9 +46,17 @@ class Replica:
         age = max(self.tokens, WARM_STEPS * self._usual_tokens)
         return self._base_rate / math.sqrt(self._usual_tokens) / age**AGE_POWER
 
+    def begin_night(self) -> None:
+        """Halves the weight of earlier nights in the mean's memory, and learns the usual step anew."""
+        self._own_tokens, self._quick_tokens = self._own_tokens // 2, 0
+
     def step(self, gradient: Floats, tokens: int, passes: int) -> None:
         """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""
         if tokens > 0:
+            if self._slow_tokens:
+                gradient, tokens = gradient + SLOW_DRAIN * self._slow, tokens + SLOW_DRAIN * self._slow_tokens
+                self._slow *= 1 - SLOW_DRAIN
+                self._slow_tokens *= 1 - SLOW_DRAIN
             self._steps, self._quick_tokens = self._steps + 1, self._quick_tokens + tokens
             self._usual_tokens += tokens / self._quick_tokens * (tokens - self._usual_tokens)
             self._optimizer.observe(gradient)
@@ -56,8 +66,11 @@ class Replica:
 
     def add_slow_step(self, gradient: Floats, tokens: int, passes: int) -> None:
         """Merges the one step of a slow replica, whose gradient was computed at earlier parameters."""
-        if tokens > 0:
-            if not self._steps:
+        if SLOW_DRAIN:
+            self._slow += gradient
+            self._slow_tokens += tokens
+        elif tokens > 0:
+            if not self._quick_tokens:
                 self._usual_tokens = tokens
             self._move(gradient, tokens, SLOW_WEIGHT)
 
