@@ -18,7 +18,7 @@ from fleettune.aggregator.merge import Merge
 from fleettune.aggregator.stepper import Snapshot, Stepper, Workers
 from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.ledger import records
-from fleettune.ledger.state import Saved, State
+from fleettune.ledger.state import Saved, State, Version
 from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
 from fleettune.model.probe import probe
 from fleettune.model.replica import Replica
@@ -59,11 +59,19 @@ class Draft:
     parent: int
     """The generation that it follows."""
     merge: Merge
+    replica: Replica
     stepper: Stepper
     upper_probe: np.ndarray
     """Of the parent's layers above the cut."""
+    revoked: int
+    """How many of the cluster's devices were revoked when it began."""
     weights: dict[int, float] = field(default_factory=dict)
     """Of the updates stacked so far."""
+
+    def can_go_on(self, head: Version, revoked: int) -> bool:
+        """Whether the replica holds just the head's steps, all still trusted. A hold or rollback is a generation."""
+        is_same = (self.parent, self.replica.tokens, self.revoked) == (head.generation, head.tokens, revoked)
+        return is_same and not self.stepper.has_unstored_steps
 
 
 class Owner:
@@ -81,6 +89,7 @@ class Owner:
         self._name, self._cluster, self._term = name, ledger.state.clusters[name], term
         self._upper = range(context.recipe.cut, context.base.config.layers)
         self._unreadable_until: dict[int, float] = {}
+        self._draft: Draft | None = None
 
     async def run(self) -> None:
         """Ends with its term, whether or not it is cancelled."""
@@ -117,17 +126,23 @@ class Owner:
                 await asyncio.sleep(0.05)
 
     async def _load(self) -> Draft:
+        """The last replica goes on if it can, since its weights are ahead of the mean that it published."""
         context, head, state = self._context, self._cluster.head, self._ledger.state
         config, recipe, number = context.base.config, context.recipe, state.number
         version = await read_version(context.store, config, recipe, head)
+        revoked = sum(device.revoked and device.cluster == self._name for device in state.devices.values())
+        kept = self._draft.replica if self._draft and self._draft.can_go_on(head, revoked) else None
+        if kept and state.round.open:
+            kept.begin_night()
 
         def prepare() -> Draft:
-            replica = Replica(config, version, recipe.cut, head.tokens, recipe.rate)
+            replica = kept or Replica(config, version, recipe.cut, head.tokens, recipe.rate)
             merge = Merge(config, of_layers(version, range(recipe.cut)), head.tokens)
             stepper = Stepper(state, self._name, number, replica, self._workers)
-            return Draft(head.generation, merge, stepper, probe(of_layers(version, self._upper)))
+            return Draft(head.generation, merge, replica, stepper, probe(of_layers(version, self._upper)), revoked)
 
-        return await asyncio.to_thread(prepare)
+        self._draft = await asyncio.to_thread(prepare)
+        return self._draft
 
     async def _stack_pending(self, draft: Draft) -> None:
         now, at_once = self._ledger.now(), self._cache.capacity

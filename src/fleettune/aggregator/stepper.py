@@ -195,10 +195,10 @@ class Stepper:
             (self._replica.add_slow_step if lane.number else self._replica.step)(gradient, tokens, len(gathered.passes))
             return encode_flat(self._replica.parameters, self._is_exact)
 
+        for each, counted, number in gathered.passes:  # first, since a step that is cancelled still lands
+            self._unstored[each].append((counted, number))
         if gathered.gradient is not None:
             self._parameters, self._weights = await asyncio.to_thread(move, gathered.gradient), self._weights + 1
-        for each, counted, number in gathered.passes:
-            self._unstored[each].append((counted, number))
 
 
 def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> LegSteps:
