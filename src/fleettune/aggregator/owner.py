@@ -128,15 +128,18 @@ class Owner:
     async def _load(self) -> Draft:
         """The last replica goes on if it can, since its weights are ahead of the mean that it published."""
         context, head, state = self._context, self._cluster.head, self._ledger.state
-        config, recipe, number = context.base.config, context.recipe, state.number
+        config, recipe, number, stride = context.base.config, context.recipe, state.number, self._cluster.stride
         version = await read_version(context.store, config, recipe, head)
         revoked = sum(device.revoked and device.cluster == self._name for device in state.devices.values())
         kept = self._draft.replica if self._draft and self._draft.can_go_on(head, revoked) else None
-        if kept and state.round.open:
-            kept.begin_night()
+        is_new_night = state.round.open and not stride.tokens
 
         def prepare() -> Draft:
-            replica = kept or Replica(config, version, recipe.cut, head.tokens, recipe.rate)
+            if (replica := kept) is None:
+                replica = Replica(config, version, recipe.cut, head.tokens, recipe.rate)
+                replica.resume(stride.tokens, stride.usual_tokens)
+            elif is_new_night:
+                replica.begin_night()
             merge = Merge(config, of_layers(version, range(recipe.cut)), head.tokens)
             stepper = Stepper(state, self._name, number, replica, self._workers)
             return Draft(head.generation, merge, replica, stepper, probe(of_layers(version, self._upper)), revoked)
@@ -206,5 +209,5 @@ class Owner:
         change, sums = (draft.upper_probe - before).astype("<f4").tobytes(), merged.arithmetic
         whole, tolerances = sums.version + draft.upper_probe, (float(sums.sum_tolerance), float(sums.state_tolerance))
         arithmetic = records.Arithmetic(sums.sum.tolist(), sums.step.tolist(), whole.tolist(), *tolerances)
-        replica = records.ReplicaUpdate(draft.stepper.id, snapshot.legs, snapshot.tokens, change)
+        replica = records.ReplicaUpdate(draft.stepper.id, snapshot.legs, snapshot.tokens, change, snapshot.stride)
         return (merged.version, upper), arithmetic, replica if snapshot.legs else None
