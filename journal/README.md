@@ -58,6 +58,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
 - [A year](a-year.md): trimming the ledger, where its old records go, and ten times the fleet.
+- [A thousand servers, and 400,000 devices](tenfold.md): a tree whose edges stay put, and what gives out first.
 - [The control plane](control-plane.md): check-ins, heartbeats and merges at the size of a fleet.
 
 ## Security and operation

@@ -62,6 +62,8 @@ saves too. And a snapshot now falls due by bytes as well as by records.
 
 ## Ten times the fleet
 
+The benchmark has since been replaced: see [the later runs](tenfold.md).
+
 One real coordinator, the leader, after seven nights of 400,000 devices and in the middle of the eighth: 70,000 legs and 1,250
 split servers, made up, whose 880 records a second go through a real store. Then 8,000 light devices really check in. I did
 not run 400,000 real check-ins, nor an aggregator.

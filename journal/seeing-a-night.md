@@ -29,7 +29,7 @@ devices in three minutes, about ten times a real night's pace. No device calls, 
 
 Of that, 2.5 s is starting Python and listening for heartbeats. A coordinator spends 11 microseconds more on a record (19 against 8), which is
 0.2% of a core at 200 records a second, and 0.2 to 0.4 s on a question, in which it answers no device. That grows with the fleet: at 400,000
-devices it would come near the 4 s after which its peers take it for dead, and would have to be cut into pieces.
+devices it would come near the 4 s after which its peers take it for dead, so it [has since moved to a thread](tenfold.md).
 
 I did not find out why the ninth call hung. Replay alone does not explain it. The loop that polls the store used `asyncio.wait_for`, which in Python
 3.11 can swallow the cancellation that ends the command, so that is gone too.
