@@ -23,6 +23,7 @@ THEFTS = {
     "padding": Theft(400, pads=True),
     "dawdling": Theft(400, pads=True, delay_s=1.5),
     "lurking": Theft(400, pads=True, lurks=True),
+    "creeping": Theft(400, delay_s=2, lurks=True),
     "abandoning": Theft(16, pads=True, hands_in=False),
     "squatting": Theft(10**7, squats_s=10),
 }

@@ -88,8 +88,8 @@ def name(task: str, label: str, deployment_file: Path) -> None:
 def release(task: str, deployment_file: Path, as_json: bool) -> None:
     """Release the latest night's version, though it was held or not measured.
 
-    Later nights build on it, and need not do well on examples from before it. If another night has already begun,
-    what that night has learnt so far is dropped.
+    Later nights build on it, and need not do well on examples from before it. It is refused once a later night has
+    trained, since that night's work would be lost.
     """
     from fleettune.ledger.records import Release
     from fleettune.ops.operator import session, versions
