@@ -14,7 +14,7 @@ SLOW_TIMES = 3
 LANE_TIMES = 8
 """How much longer each lane waits than the one before."""
 LAST_LANE = 3
-SLACK = 1.5
+SLACK = 1.25
 
 
 def usual_turnaround_s(turnarounds_s: Collection[float]) -> float:
@@ -36,4 +36,4 @@ def window_s(usual_s: float, overhead_s: float) -> float:
 
     Those are the devices' turnaround, and the overhead of summing, stepping and sending out the weights.
     """
-    return max(SLACK * usual_s, 2 * overhead_s)
+    return max(1.5 * usual_s, overhead_s)

@@ -15,6 +15,8 @@ TUNED_WIDTH = 128
 MOMENTUM = 0.8
 WARM_STEPS = 10
 AGE_POWER = 0.25
+USEFUL_TOKENS = 8192
+"""A step of more tokens is no longer than one of so many: beyond that, curvature limits it and not noise."""
 RECENCY_TONIGHT, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the replica's own tokens, and of all tokens so far."""
 SLOW_WEIGHT = 0.5
@@ -42,7 +44,8 @@ class Replica:
     def rate(self) -> float:
         """How far a step of the usual size moves each value, for each of its tokens."""
         age = max(self.tokens, WARM_STEPS * self._usual_tokens)
-        return self._base_rate / math.sqrt(self._usual_tokens) / age**AGE_POWER
+        useful = min(1.0, USEFUL_TOKENS / self._usual_tokens)
+        return self._base_rate / math.sqrt(self._usual_tokens) * (useful / age) ** AGE_POWER
 
     @property
     def stride(self) -> tuple[int, float]:

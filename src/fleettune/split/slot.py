@@ -40,7 +40,7 @@ class Exchange:
     arrived_at: float = field(default_factory=time.monotonic)
     predicted_at: float = 0.0
     was_left_behind: bool = False
-    """It came in time for a step, which had no room for it."""
+    """It waited through a whole window that had no room for it."""
 
 
 class Slot:
@@ -152,7 +152,7 @@ class Slot:
             return False
         self._latest_step = step.replica, step.number
         self._progress, self.stirred, self._is_slow = progress, stirred, step.lane > 0
-        self._listed_until = time.monotonic() + 2 * step.window_s + step.patience_s + UNLISTED_S
+        self._listed_until = time.monotonic() + step.window_s + step.patience_s + UNLISTED_S
         self._listed.set()
         return True
 

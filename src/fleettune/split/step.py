@@ -1,6 +1,7 @@
 """A worker's part in one step: forward passes while a window is open, and then their gradients, all at fixed weights.
 
 Promise 3 is kept here: a gradient that comes after its step has stopped waiting is refused, and is in no sum.
+Forward passes go before any backward pass, so that a short window holds many and devices begin their turnaround early.
 """
 
 import asyncio
@@ -44,13 +45,13 @@ class WorkerStep:
                 self._unserved = self._name_legs()
                 while await self._wait_for_passes():
                     if not self._taken:
-                        await self._thread.compute(load)
+                        await self._thread.compute(load, rank=0)
                     if not await self._forward(half, backward):
                         break
                 for slot in filter(self._is_ready, self._unserved):
-                    assert slot.waiting
-                    slot.waiting.was_left_behind = True
-            return await self._thread.compute(half.take_sum) if self.passes else None
+                    if slot.waiting and slot.waiting.arrived_at < self._closes_at - self._step.window_s:
+                        slot.waiting.was_left_behind = True
+            return await self._thread.compute(half.take_sum, rank=0) if self.passes else None
         finally:
             self._hold(-self._held_bytes)
             late = Refused(Reason.LATE_GRADIENT, f"step {self._step.number} has closed: send the activations again")
@@ -68,22 +69,18 @@ class WorkerStep:
         return slots
 
     def _is_ready(self, slot: Slot) -> bool:
-        """Its pass came while the window was open. A leg that has proved too slow for lane 0 waits for another."""
-        has_come = slot.waiting is not None and slot.waiting.arrived_at < self._closes_at
-        return has_come and (self._step.lane > 0 or slot.turnaround_s <= self._step.patience_s)
+        """A leg that has proved too slow for this lane waits to be named by a slower one."""
+        return slot.waiting is not None and slot.turnaround_s <= self._step.patience_s
 
     def _is_expected(self, slot: Slot, now: float) -> bool:
         return not (slot.waiting or slot.is_closing) and now < slot.heard_at + self._step.patience_s
 
     async def _wait_for_passes(self) -> bool:
-        """False once all that came in the window have gone forward, or a second window has passed in trying.
-
-        The window closes early if nobody else is about to come.
-        """
-        while (now := time.monotonic()) < self._closes_at + self._step.window_s:
+        """False once the window has closed, which is early if nobody else is about to come."""
+        while (now := time.monotonic()) < self._closes_at:
             if any(map(self._is_ready, self._unserved)):
                 return True
-            if now > self._closes_at or not any(self._is_expected(slot, now) for slot in self._unserved):
+            if not any(self._is_expected(slot, now) for slot in self._unserved):
                 break
             self._stirred.clear()
             with suppress(TimeoutError):
@@ -111,7 +108,7 @@ class WorkerStep:
         graph_bytes = footprint.graph_bytes(config, self._context.recipe.cut, positions)
         has_room, keep_graph = self._pool.has_room_for(size), self._pool.has_room_for(size + graph_bytes)
         self._hold(held := size + graph_bytes * keep_graph)
-        predictions, activations = await self._thread.compute(half.forward, passes, keep_graph)
+        predictions, activations = await self._thread.compute(half.forward, passes, keep_graph, rank=0)
         for (slot, exchange), prediction in zip(group.items(), predictions, strict=True):
             if isinstance(prediction, BadTensor):
                 exchange.prediction.set_exception(refusal_of(prediction))
@@ -134,7 +131,8 @@ class WorkerStep:
                 exchange.gradient.set_result(None)
         gradients = [exchange.gradient.result() for exchange in group.values()]
         weights = [self._weight(slot, exchange) for slot, exchange in group.items()]
-        results = await self._thread.compute(half.backward, activations, gradients, weights)
+        rank = 1 + self._step.lane
+        results = await self._thread.compute(half.backward, activations, gradients, weights, rank=rank)
         self._hold(-held_bytes)
         for (slot, exchange), result in zip(group.items(), results, strict=True):
             if isinstance(result, BadTensor):
