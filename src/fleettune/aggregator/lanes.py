@@ -15,6 +15,7 @@ LANE_TIMES = 8
 """How much longer each lane waits than the one before."""
 LAST_LANE = 3
 SLACK = 1.25
+WINDOW_TIMES = 1.5
 
 
 def usual_turnaround_s(turnarounds_s: Collection[float]) -> float:
@@ -36,4 +37,4 @@ def window_s(usual_s: float, overhead_s: float) -> float:
 
     Those are the devices' turnaround, and the overhead of summing, stepping and sending out the weights.
     """
-    return max(1.5 * usual_s, overhead_s)
+    return max(WINDOW_TIMES * usual_s, overhead_s)

@@ -69,8 +69,8 @@ class WorkerStep:
         return slots
 
     def _is_ready(self, slot: Slot) -> bool:
-        """A leg that has proved too slow for this lane waits to be named by a slower one."""
-        return slot.waiting is not None and slot.turnaround_s <= self._step.patience_s
+        """A leg that has proved too slow for lane 0 waits to be named by another."""
+        return slot.waiting is not None and (self._step.lane > 0 or slot.turnaround_s <= self._step.patience_s)
 
     def _is_expected(self, slot: Slot, now: float) -> bool:
         return not (slot.waiting or slot.is_closing) and now < slot.heard_at + self._step.patience_s
