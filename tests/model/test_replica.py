@@ -40,6 +40,15 @@ def test_a_lasting_change_is_learnt_within_the_hundredth_night():
     assert np.std(flatten(trained_towards(target, 300, 99 * 300 * TOKENS).published()) - target) < 0.01
 
 
+def test_so_it_is_by_a_replica_that_was_kept_through_many_nights():
+    rng, replica = np.random.default_rng(0), Replica(CONFIG, VERSION, 1, 99 * 100 * TOKENS)
+    for target in [flatten(UPPER)] * 10 + [flatten(UPPER) + noise(rng, 0.02)]:
+        replica.begin_night()
+        for _ in range(100):
+            replica.step(replica.parameters - target + noise(rng, 0.01), TOKENS, 16)
+    assert np.std(flatten(replica.published()) - target) < 0.02 / 3
+
+
 def test_a_tail_of_tiny_steps_moves_the_published_mean_less_than_one_usual_step_moves_the_weights():
     replica, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
     before, usual_step = flatten(replica.published()), replica.rate * TOKENS

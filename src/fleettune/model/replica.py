@@ -15,8 +15,10 @@ TUNED_WIDTH = 128
 MOMENTUM = 0.8
 WARM_STEPS = 10
 AGE_POWER = 0.25
-RECENCY_TONIGHT, RECENCY_EVER = 3, 6
-"""The mean forgets at these multiples of a step's share of the replica's own tokens, and of all tokens so far."""
+USEFUL_TOKENS = 8192
+"""A step of more tokens is no longer than one of so many: beyond that, curvature limits it and not noise."""
+RECENCY_LATELY, RECENCY_EVER = 3, 6
+"""The mean forgets at these multiples of a step's share of the recent tokens, and of all tokens so far."""
 SLOW_WEIGHT = 0.5
 
 
@@ -34,7 +36,7 @@ class Replica:
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
         self._optimizer = Muon(self._shapes)
         self._momentum, self._mean = np.zeros_like(self.parameters), self.parameters.copy()
-        self._steps = self._own_tokens = self._quick_tokens = 0
+        self._steps = self._recent_tokens = self._quick_tokens = 0
         self._usual_tokens = 1.0
         """The size of the step that the quick lane's average token was in. A tail of small steps hardly moves it."""
 
@@ -42,17 +44,22 @@ class Replica:
     def rate(self) -> float:
         """How far a step of the usual size moves each value, for each of its tokens."""
         age = max(self.tokens, WARM_STEPS * self._usual_tokens)
-        return self._base_rate / math.sqrt(self._usual_tokens) / age**AGE_POWER
+        useful = min(1.0, USEFUL_TOKENS / self._usual_tokens)
+        return self._base_rate / math.sqrt(self._usual_tokens) * (useful / age) ** AGE_POWER
 
     @property
     def stride(self) -> tuple[int, float]:
-        """The tokens of this night, and of its usual step."""
-        return self._own_tokens, self._usual_tokens
+        """The recent tokens, which are this night's and a fading share of earlier ones', and those of a usual step."""
+        return self._recent_tokens, self._usual_tokens
 
-    def resume(self, tokens_tonight: int, usual_tokens: float) -> None:
+    def resume(self, recent_tokens: int, usual_tokens: float) -> None:
         """Takes up an earlier replica's stride. Otherwise a night's last few devices would count as a whole night."""
-        self._own_tokens = self._quick_tokens = tokens_tonight
+        self._recent_tokens = self._quick_tokens = recent_tokens
         self._usual_tokens = usual_tokens
+
+    def begin_night(self) -> None:
+        """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
+        self._recent_tokens, self._quick_tokens = self._recent_tokens // 2, 0
 
     def step(self, gradient: Floats, tokens: int, passes: int) -> None:
         """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""
@@ -77,11 +84,11 @@ class Replica:
 
     def _move(self, gradient: Floats, tokens: int, weight: float) -> None:
         self.tokens += tokens
-        self._own_tokens += tokens
+        self._recent_tokens += tokens
         # Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one.
         length = weight * self.rate * min(tokens, math.sqrt(tokens * self._usual_tokens))
         self.parameters -= length * min(1.0, max(self._steps, 1) / WARM_STEPS) * self._optimizer.direction(gradient)
         # A small step is of few devices, whose data may be unlike the fleet's, so it hardly enters the mean.
         counted = tokens * min(1.0, tokens / self._usual_tokens)
-        forgetting = counted * (RECENCY_TONIGHT / self._own_tokens + RECENCY_EVER / self.tokens)
+        forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
         self._mean += -math.expm1(-forgetting) * (self.parameters - self._mean)
