@@ -22,7 +22,7 @@ The same loop came back at scale from another cause: see [large fleets](large-fl
 
 ## A barrier, against cycles that overlap
 
-Both are in [`cycles.py`](../src/fleettune/coordinator/cycles.py) (commit `dcc30e5`). 200 devices without link delays on one virtual
+Both were in `cycles.py` (commit `dcc30e5`). 200 devices without link delays on one virtual
 machine of 8 cores, three runs each, taken in turn:
 
 | | Tokens a second | Updates | Versions |

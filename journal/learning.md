@@ -128,7 +128,7 @@ few devices, as the night's last ones are from the slow. [That guess was part of
 ## The first recipe against the baselines
 
 Held-out loss after one simulated night at `0670d4c`, the mean of three seeds, with 12 cycles of 16 steps and batch 8.
-[The present recipe's table](../docs/learning.md#against-the-baselines) is of other seeds, so compare rows and not tables. One merge a
+The table that the documents then had is of other seeds, so compare rows and not tables. One merge a
 night is further behind there, probably because a leg's steps now shorten, which suits its very long legs badly.
 
 | | damage | chat | route | genus | category | define | subject |

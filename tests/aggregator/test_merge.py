@@ -46,10 +46,10 @@ def test_updates_of_mixed_ranks_are_stacked_and_followed_as_their_dense_sum_woul
 
 def test_the_probes_show_every_update_once_and_the_published_version():
     rng, merge, parent = np.random.default_rng(0), Merge(CONFIG, START), probe(START)
-    for cycle, count in enumerate((30, 0, 3), 1):
+    for version, count in enumerate((30, 0, 3), 1):
         updates = [random_change(rng, 16) for _ in range(count)]
         terms = [merge.add(update, 100, 1.0) * probe(update) for update in updates]
-        merged = merge.finish(RATE, 5000 * cycle)
+        merged = merge.finish(RATE, 5000 * version)
         sums = merged.arithmetic
         assert np.linalg.norm(sums.sum - sum(terms)) <= sums.sum_tolerance
         assert all(np.linalg.norm(term) > 10 * sums.sum_tolerance for term in terms)
@@ -96,6 +96,19 @@ def test_the_distance_travelled_does_not_depend_on_how_often_versions_are_publis
         return distance
 
     assert travelled(1) == pytest.approx(travelled(8), rel=0.01)
+
+
+def test_memory_is_flat_in_the_number_of_updates():
+    def peak(count):
+        rng, merge = np.random.default_rng(0), Merge(CONFIG, START)
+        tracemalloc.start()
+        for _ in range(count):
+            merge.add(random_change(rng, 16), 100, 1.0)
+        most = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+        return most
+
+    assert peak(600) < 1.1 * peak(60)
 
 
 def test_a_merge_at_the_width_of_1b_stays_small():

@@ -217,6 +217,16 @@ def test_one_device_in_a_hundred_cannot_found_a_cluster_by_colluding():
     assert len(fleet.state.centres) == 3
 
 
+def test_not_even_a_majority_that_conspires_can_found_clusters_without_end_or_end_one():
+    fleet = settled()
+    honest = fleet.state.centres.keys()
+    conspire(fleet, liars=80, turns=2 * MOST_FOUNDINGS)
+    assert honest <= fleet.state.centres.keys() and len(fleet.state.centres) <= 3 + MOST_FOUNDINGS
+    fleet.reports.clear()
+    night = fleet.night(days(2))
+    assert {night.largest(task) for task in CALM.tasks} == honest and night.misplaced == 0
+
+
 def test_devices_that_conspire_cannot_found_clusters_without_end_or_keep_a_new_task_from_its_own():
     fleet = settled()
     conspire(fleet, liars=3, turns=2 * MOST_CENTRES)

@@ -12,6 +12,7 @@ from fleettune.coordinator.settings import Settings
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
 from fleettune.ledger.releases import is_drawn
+from fleettune.ledger.review import Loss, Review, Score
 from fleettune.ledger.state import Measuring, Version
 from fleettune.ops.transcript import lines
 from fleettune.wire.fingerprint import decode_centres, encode_centre
@@ -65,7 +66,7 @@ class Fleet(Script):
         truth = r.Measurement(*about, nights, new, released, [UNTRAINED] * 8, [self.loss(head, "shuffled")] * 8)
         return self.propose(replace(truth, **lies))
 
-    def review(self, held_back: int = 8, evaluated: judging.Evaluated | None = None) -> r.Review:
+    def review(self, held_back: int = 8, evaluated: judging.Evaluated | None = None) -> Review:
         review = judging.review(self.state, self.home, Settings(held_back=held_back), evaluated)
         assert isinstance(self.propose(r.Reviewed(review))[0], lines.Review)
         return self.cluster.reviews[-1]
@@ -90,7 +91,7 @@ def test_a_night_of_wrong_labels_is_held_and_the_next_builds_on_the_released_ver
     assert released.weights == good.weights and released.number > fleet.cluster.reviews[-1].version
     assert fleet.cluster.is_held and fleet.cluster.reviews[-1].set_aside == 24
     losses = fleet.cluster.reviews[-1].losses
-    assert losses["earlier"] == r.Loss(24, pytest.approx(BAD), pytest.approx(GOOD))
+    assert losses["earlier"] == Loss(24, pytest.approx(BAD), pytest.approx(GOOD))
     assert (losses["slow"].examples, losses["kind:box"].examples) == (16, 32)
 
     assert fleet.night("right") == "released"
@@ -136,6 +137,23 @@ def test_a_new_cluster_is_released_at_once_only_for_a_new_kind_of_work(is_twin, 
         assert not fleet.cluster.released.number and fleet.cluster.head.weights == good.weights
     assert fleet.night(labels) == outcomes[1]
     assert not fleet.breaches(tmp_path)
+
+
+def test_a_cluster_does_not_keep_what_its_devices_taught_it_on_their_way_out():
+    fleet = Fleet()
+    fleet.night("right")
+    good = fleet.cluster.released
+    fleet.close, close = lambda: None, fleet.close
+    fleet.work("wrong")
+    child = fleet.found("c1")
+    for name in fleet.kinds:
+        fleet.report_backlog(name, 0, child, measures=True)
+    close()
+    for name in fleet.kinds:
+        fleet.measure(name)
+    assert fleet.review().outcome == "held"
+    fleet.open()
+    assert fleet.cluster.head.weights == good.weights
 
 
 def test_a_few_old_examples_do_not_outvote_many_new_ones():
@@ -185,7 +203,7 @@ def test_the_evaluation_set_decides_and_the_devices_dissent_is_recorded():
     assert fleet.cluster.reviews[-1].dissent.startswith("the devices would have released it")
     assert fleet.night("old", evaluated(0.7, 80)) == "held"
     assert fleet.night("shuffled", evaluated(0.4, 85)) == "released" and fleet.cluster.has_notice
-    assert fleet.cluster.reviews[-1].scores.new == r.Score(pytest.approx(0.4), 0.85)
+    assert fleet.cluster.reviews[-1].scores.new == Score(pytest.approx(0.4), 0.85)
 
 
 def test_a_rollback_never_releases_a_held_version_and_shows_the_loss_of_the_one_that_it_does():
@@ -298,6 +316,7 @@ def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
     for devices in (1, 3, 30, 256):
         assert sum(is_higher(rng.normal(0, 0.3, (devices, 8)), 0.05) for _ in range(200)) < 16
     assert is_higher(rng.normal(0.1, 0.3, (256, 8)), 0.05)
+    assert judging.is_worse(rng.normal(judging.LOSS_TOLERANCE + 0.01, 0.2, 8000), np.zeros(8000))
     assert judging.is_worse(np.array([0, 0, 5, 7.0]), np.zeros(4))
 
 

@@ -11,6 +11,7 @@ import pytest
 from fleettune.aggregator.sweep import garbage
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import Leg
 from fleettune.ops.operator.versions import kept_versions
 from tests.support.states import ARITHMETIC, PLAN, Script
@@ -93,7 +94,7 @@ class Nights(Script):
         if cluster and cluster.measuring:
             outcome, self.outcome = (self.outcome, "released") if name == TASK else ("released", self.outcome)
             about = name, self.state.round.number, cluster.head.number, cluster.head.weights
-            assert self.write(r.Reviewed(r.Review(*about, outcome, "", 3, {}))) is None
+            assert self.write(r.Reviewed(Review(*about, outcome, "", 3, {}))) is None
             if outcome != "unmeasured" and not self.has_lost_blobs:
                 assert cluster.released.number >= max(each.highest_version for each in self.state.devices.values())
 

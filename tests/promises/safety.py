@@ -49,21 +49,20 @@ def examples_once(record: Record) -> Breaches:
     """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file.
 
     The lines that it holds back are the file's last, so they shift none of the others. But on a night of several
-    tasks it holds some back from the middle, and then only the examples can be counted.
+    tasks it holds some back from the middle, and then the tokens are those of the next lines but a few.
     """
     positions, reached = Counter[str](), Counter[tuple[str, str]]()
-    several_tasks = {(line["device"], line["night"]) for line in record.events("held_back_from_runs")}
+    several_tasks = Counter((line["device"], line["night"]) for line in record.events("held_back_from_runs"))
     for line in record.updates():
         device = line["device"]
         if line["position"] != positions[device]:
             yield f"{line['update']} starts at example {line['position']} of {device}, not at {positions[device]}"
         positions[device] = line["position"] + line["examples"]
         file = device, file_of(line)
-        examples = record.data[file][reached[file] :][: line["examples"]]
-        reached[file] += line["examples"]
-        is_shifted = (device, line["trained_for"]) in several_tasks
-        tokens = line["tokens"] if is_shifted else sum(len(example.ids) for example in examples)
-        if (len(examples), tokens) != (line["examples"], line["tokens"]):
+        count, spare = line["examples"], record.held_back * several_tasks[device, line["trained_for"]]
+        lengths = sorted(len(example.ids) for example in record.data[file][reached[file] :][: count + spare])
+        reached[file] += count
+        if len(lengths) < count or not sum(lengths[:count]) <= line["tokens"] <= sum(lengths[::-1][:count]):
             yield f"{line['update']} counts other examples or tokens than {file} has there"
 
 

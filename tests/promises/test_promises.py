@@ -214,6 +214,13 @@ def inflate_the_tokens(record):
     next(line for line in record.updates() if line["device"] not in of_several_tasks)["tokens"] += 1
 
 
+def inflate_the_tokens_of_several_tasks(record):
+    update = record.updates()[0]
+    history = record.histories[update["device"]]
+    history.insert(0, history[0] | {"event": "held_back_from_runs", "night": update["trained_for"]})
+    update["tokens"] *= 2
+
+
 def save_nan(record):
     record.devices[record.updates()[0]["device"]]["behaviour"] = "nan"
 
@@ -322,6 +329,7 @@ FALSEHOODS = {
     acknowledge_before_saving: "before it was saved",
     train_examples_twice: "starts at example",
     inflate_the_tokens: "other examples or tokens",
+    inflate_the_tokens_of_several_tasks: "other examples or tokens",
     save_nan: "held NaN",
     hand_out_an_older_version: "was handed version",
     fork_a_cluster: "does not build on",

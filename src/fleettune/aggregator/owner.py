@@ -34,7 +34,7 @@ MISSING_RETRY_S = 10
 RETRY_S = 0.2
 SHORTEST_CYCLE_S, LONGEST_REST_S = 0.5, 5.0
 REST_TIMES = 8
-"""Between two versions an owner rests so many times as long as the last took, so a loaded store gets fewer."""
+"""An owner's rest between two versions, as a multiple of the time that the last took. So a loaded store gets fewer."""
 LEGS_A_SECOND = 5000
 """A version's record names each leg that has stepped, and every reader replays it. So a vast cluster rests longer."""
 
@@ -62,11 +62,11 @@ class Draft:
     replica: Replica
     stepper: Stepper
     upper_probe: np.ndarray
-    """Of the parent's layers above the cut."""
+    """The probe of the parent's layers above the cut."""
     revoked: int
     """How many of the cluster's devices were revoked when it began."""
     weights: dict[int, float] = field(default_factory=dict)
-    """Of the updates stacked so far."""
+    """The weight of each update stacked so far."""
 
     def can_go_on(self, head: Version, revoked: int) -> bool:
         """Whether the replica holds just the head's steps, all still trusted. A hold or rollback is a generation."""

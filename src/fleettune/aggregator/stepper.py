@@ -40,7 +40,7 @@ class Workers(NamedTuple):
 class SteppingLeg:
     leg: Leg
     counted: int
-    """Its passes in this replica, and in the version that this began from."""
+    """The number of its passes in this replica, and in the version that this began from."""
     is_slow: bool = False
 
     def tokens_for(self, counted: CountedPass) -> float:
@@ -142,7 +142,7 @@ class Stepper:
                 self._parameters = encode_flat(self._replica.parameters, self._is_exact)
 
     def _sort_again(self, lane: Lane) -> None:
-        """Only between the lane's steps, so that what is stored of a leg is always its first passes."""
+        """Moves legs to other lanes. It runs between steps, so that a leg's stored passes are always its first."""
         legs, lane.legs = lane.legs, {}
         for number, each in legs.items():
             if number in self._state.legs:

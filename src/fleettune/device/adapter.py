@@ -33,14 +33,16 @@ FACTS_FILE = "release.json"
 
 class Released(NamedTuple):
     folder: Path
-    """As PEFT loads it."""
+    """The adapter's folder, as PEFT loads it."""
     cluster: str
     """Its name, if the operator has given it one."""
     version: int
 
 
 def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") -> Released:
-    """For the device whose state folder this is, even while it trains. Waits for a coordinator as long as it takes.
+    """Fetches the released adapter for the device whose state folder this is, even while it trains.
+
+    It waits for a coordinator as long as it takes.
 
     `base` is where the application has the whole base model, for `AutoPeftModelForCausalLM` to find. `task` names a
     cluster other than the one that the device is in. This is the application's own request, so no cap applies.
@@ -83,7 +85,7 @@ class Adapters:
         return have.version if (have := _read(self._copies / cluster)) else 0
 
     def update(self, task: str, on_offer: Callable[[pb.AdapterReply], None]) -> Released:
-        """Without a `task`, for the cluster that the device is in. Raises `Refused` if the cap does not allow it."""
+        """Fetches the release of `task`, or of the device's cluster. Raises `Refused` if the cap does not allow it."""
         while True:
             offer = self._servers.adapter(pb.AdapterRequest(cluster=task))
             if not offer.cluster:
@@ -113,7 +115,7 @@ class Adapters:
                 _point(self._link, target)
 
     def keep_only(self, clusters: Collection[str]) -> None:
-        """And the one that `adapter` points at."""
+        """Deletes other clusters' adapters, except the one that `adapter` points at."""
         kept = {*clusters, "lock", self._link.readlink().name if self._link.is_symlink() else ""}
         with self._alone():
             for path in self._copies.iterdir():
@@ -176,7 +178,7 @@ class Adapters:
 
     @contextmanager
     def _alone(self) -> Iterator[None]:
-        """Never held over a call, which may wait for as long as the device is told "not now"."""
+        """A lock on the folder. It is never held over a call, which may wait while the device is told "not now"."""
         with (self._copies / "lock").open("a") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             yield

@@ -147,14 +147,17 @@ def _reason_in(path: Path) -> str | bool:
         return not isinstance(error, FileNotFoundError)
 
 
-@click.command()
-@click.option(
+_state_option = click.option(
     "--state",
     required=True,
     metavar="FOLDER",
     type=click.Path(exists=True, file_okay=False, path_type=Path),
     help="The state folder of `fleettune device`, which may be running.",
 )
+
+
+@click.command()
+@_state_option
 @click.option("--task", default="", help="For a device of several tasks.  [default: the one that it did last]")
 @click.option("--base", help="Where this device has the whole base model, for AutoPeftModelForCausalLM to find.")
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
@@ -168,13 +171,7 @@ def fetch(state: Path, task: str, base: str | None, as_json: bool) -> None:
 
 
 @click.command()
-@click.option(
-    "--state",
-    required=True,
-    metavar="FOLDER",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help="The state folder of `fleettune device`, which may be running.",
-)
+@_state_option
 def forget(state: Path) -> None:
     """Erase the examples that this device holds back. Its data folder is not touched."""
     from fleettune.device.disk import HELD_BACK_FILE

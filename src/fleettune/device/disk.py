@@ -89,7 +89,7 @@ class Disk:
         return inventory
 
     def use_model(self, identity: str) -> None:
-        """Drops all that was made with another base model: its layers, a fingerprint, tokens held back, and a pace."""
+        """Drops all that was made with another base model: its layers, a fingerprint, and tokens held back."""
         if self.notes.model not in ("", identity):
             shutil.rmtree(self.model, ignore_errors=True)
             self.fingerprint.unlink(missing_ok=True)

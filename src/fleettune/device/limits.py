@@ -21,7 +21,7 @@ log = logging.getLogger(__name__)
 
 ASK_EVERY_S = 2.0
 MEMORY_SLACK = 24 << 20
-"""For what no plan counts: messages in flight, the kernels' scratch space, gaps in the heap."""
+"""Memory for what no plan counts: messages in flight, the kernels' scratch space, gaps in the heap."""
 MEMORY_STEP = 4 << 20
 _FRAMING = 1.1
 """What HTTP/2, TLS and the packets' headers make of a byte, at most."""

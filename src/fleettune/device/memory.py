@@ -7,7 +7,7 @@ from pathlib import Path
 from fleettune.errors import UserError
 
 SHARE = 0.5
-"""Of what is free now. The rest is for the device's real job, and for the examples."""
+"""The share of free memory that training may take. The rest is for the device's real job, and for the examples."""
 _STEP_BYTES = 16 << 20  # alike devices then report the same figure, and share a plan
 
 
@@ -21,7 +21,7 @@ def spare_bytes(root: Path = Path("/")) -> int:
 
 
 def resident_bytes(field: str = "VmRSS") -> int:
-    """This process's now; or with "VmHWM", at its peak."""
+    """This process's resident memory now; or with "VmHWM", at its peak."""
     fields = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
     return int(fields[field].split()[0]) << 10
 

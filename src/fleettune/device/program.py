@@ -82,7 +82,7 @@ class Device:
         self._failed_server = ""
         self._centres = pb.Centres()
         self.progress: dict[str, Progress] | None = None
-        """Once it has been in an open round: how far each source that it read has got."""
+        """How far each source that it read has got, once it has been in an open round."""
 
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
@@ -127,7 +127,7 @@ class Device:
         return self._night
 
     def morning(self, in_turn: bool = True) -> None:
-        """For a device that will not wait for another round: stays for the last one's releases, and fetches them."""
+        """Stays for the last round's releases and fetches them, on a device that will wait for no other."""
         try:
             if hasattr(self, "_base"):
                 with self._disk.erasing_if_revoked():
@@ -153,7 +153,7 @@ class Device:
             self._disk.save_notes()
 
     def _wait_for_round(self, after: int) -> pb.HelloReply:
-        """After a restore any round counts as later, and what the device had finished may have been lost."""
+        """Waits for a later round. After a restore any counts, since what was finished may have been lost."""
         if (hello := self._hello()).round <= after and hello.epoch <= self._notes.epoch:
             self._prepare(hello)
         while hello.round <= after and hello.epoch <= self._notes.epoch:

@@ -11,7 +11,7 @@ ANSWER_ROUNDS = 7
 
 
 class Answer(Struct, frozen=True, array_like=True, gc=False):
-    """Without a reason, the update was acknowledged."""
+    """The ledger's answer to an update. Without a reason, the update was acknowledged."""
 
     round: int
     carried: bool = False
@@ -24,7 +24,7 @@ class Answers(Struct):
 
     by_leg: dict[int, Answer] = {}
     acknowledged: dict[int, bytes] = {}
-    """By round: the legs' numbers in order."""
+    """The acknowledged legs' numbers in order, by round."""
 
     def get(self, leg: int) -> Answer | None:
         if answer := self.by_leg.get(leg):

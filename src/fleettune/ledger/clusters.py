@@ -56,7 +56,7 @@ def _found(state: State, start: Version) -> Cluster:
 
 
 def retire(state: State, record: Retire) -> str | None:
-    """Its acknowledged updates are still merged, and its versions are kept. Its legs in flight are trained again."""
+    """Ends a cluster. Its saved updates are still merged and its versions kept. Legs in flight are trained again."""
     if record.cluster not in state.centres or record.nearest not in {None, *state.centres} - {record.cluster}:
         return "there is no such cluster, or it has been retired"
     cluster = state.clusters[record.cluster]

@@ -38,7 +38,7 @@ def join(state: State, record: Join) -> str | None:
 
 
 def why_not_join(state: State, record: Join, now: float) -> str | None:
-    """Only a token that names a device can give that name to a new key: it is how a wiped device keeps its place."""
+    """Why a key is refused. Only a token that names a device can give its name to a new key, as after a wipe."""
     if (invitation := state.invitations.get(record.token)) is None or now > invitation.expires_at:
         return "the token has expired or been withdrawn"
     if record.key not in invitation.used_by and len(invitation.used_by) >= invitation.uses:

@@ -1,9 +1,8 @@
 """What can be written to the ledger. A record is only a proposal: the rules decide, from its place in the log."""
 
-from typing import Literal
-
 import msgspec
 
+from fleettune.ledger.review import Review
 from fleettune.ledger.versioning import check_rules, version_of, with_version
 from fleettune.wire.refusals import Reason
 
@@ -40,7 +39,7 @@ class Invite(Record, frozen=True):
     token: str
     name: str
     is_depot: bool
-    """If so, each device that joins is called by this name and a part of its key's hash."""
+    """Whether each device that joins is called by this name and a part of its key's hash."""
     uses: int
     lifetime_s: float
 
@@ -100,7 +99,7 @@ class BacklogReport(Record, frozen=True):
     pause: str = ""
     """Why its application has told it to wait."""
     measures: bool = False
-    """It holds examples back, and will stay to measure the night's last version."""
+    """Whether it holds examples back, and will stay to measure the night's last version."""
     mean_answer: float = 0.0
     """The scored tokens in one of its examples."""
 
@@ -177,7 +176,7 @@ class Assignment(Record, frozen=True):
     seen: int
     """The last sequence that the coordinator had read when it chose the server."""
     weight: float = 1.0
-    """Of the leg's gradients. It is less than one only for a device with far more examples than is usual."""
+    """The weight of the leg's gradients. It is less than one only for a device with far more examples than is usual."""
     answer_tokens: float = 1.0
     """What each example counts for in a step. It is the cluster's usual number, so that padding gains nothing."""
 
@@ -211,7 +210,7 @@ class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pull: float = 0.0
     """Its examples times its weight."""
     is_slow: bool = False
-    """It steps on a slower lane than the cluster's usual device."""
+    """Whether it steps on a slower lane than the cluster's usual device."""
 
 
 class Stride(msgspec.Struct, frozen=True, array_like=True):
@@ -219,7 +218,7 @@ class Stride(msgspec.Struct, frozen=True, array_like=True):
 
     tokens: int = 0
     usual_tokens: float = 1.0
-    """In one step."""
+    """The tokens in a usual step."""
 
 
 class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
@@ -230,7 +229,7 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     tokens: int
     """The scored tokens behind its weights now, from all nights."""
     probe: bytes
-    """Of what they changed in the layers above the cut."""
+    """The probe of what they changed in the layers above the cut."""
     stride: Stride = Stride()
 
 
@@ -304,59 +303,9 @@ class Measurement(Record, frozen=True):
     losses: list[float]
     released_losses: list[float]
     base_losses: list[float]
-    """Of the base model, on this round's examples."""
+    """The base model's losses on this round's examples."""
     swapped_losses: list[float]
-    """Of the last version, on this round's answers after one another's prompts. Empty if that changes nothing."""
-
-
-class Loss(msgspec.Struct, frozen=True):
-    examples: int
-    loss: float
-    released_loss: float
-    """On the same examples, of the version that was the released one then."""
-
-
-class Score(msgspec.Struct, frozen=True):
-    loss: float
-    exact_match: float
-
-
-class Scores(msgspec.Struct, frozen=True):
-    """Of a night's last version, the one released before it and the base model, on one evaluation set."""
-
-    evaluation_set: str
-    new: Score
-    released: Score
-    base: Score
-
-
-Outcome = Literal["released", "changed", "held", "unmeasured", "overruled", "withdrawn"]
-"""`changed` is released, for a task that has changed. The last two are an operator's later `release` and `rollback`."""
-
-
-class Review(msgspec.Struct, frozen=True):
-    """The verdict on a night's last version."""
-
-    cluster: str
-    round: int
-    version: int
-    weights: str
-    outcome: Outcome
-    why: str
-    devices: int
-    losses: dict[str, Loss]
-    """For `all` examples that count, those of `tonight`, of `earlier` nights, of `slow` devices, and each `kind:`."""
-    scores: Scores | None = None
-    dissent: str = ""
-    """How the devices' measurements disagree with the evaluation set."""
-    is_noise: bool = False
-    """It is held because the night's answers had no link with their prompts."""
-    set_aside: int = 0
-    """Acknowledged examples that a hold keeps out of later versions. The rules count them."""
-
-    @property
-    def is_release(self) -> bool:
-        return self.outcome in ("released", "changed", "overruled")
+    """The last version's losses on this round's answers after one another's prompts. Empty if no different."""
 
 
 class Reviewed(Record, frozen=True):

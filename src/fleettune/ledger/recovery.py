@@ -40,12 +40,12 @@ def do_without(state: State, missing: set[str]) -> None:
 
 
 def _is_sound(cluster: Cluster, version: Version) -> bool:
-    """It is the released one, or was released and has not been withdrawn."""
+    """Whether a version is the released one, or was released and has not been withdrawn."""
     return version == cluster.released or bool((review := cluster.review_of(version)) and review.is_release)
 
 
 def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:
-    """Its examples are trained again, unless later ones stand: none may be counted twice."""
+    """Drops an update. Its examples are trained again, unless later ones stand: none may be counted twice."""
     assignment, examples = saved.leg.assignment, saved.update.work.examples
     device = state.devices[assignment.device]
     if device.position == assignment.position + examples:

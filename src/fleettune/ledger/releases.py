@@ -11,7 +11,8 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from fleettune.ledger import lineage
-from fleettune.ledger.records import EvaluationSet, Measurement, NameCluster, Release, Review, Rollback
+from fleettune.ledger.records import EvaluationSet, Measurement, NameCluster, Release, Rollback
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, Measuring, State, Version
 
 PANEL_SIZE = 256
@@ -56,7 +57,7 @@ def in_use(state: State, cluster: Cluster) -> Version:
 
 
 def _panel(state: State, name: str, most_are_done: bool) -> list[str]:
-    """Of the devices that trained it. If most were done at the close, the rest have gone silent and are left out.
+    """A draw from the devices that trained it. If most were done at the close, the silent rest are left out.
 
     Those that have moved to another cluster are compared with the whole fleet, since they may be all that it had.
     """

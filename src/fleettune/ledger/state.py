@@ -8,15 +8,8 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
-from fleettune.ledger.records import (
-    Assignment,
-    BacklogReport,
-    Measurement,
-    Review,
-    Stride,
-    Terms,
-    Update,
-)
+from fleettune.ledger.records import Assignment, BacklogReport, Measurement, Stride, Terms, Update
+from fleettune.ledger.review import Review
 from fleettune.wire.refusals import Reason
 
 EPOCH = 10**10
@@ -121,7 +114,7 @@ class Cluster(Struct):
     parent: str | None = None
     ended: bool = False
     is_declared: bool = False
-    """If so, its first centre is the operator's."""
+    """Whether its first centre is the operator's."""
     used_in: int = 0
     """The latest round in which it was founded, or in which a device chose it."""
     owner: str | None = None
@@ -141,12 +134,12 @@ class Cluster(Struct):
     released: Version = Version(0, 0)
     """The version to use. Until there is one, the initial adapter stands in, with the number 0."""
     measuring: Measuring | None = None
-    """From a round's close until its last version has been reviewed."""
+    """The panel and its reports, from a round's close until its last version has been reviewed."""
     reviews: list[Review] = []
     unreviewed: dict[str, int] = {}
     """Each device's acknowledged examples that no release or hold has covered yet."""
     is_rolled_back: bool = False
-    """Since its latest review."""
+    """Whether it was rolled back since its latest review."""
     evaluation_set: str = ""
     """A blob of the operator's examples, if there is one."""
 
@@ -156,7 +149,7 @@ class Cluster(Struct):
         return [self.head, self.released, *self.kept.values()]
 
     def review_of(self, version: Version) -> Review | None:
-        """That of the night which made these weights, whatever number they have now."""
+        """The review of the night which made these weights, whatever number they have now."""
         return next((each for each in reversed(self.reviews) if each.weights == version.weights), None)
 
     @property
@@ -170,7 +163,7 @@ class Cluster(Struct):
 
     @property
     def is_unreleased(self) -> bool:
-        """Its latest night's version waits for the operator."""
+        """Whether its latest night's version waits for the operator."""
         if not self.reviews or self.reviews[-1].outcome not in ("held", "unmeasured"):
             return False
         return not self.is_rolled_back
@@ -185,7 +178,7 @@ class Device(Struct, gc=False):
     highest_version: int = 0
     cluster: str | None = None
     backlog_report: BacklogReport | None = None
-    """From this round."""
+    """Its latest report in this round."""
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
@@ -196,7 +189,7 @@ class Device(Struct, gc=False):
     excuse: Reason | None = None
     """Why it is excluded from the rest of this round."""
     is_slow: bool = False
-    """In its latest leg."""
+    """Whether it was slow in its latest leg."""
 
     @property
     def remaining(self) -> int:
@@ -217,12 +210,12 @@ class Device(Struct, gc=False):
 
     @property
     def is_blocked_by_data(self) -> bool:
-        """It has examples that are not saved and that it will not train, or it found no usable one."""
+        """Whether it has examples that are not saved and that it will not train, or it found no usable one."""
         return bool(self.backlog_report and self.backlog_report.lines.unsure) or self.found_nothing_usable
 
     @property
     def found_nothing_usable(self) -> bool:
-        """It could use none of its new data, or has never had any. One that only has nothing new is not meant."""
+        """Whether it could use none of its new data, or has never had any. Having nothing new does not count."""
         if (seen := self.backlog_report) is None or seen.lines.usable or seen.pause or seen.excuse:
             return False
         return bool(seen.lines.broken + seen.lines.skipped + seen.lines.unread) or not seen.total
@@ -284,7 +277,7 @@ class State(Struct):
         return self.clusters[cluster].label or cluster
 
     def steady_copy(self) -> "State":
-        """For another thread to walk while the ledger goes on. Its devices and legs are still the live ones."""
+        """A copy for another thread to walk while the ledger goes on. Its devices and legs are still the live ones."""
         clusters = {name: replace(each, pending=dict(each.pending)) for name, each in self.clusters.items()}
         return replace(
             self, round=replace(self.round), clusters=clusters, devices=dict(self.devices), legs=dict(self.legs)

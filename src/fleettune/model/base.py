@@ -52,7 +52,7 @@ class BaseModel:
         return self._tensor(f"{module_name(layer, projection)}.bias", self.config.shape(projection)[0]).values
 
     def gains(self, layer: int) -> dict[str, Floats]:
-        """Of those norms that the layer has, by what they norm."""
+        """The gains of those norms that the layer has, by what they norm."""
         config = self.config
         names = {"attention_input": "input_layernorm", "mlp_input": "post_attention_layernorm"}
         if config.output_norms:

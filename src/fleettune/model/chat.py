@@ -68,7 +68,7 @@ class ChatTemplate:
         return text, [(max(start, begin), end) for begin, end in spans if end > start]
 
     def _find_turn(self, text: str, messages: Sequence[Message], index: int, options: Mapping[str, Any]) -> Span:
-        """For a template without `{% generation %}`: from the end of the turn's prompt to the end of the turn."""
+        """A turn's span, from its prompt's end to its own, for a template without `{% generation %}`."""
         before = ""
         with suppress(TemplateError):  # some cannot render an empty conversation
             before = self.prompt(messages[:index], options)

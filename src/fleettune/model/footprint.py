@@ -54,7 +54,7 @@ def version_bytes(config: ModelConfig, rank: int) -> int:
 
 
 def device_flops(config: ModelConfig, cut: int, rank: int, skips: float = 0) -> float:
-    """For each position, where `skips` steps go only forward for each that goes backward too.
+    """Operations for each position, where `skips` steps go only forward for each that goes backward too.
 
     Attention's own products, a few percent, are left out.
     """

@@ -35,7 +35,7 @@ _GEMMA_MODULES = _MODULES | {
     "post_ffw_norm": "post_feedforward_layernorm",
 }
 _FORMAT = 2
-"""In a converted folder's name, so that one from an older conversion is not taken for it."""
+"""The conversion's version. It is in a converted folder's name, so that an older one is not reused."""
 
 
 def as_folder(path: Path, cache: Path) -> Path:

@@ -18,9 +18,9 @@ ARCHITECTURES = {
     "qwen3": gguf.MODEL_ARCH.QWEN3,
     "gemma3_text": gguf.MODEL_ARCH.GEMMA3,
 }
-"""By the `model_type` in a model's config.json."""
+"""The names that llama.cpp gives to architectures, by the `model_type` in a model's config.json."""
 _ROTATING_NEIGHBOURS = gguf.MODEL_ARCH.LLAMA, gguf.MODEL_ARCH.SMOLLM3
-"""In these, llama.cpp rotates neighbouring rows of a head together, and transformers the head's two halves."""
+"""Families in which llama.cpp rotates neighbouring rows of a head together, and transformers its two halves."""
 
 
 def export_gguf(adapter: Adapter, base: BaseModel, path: Path) -> None:

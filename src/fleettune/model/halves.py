@@ -48,11 +48,11 @@ class DeviceHalf:
         return float(self.losses(prediction)[self._batch.scored_A].mean()), self.gradient(prediction.mean_row_AD)
 
     def losses(self, prediction: Prediction) -> Floats:
-        """At each of the answers' positions, scored or not."""
+        """The loss at each of the answers' positions, scored or not."""
         return prediction.log_sum_exp_A - np.vecdot(prediction.hidden_AD, self._base.head.rows(self._batch.labels_A))
 
     def gradient(self, mean_row_AD: Floats) -> Floats:
-        """At the head's input, of the summed loss over the number of answer positions, which a server knows."""
+        """The gradient at the head's input, of the summed loss over the answer positions' count, known to a server."""
         weights_A1 = self._batch.scored_A[:, None] / np.float32(len(mean_row_AD))
         return (mean_row_AD - self._base.head.rows(self._batch.labels_A)) * weights_A1
 

@@ -3,11 +3,11 @@
 import ctypes
 
 HUGE_PAGES = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1"}
-"""For the environment of a process that takes steps. Only the first arena grows by huge pages."""
+"""The environment of a process that takes steps. Only the first arena grows by huge pages."""
 MANY_ARENAS = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
-"""For a GPU's host, whose threads run on several cores at once, and would wait for one arena's lock."""
+"""The environment of a GPU's host, whose threads run on several cores at once, and would wait for one arena's lock."""
 ONE_ARENA = {"GLIBC_TUNABLES": "glibc.malloc.arena_max=1"}
-"""For a process that keeps freed memory and has a pool of threads. Otherwise each new thread keeps its own."""
+"""The environment of a process with a pool of threads, each of which would otherwise keep its freed memory."""
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
 _LIBC = ctypes.CDLL(None)

@@ -35,7 +35,7 @@ class Inference:
         return total / scored
 
     def mark(self, example: Tokens) -> tuple[float, bool]:
-        """Its loss, and whether taking the likeliest token each time would give exactly its answer."""
+        """An example's loss, and whether taking the likeliest token each time would give exactly its answer."""
         prediction = self._predict(batch := Batch.of([example]))
         likeliest_A = (prediction.hidden_AD @ self._base.head.values.T).argmax(axis=1)
         return self._device.loss(prediction)[0], bool((likeliest_A == batch.labels_A)[batch.scored_A].all())

@@ -98,7 +98,7 @@ class Layer:
         return self._projections[name].backward(graph.pop(name), gradient, into, start)
 
     def _normalize(self, role: str, x: Floats, graph: Graph) -> Floats:
-        """If the layer has such a norm. One that is narrower than the rows acts on each head."""
+        """Applies a norm, if the layer has it. One that is narrower than the rows acts on each head."""
         if not (norm := self._norms.get(role)):
             return x
         graph[role] = x.reshape(-1, len(norm.gain_D)), norm

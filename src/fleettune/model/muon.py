@@ -107,7 +107,7 @@ def _inverse_root(covariance: Floats, power: float) -> Floats:
 
 
 def _orthogonalizer(gram_LRR: Floats) -> Floats:
-    """In proportion to the matrix that makes rows with this Gram matrix nearly orthonormal."""
+    """A multiple of the matrix that makes rows with this Gram matrix nearly orthonormal."""
     gram_LRR = gram_LRR / (np.einsum("lrr->l", gram_LRR)[:, None, None] + 1e-30)
     turn_LRR = identity_RR = np.eye(gram_LRR.shape[1], dtype=np.float32)
     a, b, c = NEWTON_SCHULZ

@@ -55,11 +55,11 @@ class Projection:
         return gradient_TI
 
     def backward_to_factors(self, saved: Saved, gradient: Operand, into: Sink) -> None:
-        """For an input that needs no gradient."""
+        """The backward pass for an input that needs no gradient."""
         into(self._key, Outer(self._run.thin(gradient, self._trained.b_RO), saved.x), Outer(saved.thin_TR, gradient))
 
     def forget(self) -> None:
-        """For when the factors have changed."""
+        """Drops what was derived from the factors, once they have changed."""
         if self._kept:
             self._kept.clear()
 

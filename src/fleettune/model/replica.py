@@ -23,7 +23,7 @@ SLOW_WEIGHT = 0.5
 
 
 class Replica:
-    """It starts from a published version and needs nothing else, so it can be made anew at any time."""
+    """A cluster's upper layers and their optimizer. It can be made anew from any published version."""
 
     def __init__(
         self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: int, rate: float = Recipe.rate

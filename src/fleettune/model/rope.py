@@ -9,7 +9,7 @@ from fleettune.model.arrays import Floats
 
 
 class Llama3Scaling(NamedTuple):
-    """Only rotations that make few turns in the original context are slowed."""
+    """Llama 3's scaling, which slows only rotations that make few turns in the original context."""
 
     original_context: int
     slowed_below_turns: float

@@ -31,7 +31,7 @@ def parse_example(record: object) -> Example:
 
 
 def example_of(record: object) -> Example | None:
-    """None if the record is not an example."""
+    """The record as an example, or None if it is not one."""
     try:
         return parse_example(record)
     except Broken:

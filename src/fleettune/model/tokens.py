@@ -1,4 +1,4 @@
-"""From an example to its tokens, and which of them are scored. `docs/data.md` has the rules for each shape."""
+"""Turns an example into tokens, and says which of them are scored. `docs/data.md` has the rules for each shape."""
 
 from pathlib import Path
 from typing import NamedTuple
@@ -120,7 +120,7 @@ class Encoder:
         return Encoded(ids, len(answer), was_cut, tuple(place for place, turn in enumerate(answer) if not turn))
 
     def prompt(self, text: str, plain: bool = False) -> list[int]:
-        """As a user's turn; or as the prompt of a plain pair, which is all that a model without a template has."""
+        """Encodes a user's turn, or a plain pair's prompt, which is all that a model without a template has."""
         if plain or self.chat is None:
             return self._ids(text + "\n")
         return self._ids(self.chat.prompt([{"role": "user", "content": text}], {}))

@@ -25,7 +25,7 @@ class ComputeThread:
 
     @property
     def busy_s(self) -> float:
-        """By the wall clock, which also counts the time that a GPU takes."""
+        """The time spent computing, by the wall clock, which also counts the time that a GPU takes."""
         finished_s, started = self._clock
         return finished_s if started is None else finished_s + time.monotonic() - started
 

@@ -9,7 +9,7 @@ MEMORY_S = 2.0
 
 
 def legs_wanted(busy: float, legs: int, starting: int, free_slots: int, is_behind: bool) -> int:
-    """Of its legs, those that are `starting` have yet to show what they add.
+    """How many more legs a server wants. Those that are `starting` have yet to show what they add.
 
     A server that is behind has passes which found no room in a step, so more legs would only wait.
     """

@@ -28,7 +28,7 @@ class Hardware(NamedTuple):
 
 
 def prepare(context: Context, settings: Settings) -> tuple[Hardware, Settings]:
-    """With a GPU, the settings that come back give its free memory as the budget."""
+    """Readies the core or GPU. With a GPU, the settings that come back give its free memory as the budget."""
     new_half: NewHalf = partial(ServerHalf, context.base)
     if settings.gpu:
         number = claim_gpu()

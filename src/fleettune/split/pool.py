@@ -17,7 +17,7 @@ log = logging.getLogger(__name__)
 
 USUAL_BUDGET_BYTES = 1 << 30
 SLOTS_SHARE = 1 / 3
-"""Of the budget. The rest is for weights and graphs, so that no flood can leave a step without room."""
+"""Slots' share of the budget. The rest is for weights and graphs, so no flood leaves a step without room."""
 REMEMBER_S = 120
 """How long past its ticket's expiry an ended leg's receipt can be asked for again."""
 
@@ -38,7 +38,7 @@ class SlotPool:
         self.by_leg: dict[int, Slot] = {}
         self.ended: dict[str, EndedLeg] = {}
         self.working_bytes = 0
-        """In replicas' weights and in kept graphs."""
+        """The bytes in replicas' weights and in kept graphs."""
         self._slot_bytes = footprint.slot_bytes(config, max_positions, Codec.INT8)
         graph_bytes = footprint.graph_bytes(config, recipe.cut, max_positions)
         replica_bytes = footprint.replica_bytes(config, recipe.version_rank)

@@ -41,7 +41,7 @@ T = TypeVar("T")
 DRAIN_S = 300
 IDLE_S = 10
 SPARE_CONNECTIONS = 64
-"""Beyond one for each slot. Each costs over 100 KB, and a flood takes every one that is allowed."""
+"""Connections beyond one for each slot. Each costs over 100 KB, and a flood takes every one that is allowed."""
 
 
 async def run(context: Context, settings: Settings) -> None:
@@ -70,7 +70,7 @@ async def run(context: Context, settings: Settings) -> None:
     reach = StoreReach(context.store, server.admit)
 
     def admit(device: str, call: calls.Call) -> AbstractAsyncContextManager[object]:
-        """Only a beginning reads the store, so a leg that is under way can go on without it."""
+        """Admits a call. Only a beginning reads the store, so a leg that is under way can go on without it."""
         return (reach.admit if call in (calls.OPEN, calls.EVALUATE) else server.admit)(device, call)
 
     async with (

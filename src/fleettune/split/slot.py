@@ -34,13 +34,13 @@ class Exchange:
     work: Pass
     prediction: asyncio.Future[pb.ForwardReply] = field(default_factory=asyncio.Future)
     gradient: asyncio.Future[Floats | None] = field(default_factory=asyncio.Future)
-    """None once its step has stopped waiting."""
+    """The device's gradient, or None once its step has stopped waiting."""
     result: asyncio.Future[bytes | Refused] = field(default_factory=asyncio.Future)
     """The gradient at the cut."""
     arrived_at: float = field(default_factory=time.monotonic)
     predicted_at: float = 0.0
     was_left_behind: bool = False
-    """It waited through a whole window that had no room for it."""
+    """Whether it waited through a whole window that had no room for it."""
 
 
 class Slot:
@@ -50,13 +50,13 @@ class Slot:
         self.waiting: Exchange | None = None
         """A batch that no step has taken yet."""
         self.stirred = asyncio.Event()
-        """That of the latest step to name this leg. It is set when the step has something new to look at."""
+        """The event of the latest step to name this leg. It is set when the step has something new to look at."""
         self.opened_at = self.heard_at = time.monotonic()
         self._listed_until = self.opened_at + UNLISTED_S
         self._listed = asyncio.Event()
         self._progress, self._latest_step = LegProgress(ticket.leg, 0, 0), (0, 0)
         self._receipts = [pb.Receipt(leg=ticket.leg, device=ticket.device)]
-        """For each number of steps so far."""
+        """A receipt for each number of steps so far."""
         self._turnarounds_s: deque[float] = deque(maxlen=3)
         self._in_flight: Exchange | None = None
         self._was_late = self._is_slow = False
@@ -73,12 +73,12 @@ class Slot:
 
     @property
     def turnaround_s(self) -> float:
-        """From a prediction to its gradient, lately; 0 until that is known. One late gradient is forgiven."""
+        """The recent time from a prediction to its gradient; 0 until known. One late gradient is forgiven."""
         return median_low(self._turnarounds_s or [0.0])
 
     @property
     def receipt(self) -> pb.Receipt:
-        """For the steps that are stored."""
+        """The receipt for the steps that are stored."""
         return self._receipts[min(self._progress.stored, self.steps)]
 
     @property
@@ -157,7 +157,7 @@ class Slot:
         return True
 
     def take_waiting(self) -> Exchange | None:
-        """If the replica lacks some of the leg's steps, the device is sent back to the first of them instead."""
+        """Takes the pass that waits. If the replica lacks earlier ones, sends the device back to the first instead."""
         exchange, self.waiting = self.waiting, None
         if exchange is None or self._progress.counted == self.steps:
             return exchange

@@ -14,7 +14,7 @@ log = logging.getLogger(__name__)
 TAIL_RECORDS, TAIL_BYTES = 100_000, 32 << 20
 """A starting server replays this much of the log in a few seconds."""
 MOST_OF_QUOTA = 0.7
-"""Of the log's. The rest is for what is written before the next snapshot, or while no aggregator runs."""
+"""The share of its quota that the log keeps. The rest is for what is written before the next snapshot."""
 
 
 class Trim(NamedTuple):

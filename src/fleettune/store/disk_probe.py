@@ -20,7 +20,7 @@ class DiskProbe:
 
     @property
     def quickest_s(self) -> float:
-        """Of the last few seconds' syncs. It is large only if the disk has been slow throughout."""
+        """The quickest of the last few seconds' syncs. It is large only if the disk has been slow throughout."""
         return min(self._recent(), default=self._waited_s())
 
     @property
@@ -29,7 +29,7 @@ class DiskProbe:
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        """On a thread that nobody joins, since a sync may never return."""
+        """Probes on a thread that nobody joins, since a sync may never return."""
         threading.Thread(target=self._repeat, args=[stopped := threading.Event()], daemon=True).start()
         try:
             yield

@@ -137,7 +137,7 @@ class Gate:
         return "both peers wait to compare disks"
 
     async def _watch_disk(self) -> str:
-        """Until the server leads on a slow disk. NATS would keep the lead, and every write would wait for that disk.
+        """Returns once the server leads on a slow disk. NATS would keep the lead, and every write would wait.
 
         The node starts again once its peers have committed without it, and so as a follower.
         """
@@ -152,7 +152,7 @@ class Gate:
         return is_slow_alone(sync_s, await asyncio.gather(*map(self._ask_sync_time, self._node.peers)))
 
     async def _peers_lead(self) -> bool:
-        """Only a stream's leader answers, and one on a slow disk may be too busy to."""
+        """Whether peers lead the streams. Only a leader answers, and one on a slow disk may be too busy to."""
         links = [Link(address, self._tls) for address in self._node.peers]
         try:
             async with asyncio.timeout(_LEADER_ANSWERS_S):
@@ -224,7 +224,7 @@ class Gate:
             return None
 
     async def _ask_sync_time(self, peer: Address) -> float | None:
-        """None unless its server runs."""
+        """A peer's time for a sync, or None unless its server runs."""
         with suppress(OSError, ValueError):
             async with asyncio.timeout(_MOST_PATIENCE_S), self._call(peer) as (report, reader, writer):
                 writer.write(_SYNC_TIME.encode() + b"\n")
@@ -248,7 +248,7 @@ class Gate:
                 writer.transport.abort()
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """With this node's report. The caller may then name a folder that it wants, or ask how slow the disk is."""
+        """Answers with this node's report. The caller may then name a folder to copy, or ask how slow the disk is."""
         with closing(writer), suppress(OSError, RuntimeError, ValueError):  # the peer has hung up, or is no gate
             if (report := self._report) is not None:
                 writer.write(json.dumps(asdict(report)).encode() + b"\n")

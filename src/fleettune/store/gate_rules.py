@@ -119,7 +119,7 @@ def holds_a_peer_back(peers: Sequence[Report | None]) -> bool:
 
 
 def ought_to_serve(stream: str, holdings: Iterable[Holding], peers: Sequence[Report | None]) -> bool:
-    """It has every message of the stream, and if it restarts, its peers can carry on and let it back in."""
+    """Whether a node has every message of the stream, and if it restarts, its peers can carry on and let it back in."""
     is_whole = any(holding.stream == stream and holding.is_whole for holding in holdings)
     return is_whole and all(peer is not None and peer.is_running for peer in peers)
 

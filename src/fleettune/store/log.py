@@ -168,7 +168,7 @@ class Log:
         return entries
 
     async def _is_trimmed(self, sequence: int) -> bool:
-        """Only the leader can tell that from a damaged copy."""
+        """Whether a record was trimmed. Only the leader can tell that from a damaged copy."""
         with suppress(StoreUnavailable):
             return sequence < (await self._stream.call("INFO", {}, patience=0))["state"]["first_seq"]
         return False

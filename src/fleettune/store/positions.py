@@ -53,7 +53,7 @@ def messages_folder(data_folder: Path, stream: str) -> Path:
 
 
 def stream_path(stream: str) -> str:
-    """Within a data folder: the stream's settings and messages."""
+    """Where a data folder has the stream's settings and messages."""
     return f"jetstream/$G/streams/{stream}"
 
 

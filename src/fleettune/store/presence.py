@@ -22,7 +22,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     boot: int
     draining: bool = False
     refusals: dict[str, int] = {}
-    """By reason, since this boot."""
+    """Refusals by reason, since this boot."""
     peer_address: str = ""
     """Where other servers reach a split server."""
 
@@ -73,7 +73,7 @@ class Roster:
         return roster
 
     def alive(self) -> list[Member]:
-        """By name, so that all who hear the same members agree on their order."""
+        """The live members, sorted by name so that all who hear the same members agree on their order."""
         since = time.monotonic() - LOST_AFTER_S
         self._heard = {name: heard for name, heard in self._heard.items() if heard[0] > since}
         return [self._heard[name][1] for name in sorted(self._heard)]
@@ -86,7 +86,7 @@ class Roster:
         return max((member.ledger_time + now - heard_at for heard_at, member in self._heard.values()), default=None)
 
     def check_rules(self) -> None:
-        """For a server that does not read the ledger: a coordinator is heard only once it follows the ledger."""
+        """Compares rules with coordinators, for a server that does not read the ledger. They are heard once they do."""
         check_rules(self._latest_rules or RULES)
 
     async def keep_checking_rules(self) -> NoReturn:

@@ -134,7 +134,7 @@ async def wait_for_exit(server: subprocess.Popen[bytes]) -> None:
 
 
 def _watch_output(server: subprocess.Popen[bytes], log: Path) -> None:
-    """After a failed write NATS stops storing but stays up, for good. Ending it lets the node recover."""
+    """Ends NATS after a failed write, since it would stay up and store nothing. The node can then recover."""
     assert server.stderr is not None
     with server.stderr:
         for line in server.stderr:

@@ -80,7 +80,7 @@ class Stream:
         return _index_of((await self.call("INFO", {}, patience))["cluster"]["leader"])
 
     async def watch_elections(self) -> None:
-        """Then a write that an old leader took with it is resent as soon as there is a new one."""
+        """Listens for elections, so that a write which an old leader took with it is resent at once."""
         for link in self.links:
             await link.listen(f"{_ELECTED}.{self.name}", self._on_election)
 

@@ -21,7 +21,7 @@ async def send_folder(writer: asyncio.StreamWriter, folder: Path, is_still_stopp
 
 
 async def receive_folder(reader: asyncio.StreamReader, folder: Path, scratch: Path) -> None:
-    """This node's own files are replaced only once all the others are on its disk."""
+    """Copies a peer's folder. This node's own files are replaced only once all the others are on its disk."""
     shutil.rmtree(scratch, ignore_errors=True)
     (incoming := scratch.resolve() / "incoming").mkdir(parents=True)
     try:

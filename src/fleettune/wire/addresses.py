@@ -8,7 +8,7 @@ import socket
 import time
 
 _timed_out_at: dict[str, float] = {}
-"""By IP address."""
+"""When each last timed out, by IP address."""
 
 
 def tls_name(address: str, role_name: str) -> str:

@@ -128,7 +128,7 @@ class Connection:
         self._due += frame(frames.HEADERS, frames.END_HEADERS, self._stream, headers)
 
     def _queue(self, unsent: memoryview) -> memoryview:
-        """As much of the request as the server has room for. Returns the rest."""
+        """Queues as much of the request as the server has room for. Returns the rest."""
         while unsent:
             room = min(self._connection_room, self._each_stream_room + self._stream_credit, self._frame_bytes)
             if room <= 0:

@@ -26,7 +26,7 @@ WIDTH = sum(_WIDTHS)
 SIZE = 2 * (1 + WIDTH)
 
 MU = 0.5
-"""Of Gaussian differential privacy: no test tells one example from another in its place over 59.9% of the time."""
+"""The bound of Gaussian differential privacy: no test tells one example from another over 59.9% of the time."""
 
 MOST_EXAMPLES = 512
 TELLING = 16
@@ -34,7 +34,7 @@ TELLING = 16
 SAME_FORM = 0.125
 """Centres this close in form are twins: only the pairing tells them apart."""
 NEAR = 0.22
-"""In form, for one task. Measured: a depot of free text is within 0.14 of another, and most tasks are 0.25 apart."""
+"""The distance in form within one task. Depots of free text are within 0.14, and most tasks 0.25 apart."""
 
 _STEPS = 64
 """Values are int16, in this many steps to the unit."""

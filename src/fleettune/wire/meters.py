@@ -7,7 +7,7 @@ import prometheus_client as prometheus
 from fleettune.wire.calls import Call
 
 refusals: Counter[str] = Counter()
-"""By reason. A plain counter, since heartbeats carry it too."""
+"""Refusals by reason. A plain counter, since heartbeats carry it too."""
 
 prometheus.disable_created_metrics()
 _SECONDS = prometheus.Histogram(

@@ -29,7 +29,7 @@ Admission = Callable[[str, Call], AbstractAsyncContextManager[object]]
 """Entered before a request is read and left after it is answered. It may wait, refuse or say "try again"."""
 
 CALLS_AT_ONCE = 4
-"""For each device. It makes one at a time, but the server may not know yet that it has given up the last."""
+"""The most calls of one device. It makes one at a time, but the server may not know that it gave up the last."""
 UNREAD_BYTES = 128 << 10
 """How much a caller may send ahead of its admission."""
 MAX_STRANGERS = 256
@@ -39,11 +39,11 @@ STRANGER_S = 10
 class Limits(NamedTuple):
     request_bytes: int
     read_s: float
-    """For a request to arrive, once it is admitted."""
+    """The time for a request to arrive, once it is admitted."""
     connections: int
     """Any more are closed before their handshake, so that a flood costs no memory."""
     idle_s: float
-    """Before a connection with no call is closed."""
+    """The time before a connection with no call is closed."""
 
 
 @asynccontextmanager

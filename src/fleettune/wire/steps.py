@@ -57,7 +57,7 @@ class Sum(Struct):
     gradient: bytes = b""
     passes: list[CountedPass] = []
     turnarounds_s: dict[int, float] = {}
-    """By leg: from a prediction to its gradient, lately."""
+    """Each leg's recent time from a prediction to its gradient."""
     workers: int = 0
     """How many took part."""
     seconds: float = 0.0

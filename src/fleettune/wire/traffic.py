@@ -16,7 +16,7 @@ class SocketMeter:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
         self.sent = self.received = 0
-        """As its owner counts them, before TLS."""
+        """The bytes sent, as its owner counts them, before TLS."""
 
     def on_link(self) -> tuple[int, int]:
         """Up and down since it was opened, with TLS and the packets' headers."""

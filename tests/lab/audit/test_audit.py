@@ -13,6 +13,7 @@ from fleettune.lab.audit import canaries
 from fleettune.lab.audit.capture import Tap
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
+from fleettune.ledger.review import Review
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.config import ModelConfig
@@ -62,7 +63,7 @@ def eventful_run() -> Script:
     script.propose(r.Revoke("c"))
     script.close()
     head = script.state.clusters[first].head
-    script.propose(r.Reviewed(r.Review(first, 2, head.number, head.weights, "held", "it is worse", 1, {})))
+    script.propose(r.Reviewed(Review(first, 2, head.number, head.weights, "held", "it is worse", 1, {})))
     script.propose(r.Release(first, head.number))
     script.open()
     script.close()

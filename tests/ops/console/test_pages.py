@@ -5,6 +5,7 @@ import pytest
 
 from fleettune.lab.report.writing import report_run
 from fleettune.ledger import records as r
+from fleettune.ledger.review import Loss, Review, Score, Scores
 from fleettune.ops.console import charts
 from fleettune.ops.console.dashboard import Dashboard
 from fleettune.wire.refusals import Reason
@@ -56,10 +57,10 @@ async def test_the_dashboard_shows_a_held_night_and_writes_its_report(page, cons
     script.propose(r.NameCluster("c1", "damage"))
     assert await Dashboard(*console_of(script), tmp_path, None).write_report() is None  # not reviewed yet
     for name, cluster in script.state.clusters.items():
-        outcome, losses = "held" if name == "c1" else "released", {"all": r.Loss(8, 3, 1), "slow": r.Loss(2, 4, 1)}
+        outcome, losses = "held" if name == "c1" else "released", {"all": Loss(8, 3, 1), "slow": Loss(2, 4, 1)}
         script.propose(r.EvaluationSet(name, "set"))
-        scores = r.Scores("set", *[r.Score(2.5, 0.5)] * 3)
-        review = r.Review(name, 1, cluster.head.number, cluster.head.weights, outcome, "", 1, losses, scores)
+        scores = Scores("set", *[Score(2.5, 0.5)] * 3)
+        review = Review(name, 1, cluster.head.number, cluster.head.weights, outcome, "", 1, losses, scores)
         script.propose(r.Reviewed(review))
     dashboard = Dashboard(*console_of(script), tmp_path, None)
     folder = await dashboard.write_report()
@@ -153,8 +154,8 @@ async def test_no_table_is_clipped(page, console_of, tmp_path, width):
     script = busy_night(devices=30, cycles=4)
     script.propose(r.NameCluster("c1", "summaries-of-the-drivers-chat-with-depot"))
     for name, cluster in script.state.clusters.items():
-        losses = {"all": r.Loss(123_456, 3.21, 1.23), "kind:scanner": r.Loss(2, 4, 1)}
-        review = r.Review(name, 1, cluster.head.number, cluster.head.weights, "released", "", 1, losses)
+        losses = {"all": Loss(123_456, 3.21, 1.23), "kind:scanner": Loss(2, 4, 1)}
+        review = Review(name, 1, cluster.head.number, cluster.head.weights, "released", "", 1, losses)
         script.propose(r.Reviewed(review))
     report_run(script.write(tmp_path / "run", nights=1))
     await (dashboard := Dashboard(*console_of(script), tmp_path, None)).write_report()

@@ -9,7 +9,7 @@ from fleettune.coordinator.rounds.timing import crowding
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_SERVER = 0.15
 ALLOWANCE_TIMES = 4
-"""However much it trains, a device pulls on a replica in one night as this many usual devices' examples at most."""
+"""The most that one device may pull on a replica in a night, in usual devices' examples."""
 SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8

@@ -17,9 +17,9 @@ from fleettune.wire.tensors import max_positions
 
 LIMIT_STEP = 64
 LEAST_RANK = 4
-"""That of a device which has just enough memory. The rank doubles with the memory, up to the version's."""
+"""The rank of a device which has just enough memory. It doubles with the memory, up to the version's."""
 SKIPS = 7
-"""On the light plan, the steps that skip the device's own layers after each that trains them."""
+"""The light plan's steps that skip the device's own layers, after each that trains them."""
 SLOW_TIMES = 12
 """A slow device's pass takes about so many usual ones. It joins as many, if they fit the same memory, to keep up."""
 LIGHT_ABOVE_KB = 200.0

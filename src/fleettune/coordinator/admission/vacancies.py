@@ -25,7 +25,7 @@ class Vacancies:
         """The devices that have failed to arrive at each server, since any last did. It is sent one other at a time."""
         self.legs_tonight = 0
         self._on_the_way: dict[str, OnTheWay] = {}
-        """By device, so that one which takes ticket after ticket holds only one place."""
+        """The legs that have not arrived, by device, so that taking many tickets holds only one place."""
         self._round = self._latest_leg = 0
 
     def count(self, state: State, servers: Sequence[Member], now: float) -> Counter[str]:

@@ -33,7 +33,7 @@ class WaitQueue:
         """The most urgent first."""
 
     def enter(self, waiting: WaitingDevice) -> None:
-        """If the queue is full, the least urgent device is sent away."""
+        """Queues a device. If the queue is full, the least urgent device is sent away."""
         if earlier := self.devices.get(waiting.name):
             self._send_away(earlier)
         self.devices[waiting.name] = waiting

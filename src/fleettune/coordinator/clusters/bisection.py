@@ -42,7 +42,7 @@ MOST_DISPERSION = 2.0
 TWINS_LABELS = (0.05, 0.22)
 """The length of the labels of 64 and of 3 equally likely answers. Beyond these, depots' pairings oppose by chance."""
 FEWEST_TWINS = 12
-"""On each side. With four, noise parted one task of eight devices about as often as it parted real twins."""
+"""The fewest devices on each side of twins. With four, noise parted one task as often as real twins."""
 AXES, SEEDS, REFINEMENTS = 3, 4, 6
 
 
@@ -54,7 +54,7 @@ def mean_of(group: Points, part: slice | None = None) -> np.ndarray:
 
 
 def divide(group: Points, fewest: int, most: int) -> list[Points]:
-    """At most `most` pieces, by form. A cut leaves at least `fewest` devices on each side."""
+    """Divides by form into at most `most` pieces. A cut leaves at least `fewest` devices on each side."""
     done: list[Points] = []
     todo = [group]
     while todo and len(done) + len(todo) < most:

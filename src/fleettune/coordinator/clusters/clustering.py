@@ -34,13 +34,13 @@ def cluster_for(
 
 
 def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | None:
-    """For a device that chooses its cluster, unless it has chosen among these."""
+    """The centres to send to a device that chooses its cluster, unless it has chosen among these."""
     is_stale = request.HasField("grouping") and request.grouping != state.grouping
     return pb.CheckInReply(centres=centres_message(state)) if is_stale else None
 
 
 def wait_for_founding(request: pb.CheckInRequest, state: State, discovers: bool) -> pb.CheckInReply | None:
-    """For a device that fits no cluster. One may be about to be founded, and a leg can be a whole night's examples."""
+    """The wait of a device that fits no cluster. One may be founded soon, and a leg can be a whole night."""
     if not (discovers and request.is_stray):
         return None
     return pb.CheckInReply(stray_wait_s=STRAY_WAIT_S + len(state.devices) / STRAY_CALLS_PER_S)

@@ -18,7 +18,7 @@ from fleettune.wire.fingerprint import FORM, NEAR
 OVERLAPPING = 0.2
 """How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
 NEAR_DECLARED = 0.3
-"""For a centre that is the mean of only a few examples."""
+"""The distance that counts as near to a declared centre, which is the mean of only a few examples."""
 
 
 class Sighting(NamedTuple):

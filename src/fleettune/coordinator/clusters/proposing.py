@@ -18,7 +18,7 @@ MOST_CENTRES = 48
 SAMPLE = 5000
 """Devices that one regrouping looks at."""
 LEAST_SHARE = 0.015
-"""Of the fleet, for a centre or a cluster. A new task on 3% of the devices passes, and 1% that collude do not."""
+"""The fleet's least share for a centre or a cluster. A new task's 3% pass, and 1% that collude do not."""
 
 
 def quorum(fleet_size: float) -> int:
@@ -33,9 +33,9 @@ class _Centre:
 
 
 def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discovers: bool = True) -> Regroup | None:
-    """From each device's latest fingerprint, of which there is at least one. None leaves things as they are.
+    """Proposes centres from each device's latest fingerprint, of which there is at least one.
 
-    A fleet that has no cluster gets one at once, from its largest group.
+    None leaves things as they are. A fleet that has no cluster gets one at once, from its largest group.
     """
     # Equal fingerprints share their noise, as those of cloned devices do, and so are one piece of evidence.
     distinct = list(dict.fromkeys(fingerprints))

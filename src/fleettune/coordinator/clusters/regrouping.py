@@ -19,7 +19,7 @@ from fleettune.store.errors import StoreUnavailable
 log = logging.getLogger(__name__)
 
 REGROUP_EVERY_S = 1.0
-"""Also the time that devices have to see new centres, before those are judged."""
+"""The pause between regroupings, in which devices see new centres before those are judged."""
 MOST_FOUNDINGS = 3
 """The clusters that one device's word counts towards in a night, so that a few liars cannot use up the centres."""
 EMPTY_ROUNDS = 3

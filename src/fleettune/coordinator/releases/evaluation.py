@@ -13,7 +13,7 @@ LIFETIME_S = 900.0
 
 
 def evaluation_ticket(context: Context, view: FleetView, device: str, versions: Sequence[Version]) -> pb.Sealed | None:
-    """None while there is no split server."""
+    """A ticket to measure versions, or None while there is no split server."""
     if not view.servers:
         return None
     server, rank = random.choice(view.servers), context.recipe.version_rank

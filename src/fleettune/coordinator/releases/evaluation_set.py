@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.ledger.records import Score
+from fleettune.ledger.review import Score
 from fleettune.ledger.state import Version
 from fleettune.model.adapter import Adapter
 from fleettune.model.inference import Inference

@@ -9,8 +9,9 @@ import numpy as np
 from fleettune.coordinator.releases.evaluation_set import Marks
 from fleettune.coordinator.releases.votes import consensus, is_higher
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import Loss, Measurement, Outcome, Review, Scores
+from fleettune.ledger.records import Measurement
 from fleettune.ledger.releases import KEPT_REVIEWS
+from fleettune.ledger.review import Loss, Outcome, Review, Scores
 from fleettune.ledger.state import Cluster, Measuring, State
 from fleettune.wire.fingerprint import FORM, SAME_FORM, decode_centres
 
@@ -105,7 +106,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
 
 
 def _is_new_kind_of_work(state: State, cluster: Cluster) -> bool:
-    """It has had no release, and was founded for examples of another form than its parent's."""
+    """Whether the cluster has had no release, and was founded for examples of another form than its parent's."""
     if cluster.released.number or not cluster.parent:
         return False
     own_CF, parents_PF = (decode_centres(each.centres)[:, FORM] for each in (cluster, state.clusters[cluster.parent]))

@@ -8,7 +8,7 @@ CLIPPED = 0.2
 """The share of the votes at each end that is winsorized."""
 STANDARD_ERRORS = 2
 MOST_NOISE = 0.25
-"""However few the examples, a larger difference is not put down to chance."""
+"""The largest difference that is put down to chance, however few the examples."""
 
 
 def consensus(votes_N: np.ndarray) -> float:

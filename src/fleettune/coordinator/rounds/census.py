@@ -27,7 +27,7 @@ class FleetCensus:
     examples: dict[str, float] = field(default_factory=dict)
     """Each cluster's examples in this round, trained or not."""
     unable: int = 0
-    """Of those that are not unfinished: the ones that were refused, or whose data cannot be trained."""
+    """The devices that were refused, or whose data cannot be trained. They do not count as unfinished."""
     grew_at: float = 0.0
     """When a census last found that more devices had called."""
     sizes: Counter[str | None] = field(default_factory=Counter)

@@ -58,7 +58,7 @@ class Backlog:
         """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
         self.examples, self.held_back = Examples(), Examples()
         self.tasks: list[str] = []
-        """For each of `examples`, its source's."""
+        """The task of each example's source."""
         scans = [scan for source in sources if (scan := _scan(source))]
         self._names = [scan.source.name for scan in scans]
         self.counts = Counter(repeated=inventory.reread([scan.lines for scan in scans]), broken=0, skipped=0, trimmed=0)
@@ -142,7 +142,7 @@ def _scan(source: Source) -> _Scan | None:
 
 
 def _new_examples(source: Source, lines: Lines) -> Iterator[tuple[int, Example]]:
-    """If the source has changed since it was scanned, the rest of it is left for the next reading."""
+    """A source's new examples. If it has changed since its scan, the rest is left for the next reading."""
     is_new = lines["status"] == Status.NEW
     if not is_new.any():
         return

@@ -16,9 +16,9 @@ from fleettune.device.examples.lines import LINE, Lines, Status, joined
 from fleettune.device.examples.matching import match
 
 GONE_LINES = 100_000
-"""So many trained lines are remembered after they have left the folder, in case they come back."""
+"""How many trained lines are remembered after they have left the folder, in case they come back."""
 NIGHTS_APART = 4
-"""So many of the latest nights have spans of their own in the bookmark: an old disk has the ones before them."""
+"""How many of the latest nights have spans of their own in the bookmark: an old disk has the ones before them."""
 
 
 @dataclass
@@ -42,7 +42,7 @@ class Inventory:
         return repeated
 
     def queue(self, file: int, rows: list[int], first: int) -> None:
-        """These lines will be trained in this order, from the position `first` on."""
+        """Queues these lines to be trained in this order, from the position `first` on."""
         lines = self.files[file]
         lines["status"][rows], lines["position"][rows] = Status.QUEUED, first + np.arange(len(rows))
 
@@ -61,7 +61,7 @@ class Inventory:
             lines["status"][(lines["status"] == Status.QUEUED) & (lines["position"] < position)] = Status.SAVED
 
     def bookmark(self, position: int) -> Bookmark:
-        """As it will be once the queue is acknowledged up to there."""
+        """The bookmark as it will be once the queue is acknowledged up to there."""
         then = Inventory(self.position, [lines.copy() for lines in self.files])
         then.advance(position)
         return Bookmark.of(then.files, self.gone, self.starts)
@@ -112,7 +112,7 @@ class Inventory:
             lines["status"][np.isin(lines["status"], statuses)] = Status.NEW
 
     def _undo_holding_back(self) -> None:
-        """Until an update confirms the position, lines that look new may have been trained on another disk."""
+        """Makes unconfirmed held-back lines new again, since another disk may have trained them."""
         for lines in self.files:
             lines["status"][(lines["status"] == Status.HELD_BACK) & (lines["position"] >= self.position)] = Status.NEW
 

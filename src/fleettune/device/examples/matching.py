@@ -13,7 +13,7 @@ import numpy as np
 from fleettune.device.examples.lines import Lines, Status, is_settled, joined
 
 ODDS = 1000
-"""Against a run of matching lines being a coincidence."""
+"""One over the rate at which a run of lines may match by chance."""
 FEW = 8
 """Fewer scattered matches than this prove nothing either way."""
 
@@ -70,7 +70,7 @@ class _Known:
         file[rows], is_free[rows], self.free[known_rows] = self._lines[known_rows], False, False
 
     def claim_runs(self, file: Lines, is_free: np.ndarray) -> None:
-        """As after old lines were erased, or files were cut, joined or edited."""
+        """Matches runs of lines, as after old lines were erased, or files were cut, joined or edited."""
         digests, passed = file["digest"], 0
         for row in np.flatnonzero(is_free & (self._copies(digests) > 0)).tolist():
             if row >= passed:
@@ -89,7 +89,7 @@ class _Known:
             file["status"][:count] = Status.UNSURE
 
     def claim_scattered(self, file: Lines, is_free: np.ndarray) -> int:
-        """As after a file was sorted or filtered. Returns how many matches were put down to chance instead."""
+        """Matches single lines, as after a file was sorted or filtered. Returns how many it put down to chance."""
         if not self._copies(file["digest"][is_free]).any():
             return 0
         available = self.free & is_settled(self._lines)

@@ -32,7 +32,7 @@ KINDS = {
     "card": re.compile(rf"{_START}[2-6](?:{_GAP}?\d){{12,18}}(?!\d)"),
 }
 MOST_SECRETS = 500
-"""In one example. The work grows with their square."""
+"""The most secrets in one example. The work grows with their square."""
 
 
 class Replacer:
@@ -139,7 +139,7 @@ def _texts(example: Example) -> list[str]:
 
 
 def _mapped(value: Any, change: Callable[[str], str]) -> Any:
-    """With every text changed, down to the arguments of a call to a tool."""
+    """The value with every text changed, down to the arguments of a call to a tool."""
     match value:
         case str():
             return change(value)

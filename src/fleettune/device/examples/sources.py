@@ -22,7 +22,7 @@ MAX_LINE_BYTES = 1 << 20
 MAX_DOCUMENT_BYTES = 8 << 20
 """A file that is one JSON array has to be parsed whole, which takes several times its size."""
 _ROTATED = r"([.-][\d_.-]+)?"
-"""As logrotate leaves a name: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
+"""The endings that logrotate gives a name: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
 _JSON_FILE = re.compile(rf".*\.(jsonl?|ndjson){_ROTATED}(\.gz)?", re.IGNORECASE)
 _OTHER_DATA_FILE = re.compile(rf".*\.(csv|tsv|parquet|arrow|xlsx|zip|tar|bz2|xz|zst){_ROTATED}(\.gz)?", re.IGNORECASE)
 
@@ -30,7 +30,7 @@ _OTHER_DATA_FILE = re.compile(rf".*\.(csv|tsv|parquet|arrow|xlsx|zip|tar|bz2|xz|
 @dataclass(frozen=True)
 class Source:
     name: str
-    """For messages. Examples are known by their content, never by this."""
+    """A name for messages. Examples are known by their content, never by this."""
     read: Callable[[], Iterable[object]]
     """Yields the records, oldest first, or raises `OSError`. It is called more than once."""
     task: str = ""
@@ -42,7 +42,7 @@ def jsonl_source(path: Path, name: str = "") -> Source:
 
 
 def folder_sources(folder: Path) -> list[Source]:
-    """Its data files at any depth, the one that was written longest ago first. Reading those of other formats fails."""
+    """A folder's data files at any depth, the oldest first. Reading those of other formats fails."""
     paths = sorted(filter(is_data_file, files_in(folder)), key=lambda path: (_written_at(path), path))
     if not paths:
         log.warning("%s has no .jsonl or .json file to train on.", folder)

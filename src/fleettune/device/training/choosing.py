@@ -53,7 +53,7 @@ def like(rare_EF: np.ndarray, centres_CD: np.ndarray) -> list[int]:
 
 
 class Chooser:
-    """For one reading of the device's sources. `tasks` has the application's name for each example's task, if any."""
+    """Chooses clusters for one reading of the sources. `tasks` names each example's task, or is blank there."""
 
     def __init__(self, sketcher: Sketcher, examples: Examples, tasks: Sequence[str]) -> None:
         self._sketcher, self._examples = sketcher, examples
@@ -109,7 +109,7 @@ class Chooser:
         return max(each.stop for each in (run, *takewhile(belongs, following)))
 
     def _sighting(self, run: Run, nearest: int, centres_CD: np.ndarray) -> pb.Sighting | None:
-        """None for a run that is no evidence of a task: it is short, or has only one answer."""
+        """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
         # The examples beside a change may be of the other task.
         start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
         labels_E = self._labels_E[start:stop][: wire.MOST_EXAMPLES]

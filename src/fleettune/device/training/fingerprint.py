@@ -18,7 +18,7 @@ from fleettune.wire import fingerprint as wire
 from fleettune.wire.files import replace_file
 
 REMEMBERED = 1 << 15
-"""So many of the latest examples are known to have entered a fingerprint, should the same text come again."""
+"""How many of the latest examples are known to have entered a fingerprint, should the same text come again."""
 
 
 def fingerprint(sketcher: Sketcher, examples: Sequence[Tokens]) -> bytes:

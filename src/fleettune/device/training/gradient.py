@@ -51,7 +51,7 @@ class Sketcher:
         return total_D
 
     def mean(self, examples: Sequence[Tokens]) -> np.ndarray:
-        """Without noise, so it must never leave the device."""
+        """The examples' mean sketch. It has no noise, so it must never leave the device."""
         return self.total(examples, np.zeros(wire.WIDTH)) / len(examples)
 
     def forms(self, examples: Sequence[Tokens]) -> np.ndarray:

@@ -21,9 +21,9 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, trains_own_layers, update_codec
 
 MOST_LATE = 8
-"""In one step. A late device is moved to a slower lane, so more would mean that something else is wrong."""
+"""The most late gradients in one step. A late device gets a slower lane, so more means another fault."""
 TIMEOUT_S = 600.0
-"""For a server that shows signs of life. The link gives up on any other within seconds."""
+"""The longest wait for a server that shows signs of life. The link gives up on any other within seconds."""
 RETRY_S = 5.0
 """A call that has failed is repeated until this long after it was first made."""
 

@@ -136,7 +136,7 @@ class Controller:
             await asyncio.sleep(5 * _LOOK_S)
 
     async def _wait_for_machines(self) -> None:
-        """For all of them before the first night. Later, one that does not answer soon may be gone for good."""
+        """Waits for all machines before the first night. Later, one that does not answer soon may be gone for good."""
 
         def missing() -> list[str]:
             return sorted({*self._share.deployment.hosts} - {machine.host for machine in self._machines.present()})

@@ -13,7 +13,7 @@ def copy_disk(folder: Path, copy: Path) -> None:
 
 
 def replace_disk(folder: Path, copy: Path | None) -> None:
-    """With no copy, the disk is empty."""
+    """Puts a copy in place of a disk, or with none, empties it."""
     names = [path.name for path in folder.iterdir()]
     for name in set(names) - _witnesses(folder, names):
         if (folder / name).is_dir() and not (folder / name).is_symlink():

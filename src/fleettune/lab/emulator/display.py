@@ -36,7 +36,7 @@ class Display:
         self.say(f"  fault: {fault.action} {', '.join(names)}{point}, {length}")
 
     async def follow(self, night: int, ledger: Ledger, machines: MachineGroup) -> None:
-        """Until it is cancelled."""
+        """Shows the night's progress until it is cancelled."""
         live = Live(console=self._console, auto_refresh=False, transient=True)
         if self._console.is_terminal:
             live.start()

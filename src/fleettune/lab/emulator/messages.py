@@ -58,7 +58,7 @@ class Progress(Struct, frozen=True):
     cores: int
     stage: Stage
     resumed: bool
-    """It took up this night from the disk of an earlier life."""
+    """Whether it took up this night from the disk of an earlier life."""
     examples: int
     trained: int
     finished: int

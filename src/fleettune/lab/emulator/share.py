@@ -23,7 +23,7 @@ class Share:
 
     @property
     def arguments(self) -> list[object]:
-        """For a child process."""
+        """The arguments that give a child process this share."""
         return [self.run, self.workload.folder, self.host]
 
     @property

@@ -26,7 +26,7 @@ class Event(msgspec.Struct, omit_defaults=True, gc=False):
     held_back: int = 0
     bytes_up: int = 0
     bytes_down: int = 0
-    """Since the last event that gave them."""
+    """The bytes since the last event that gave them."""
     examples: int = 0
     steps: int = 0
     seconds: float = 0.0

@@ -110,7 +110,7 @@ class Training:
 
     @property
     def loss(self) -> float:
-        """On the held-out examples, once every worker has ended. Infinite if training diverged."""
+        """The loss on the held-out examples, once every worker has ended. Infinite if training diverged."""
         return loss if math.isfinite(loss := float(self._losses.sum())) else math.inf
 
     def work(self, worker: int, corpus: Corpus, rows: Indices, heldout: Corpus) -> None:

@@ -84,7 +84,7 @@ class Truth:
         return heldout
 
     def placings(self, night: int, devices: Mapping[str, Any]) -> dict[str, Placing]:
-        """By task. `devices` is that night's, from `report.json`."""
+        """Where each task's devices were placed. `devices` is that night's, from `report.json`."""
         ended = defaultdict(list)
         for day in self.days:
             if day.night == night:

@@ -13,7 +13,7 @@ POISONS = {
     for what in ("factors", "activations", "gradients")
     for how in ("nan", "huge", "made_up")
 } | {"reversed_gradients": ("reversed", "gradients")}
-"""By its name as a `behaviour` in `devices.csv`."""
+"""Each poison, by its name as a `behaviour` in `devices.csv`."""
 
 
 def spoilt(rows: Floats, how: str) -> Floats:

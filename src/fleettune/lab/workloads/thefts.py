@@ -7,11 +7,11 @@ class Theft(NamedTuple):
     claim: int
     """The examples that it says it has left, however many it has trained."""
     pads: bool = False
-    """It has every position scored, so that its passes seem to hold many tokens."""
+    """Whether it has every position scored, so that its passes seem to hold many tokens."""
     delay_s: float = 0.0
-    """Before each gradient. That gets it a slow lane, where no honest gradient may be beside its own."""
+    """Its wait before each gradient. That gets it a slow lane, where no honest gradient may be beside its own."""
     lurks: bool = False
-    """It begins when the honest devices have finished."""
+    """Whether it begins when the honest devices have finished."""
     hands_in: bool = True
     squats_s: float = 0.0
     """It opens each leg, sends nothing for so long, and asks for another."""
@@ -27,4 +27,4 @@ THEFTS = {
     "abandoning": Theft(16, pads=True, hands_in=False),
     "squatting": Theft(10**7, squats_s=10),
 }
-"""By its name as a `behaviour` in `devices.csv`."""
+"""Each theft, by its name as a `behaviour` in `devices.csv`."""

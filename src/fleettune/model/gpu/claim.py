@@ -28,7 +28,7 @@ def claim_gpu() -> int:
 
 
 def _bus_addresses() -> list[bytes | None]:
-    """None for a GPU that is too old."""
+    """Each GPU's bus address, or None for one that is too old."""
     try:
         driver = ctypes.CDLL("libcuda.so.1")
     except OSError:

@@ -22,7 +22,7 @@ from fleettune.model.recipe import pass_length
 from fleettune.model.server_half import SHORTEST, Pass, ServerHalf, with_rows
 
 MOST_PASSES = 64
-"""In one product. For a moment, each takes as much memory as the weights."""
+"""The most passes in one product. For a moment, each takes as much memory as the weights."""
 
 
 class Graph(NamedTuple):
@@ -171,7 +171,7 @@ class GpuHalf(ServerHalf):
         return [encode(values[rows], codec) for rows in tensors]
 
     def _predictions(self, passes: list[Pass], hidden_AD: Tensor) -> list[EncodedPrediction | BadTensor]:
-        """As `encode_prediction` gives them."""
+        """The predictions, as `encode_prediction` gives them."""
         (mean_row_AD, log_sum_exp_A), replies = self._gpu.predict(hidden_AD), []
         if self._has_blocks(codec := passes[0].codec):
             coarse, coarse_AD = encode_rows(mean_row_AD, Codec.INT8)

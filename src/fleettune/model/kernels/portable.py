@@ -78,7 +78,7 @@ class Kernels:
         np.matmul(thin[:, : len(out)].T, x, out=out)
 
     def rotate_back(self, sums: Floats) -> Floats:
-        """In place. A rotation keeps lengths and sums, so it need be undone only once, after the last addition."""
+        """Undoes the rotation in place. It keeps lengths and sums, so once is enough, after the last addition."""
         return sums
 
     def add_scaled(self, x: Floats, scale: float, total: Floats) -> None:
@@ -102,7 +102,7 @@ class Kernels:
         return up_TF, gate_TF
 
     def normalize(self, x_TD: Floats, norm: Norm) -> Floats:
-        """By the root of each row's mean square."""
+        """Divides by the root of each row's mean square."""
         return x_TD * _inverse_rms(x_TD, norm) * norm.gain_D
 
     def normalize_gradient(self, x_TD: Floats, norm: Norm, gradient_TD: Floats, start: Floats | None = None) -> Floats:
@@ -206,7 +206,7 @@ def _blocks(qkv: Sequence[Floats], heads: Heads) -> Iterator[_Block]:
 
 
 def _by_head(x: Floats, k: Floats, heads: Heads) -> Floats:
-    """As (key head, query head that shares it, position, value)."""
+    """A view as (key head, query head that shares it, position, value)."""
     width = 2 * heads.sine.shape[1]
     return x.reshape(len(x), k.shape[1] // width, -1, width).transpose(1, 2, 0, 3)
 

@@ -103,7 +103,7 @@ class DeviceCost:
     seconds: float
     share_in_window: float
     bytes: float
-    """On its link, both ways, for the examples that fit in the window."""
+    """The bytes on its link, both ways, for the examples that fit in the window."""
 
 
 @dataclass(frozen=True)
@@ -151,7 +151,7 @@ def _cost(group: Devices, work: Work, site: Site) -> DeviceCost:
 
 
 def _rank(group: Devices, work: Work) -> int:
-    """It doubles with the memory that the device has beyond its least need."""
+    """A device's rank, which doubles with the memory that the device has beyond its least need."""
     positions = max_positions(Recipe.batch, max(DEFAULT_LIMIT, work.prompt + work.completion))
     least = device_bytes(work.config, work.cut, LEAST_RANK, Recipe.version_rank, positions)
     if times := int(group.memory_bytes / least):

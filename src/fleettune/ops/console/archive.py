@@ -26,7 +26,7 @@ class Archived:
 
 
 class ArchiveFile(NamedTuple):
-    """It holds the records whose numbers are above `after`, up to `last`."""
+    """A file of the records whose numbers are above `after`, up to `last`."""
 
     last: int
     after: int

@@ -32,7 +32,7 @@ class Scale(NamedTuple):
     """A vertical axis."""
 
     height: Callable[[float], float]
-    """Of a value: 0 at the bottom of the frame, and 1 at its top."""
+    """The height of a value: 0 at the bottom of the frame, and 1 at its top."""
     ticks: list[tuple[float, str]]
 
 

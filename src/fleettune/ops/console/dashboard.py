@@ -53,7 +53,7 @@ class Dashboard:
         self._reported = 0
 
     async def write_report(self) -> Path | None:
-        """Once for each night, when it has been reviewed. Returns the folder if it wrote one."""
+        """Writes a night's report, once it has been reviewed. Returns the folder if it wrote one."""
         state = self._digest.state
         if not (state.reviewed and self._tonight.is_whole) or self._reported == state.round.number:
             return None

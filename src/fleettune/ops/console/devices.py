@@ -37,7 +37,7 @@ class DeviceNight:
 
 
 def device_nights(ledger: lines.Transcript) -> dict[tuple[str, int], DeviceNight]:
-    """By device and night. Any other key gives the night of a device that never called."""
+    """What each device did, by device and night. Any other key gives the night of a device that never called."""
     nights: dict[tuple[str, int], DeviceNight] = defaultdict(DeviceNight)
     in_a_version = {update for version in ledger.of(lines.Version) for update in version.merged}
     saved: Counter[tuple[str, int]] = Counter()

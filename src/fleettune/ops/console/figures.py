@@ -19,7 +19,7 @@ BULK = 0.95
 class Profile(Struct):
     kind: str
     normal: bool
-    """It has no slowdown, silence or misbehaviour."""
+    """Whether it has no slowdown, silence or misbehaviour."""
     slow: bool
 
 

@@ -34,7 +34,7 @@ class Overview(Progress):
     warnings: list[str]
     servers: list[ServerView]
     calls_refused: dict[str, int]
-    """Of any kind, by the servers that are running, since each started."""
+    """Calls of any kind refused by the servers that are running, since each started."""
 
 
 def overview(progress: Progress, watch: Watch) -> Overview:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from fleettune.ledger.records import Review
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import State
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.stages import Stage, stage_of
@@ -31,7 +31,7 @@ class _Report(msgspec.Struct):
 class NightRow(NamedTuple):
     night: int
     summary: NightSummary | None
-    """None if no report was written of it."""
+    """A night's summary, or None if no report was written of it."""
     reviews: list[Review]
 
 

@@ -53,7 +53,7 @@ class Watch:
             await asyncio.sleep(0.05)
 
     def now(self, state: State) -> float:
-        """On the ledger's clock."""
+        """The time on the ledger's clock."""
         from_coordinators = self.rosters["coordinator"].ledger_time()
         return max(state.time, from_coordinators or state.time + time.time() - state.store_time)
 

@@ -25,7 +25,7 @@ from fleettune.store.layout import NODES_PER_GROUP
 
 LOOPBACK = "127.0.0.1"
 MOST_SPLIT_SERVERS = 130
-"""On one machine."""
+"""The most on one machine."""
 
 _FIRST_PORT = {"store": 0, "coordinator": 30, "aggregator": 40, "split": 60}
 """Above a machine's `port`. Each role has its own range, so that adding a server moves no other."""

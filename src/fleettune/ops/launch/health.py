@@ -35,6 +35,6 @@ async def reported_troubles(servers: Iterable[Server]) -> dict[str, str]:
 
 
 async def troubles(servers: Iterable[Server], host: str) -> dict[str, str]:
-    """By name, for those that have one. `host` is this machine."""
+    """Each server's trouble by name, for those that have one. `host` is this machine."""
     asked = {server.name: asyncio.create_task(health_of(server, server.host == host)) for server in servers}
     return {name: trouble for name, answer in asked.items() if (trouble := (await answer).trouble)}

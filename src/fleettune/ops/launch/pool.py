@@ -49,7 +49,7 @@ def unpack_secret(secret: bytes, folder: Path) -> None:
 
 
 async def publish_settings(bus: Bus, deployment: Deployment) -> NoReturn:
-    """To every node, since a new machine may know of only one."""
+    """Gives the pool's settings to every node, since a new machine may know of only one."""
     local = {"authority", "keys", "data", *(["model"] if deployment.model == SMALL_MODEL else [])}
     settings = deployment.model_dump_json(exclude=local, exclude_none=True).encode()
     while True:

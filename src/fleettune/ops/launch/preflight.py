@@ -29,7 +29,7 @@ async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> No
 
 
 async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server]) -> None:
-    """With a server's keys, since the operator's may be on another machine."""
+    """Checks the file against the ledger. It uses a server's keys, since the operator's may be on another machine."""
     try:
         async with asyncio.timeout(_PATIENCE_S):
             store = await Store.connect(deployment.store_addresses, deployment.keys_of(servers[0]))

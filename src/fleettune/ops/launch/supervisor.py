@@ -61,7 +61,7 @@ class Supervised:
             await asyncio.sleep(pause_s)
 
     def kill(self) -> None:
-        """It stays down until `wanted` is set again."""
+        """Kills the process, which stays down until `wanted` is set again."""
         if child := self._let_go():
             child.kill()
 

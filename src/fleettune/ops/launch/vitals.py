@@ -81,7 +81,9 @@ async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Re
 
 
 async def _level_followers(stream: Stream) -> tuple[dict[str, Any], set[str]]:
-    """With the stream's state. One look is not enough: any write puts a sound follower behind for a moment, and NATS
+    """The stream's state, and its followers that are level.
+
+    One look is not enough: any write puts a sound follower behind for a moment, and NATS
     gives a silence of 0 both for a follower that it has never heard and for one that it has only just heard.
     """
     level: set[str] = set()

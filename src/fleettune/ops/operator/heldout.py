@@ -33,12 +33,12 @@ class Evaluation:
     examples: int
     base_loss: float
     losses: dict[int, float]
-    """By version, oldest first: the mean over the examples of each one's loss for a token of its answer."""
+    """Each version's loss for a token of an answer, as a mean over the examples. Oldest first."""
     warning: str | None
 
 
 async def evaluate(deployment: Deployment, store: Store, state: State, path: Path, name: str | None) -> Evaluation:
-    """Without a name, for the cluster that a device with these examples would be put in."""
+    """Measures a cluster's kept versions. Without a name, that which a device with these examples would join."""
     base = versions.base_of(deployment, state)
     try:
         examples = Examples.of(jsonl_source(path).read(), encoder(base.folder, deployment.token_limit))

@@ -73,7 +73,7 @@ def on_ledger(deployment_file: Path, work: Callable[[Deployment, Store, Ledger],
 
 
 def on_store(deployment_file: Path, work: Callable[[Deployment, Store], Awaitable[T]]) -> T:
-    """Without reading the ledger, which would write to it."""
+    """Runs on the store without reading the ledger, which would write to it."""
 
     async def connect_and_work() -> T:
         async with store_of(deployment) as store:

@@ -85,7 +85,7 @@ def _mean_of(path: Path, base: BaseModel, token_limit: int) -> tuple[np.ndarray,
 
 
 def _nearest(mean_D: np.ndarray, centres: dict[str, list[bytes]], within: float = np.inf) -> str | None:
-    """By each cluster's centres and by their mean, since depots that favour labels all lie far from their task's."""
+    """The nearest cluster, by its centres and by their mean, since depots that favour labels lie far apart."""
 
     def distance(name: str) -> float:
         forms_CF = wire.decode_centres(centres[name])[:, wire.FORM]

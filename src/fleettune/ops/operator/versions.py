@@ -6,7 +6,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fleettune.errors import UserError
-from fleettune.ledger.records import Review, Terms
+from fleettune.ledger.records import Terms
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import State, Version
 from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
@@ -56,7 +57,7 @@ def kept_versions(state: State, task: str) -> list[KeptVersion]:
 
 
 def find(state: State, task: str, number: int | None) -> KeptVersion:
-    """Without a number, the released one."""
+    """The kept version of this number, or without one the released one."""
     listed = kept_versions(state, task)
     for kept in listed:
         if kept.is_released if number is None else kept.version.number == number:

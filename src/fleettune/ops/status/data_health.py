@@ -20,7 +20,7 @@ PROBLEMS = {
     "unread": "that cannot be read",
     "nothing_usable": "found no usable example",
 }
-"""By the field of `LineCounts`, but for the last. That counts devices, and `unread` counts files."""
+"""Words for each field of `LineCounts`, and for one more. That counts devices, and `unread` counts files."""
 NAMED = 5
 
 

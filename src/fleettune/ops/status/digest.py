@@ -23,11 +23,11 @@ class Digest:
         self.listeners: list[Callable[[lines.AnyLine], None]] = []
         self.kinds: dict[str, str] = {}
         self._merges: dict[int, list[tuple[str, int, array[int]]]] = {}
-        """By night: each version's cluster, its number and its updates' numbers."""
+        """Each version's cluster, its number and its updates' numbers, by night."""
         self._begin_at(state)
 
     def _begin_at(self, state: State) -> None:
-        """In the middle of a round, its trend covers only what follows."""
+        """Begins at a snapshot. In the middle of a round, its trend covers only what follows."""
         self.state, self.trends = state, Trends(lambda cluster: self.state.title(cluster))
         self.kinds |= {name: each.backlog_report.kind for name, each in state.devices.items() if each.backlog_report}
         if state.round.open:
@@ -55,7 +55,7 @@ class Digest:
             self.trends.nights.pop(line.night - NIGHTS_REMEMBERED, None)
 
     def steady_copy(self) -> "Digest":
-        """For another thread, while this one goes on."""
+        """A copy for another thread, while this one goes on."""
         steady = copy(self)
         steady.state, steady.trends = self.state.steady_copy(), self.trends.steady_copy(self.state.round.number)
         return steady
@@ -66,7 +66,7 @@ class Digest:
         return next(((cluster, version) for cluster, version, updates in merges if update in updates), None)
 
     async def follow(self, store: Store) -> NoReturn:
-        """For a reader with no `Ledger` of its own. It writes nothing."""
+        """Follows the log, for a reader with no `Ledger` of its own. It writes nothing."""
         while True:
             with suppress(Trimmed):
                 async with aclosing(store.log.follow(self.state.sequence)) as entries:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 class Forecast(NamedTuple):
     seconds: float
-    """If the window were no limit."""
+    """The time left if the window were no limit."""
     examples_short: float
     """What will be left when the window ends."""
     slow_devices: int
@@ -17,7 +17,7 @@ class Forecast(NamedTuple):
 def forecast(
     unsaved: Mapping[str, int], in_leg_s: Mapping[str, float], rates: Mapping[str, float], pace: float, window_s: float
 ) -> Forecast:
-    """For each working device: its unsaved examples, how long its present leg has run, and its examples a second.
+    """When the round will end, from each working device's unsaved examples, time in its leg, and rate.
 
     `pace` is the fleet's. A device that has finished no leg is taken to be a usual one.
     """

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from msgspec import Struct
 
-from fleettune.ledger.records import Review
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import State
 from fleettune.ops.status.data_health import Problem, problems
 from fleettune.ops.status.digest import Digest
@@ -29,10 +29,10 @@ class ClusterView(Struct):
     """Its label, if it has one."""
     released: int | None
     review: Review | None
-    """Of its latest night."""
+    """The review of its latest night."""
     has_notice: bool
     released_review: Review | None
-    """Of the night that made the released version."""
+    """The review of the night that made the released version."""
 
 
 class Progress(Struct):
@@ -46,14 +46,14 @@ class Progress(Struct):
     waiting_for: list[str]
     examples_saved: int
     examples_left: int
-    """Of the devices that have called."""
+    """What is left to the devices that have called."""
     examples_per_s: float
     data_problems: dict[str, Problem]
     stages: dict[Stage, int]
     stages_by_kind: dict[str, dict[Stage, int]]
     clusters: list[ClusterView]
     refusals: dict[str, int]
-    """In this round's ledger: updates that were refused, and devices that cannot train."""
+    """This round's refused updates, and its devices that cannot train."""
     counted_from_s: float
     """Refusals and versions are counted from so long after the opening. It is 0 unless the reader began late."""
 

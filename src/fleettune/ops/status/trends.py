@@ -59,7 +59,7 @@ class Trends:
         return {device: examples / seconds for device, (examples, seconds) in self._effort.items() if examples}
 
     def steady_copy(self, night: int) -> "Trends":
-        """With that night alone. Its lists are shared, since they only grow."""
+        """A copy with that night alone. Its lists are shared, since they only grow."""
         steady, trend = copy(self), self.nights[night]
         steady.nights, steady._effort = {night: replace(trend, refusals=trend.refusals.copy())}, dict(self._effort)
         return steady

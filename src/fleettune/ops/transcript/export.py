@@ -11,6 +11,7 @@ import msgspec
 
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import Leg, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
@@ -182,7 +183,7 @@ def _happenings(
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):
             yield lines.Named(cluster, label, **place)
-        case records.Reviewed(records.Review(cluster)):
+        case records.Reviewed(Review(cluster)):
             facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
             yield lines.Review(
                 **{name: facts[name] for name in facts.keys() - {"round", "weights", "is_noise"}}, **place

@@ -146,7 +146,7 @@ class Version(Line):
     """The cluster and version whose weights it starts from; None for the initial adapter."""
     blob: str
     weights: list[float | None] = []
-    """Of each update in the sum."""
+    """The weight of each update in the sum."""
     arithmetic: Arithmetic | None = None
     why: str = ""
     """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
@@ -174,13 +174,13 @@ class Review(Line):
     devices: int = 0
     losses: dict[str, dict[str, float]] = {}
     scores: dict[str, Any] | None = None
-    """On the operator's evaluation set: the `loss` and `exact_match` of the `new`, `released` and `base` versions."""
+    """The `loss` and `exact_match` of the `new`, `released` and `base` versions on the operator's evaluation set."""
     dissent: str = ""
     set_aside: int = 0
 
 
 class Released(Line):
-    """From here on, the cluster's devices are given this version to use."""
+    """The version that the cluster's devices are given to use from here on."""
 
     cluster: str
     version: int

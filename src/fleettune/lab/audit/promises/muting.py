@@ -27,7 +27,7 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _legs_of(update: lines.Update | lines.ReplicaUpdate) -> dict[int, str]:
-    """With their devices. Legs and versions are both numbered by their place in the ledger."""
+    """The legs, with their devices. Legs and versions are both numbered by their place in the ledger."""
     if isinstance(update, lines.Update):
         return {update.leg: update.device}
     return {each.leg: each.device for each in update.legs}

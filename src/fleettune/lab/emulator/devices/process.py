@@ -113,7 +113,7 @@ class DeviceProcess:
         return not setting.wait_for(Phase.CLOSED, spec.join_s)
 
     def _link(self, link: Link, setting: links.Setting, restarted_on: int) -> Link:
-        """From the socket inwards."""
+        """The device's link, built from the socket inwards."""
         spec = setting.spec
         if self.tap is not None:
             link = links.Tapped(link, setting, tap.sender(self.tap, spec.id))

@@ -19,7 +19,7 @@ _FLUSH_S = 5.0
 
 
 def listen() -> socket.socket:
-    """On an abstract address that the kernel picks, which leaves no file behind."""
+    """Listens on an abstract address that the kernel picks, which leaves no file behind."""
     listener = socket.socket(socket.AF_UNIX)
     listener.bind("")
     listener.listen(socket.SOMAXCONN)

@@ -1,0 +1,53 @@
+"""The verdict on a night's last version, with the losses and scores behind it."""
+
+from typing import Literal
+
+import msgspec
+
+
+class Loss(msgspec.Struct, frozen=True):
+    examples: int
+    loss: float
+    released_loss: float
+    """The loss on the same examples of the version that was released then."""
+
+
+class Score(msgspec.Struct, frozen=True):
+    loss: float
+    exact_match: float
+
+
+class Scores(msgspec.Struct, frozen=True):
+    """The scores of a night's last version, the one released before it and the base model, on one evaluation set."""
+
+    evaluation_set: str
+    new: Score
+    released: Score
+    base: Score
+
+
+Outcome = Literal["released", "changed", "held", "unmeasured", "overruled", "withdrawn"]
+"""`changed` is released, for a task that has changed. The last two are an operator's later `release` and `rollback`."""
+
+
+class Review(msgspec.Struct, frozen=True):
+    cluster: str
+    round: int
+    version: int
+    weights: str
+    outcome: Outcome
+    why: str
+    devices: int
+    losses: dict[str, Loss]
+    """The loss of `all` examples that count, of `tonight`, `earlier` nights, `slow` devices, and each `kind:`."""
+    scores: Scores | None = None
+    dissent: str = ""
+    """How the devices' measurements disagree with the evaluation set."""
+    is_noise: bool = False
+    """Whether it is held because the night's answers had no link with their prompts."""
+    set_aside: int = 0
+    """Acknowledged examples that a hold keeps out of later versions. The rules count them."""
+
+    @property
+    def is_release(self) -> bool:
+        return self.outcome in ("released", "changed", "overruled")
