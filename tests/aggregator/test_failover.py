@@ -11,6 +11,7 @@ from fleettune.ledger import records
 from fleettune.model.recipe import Recipe
 from fleettune.model.replica import Replica
 from fleettune.split import slot
+from fleettune.store.context import Context
 from fleettune.wire import calls
 from tests.support.servers import Servers, running_servers, sums
 
@@ -96,3 +97,17 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
             assert stored == [*range(len(stored))]
     later = [each for update in updates if update.replica == updates[-1].replica for each in update.legs]
     assert [*stepped.values()][-1] == sum(len(each.steps) for each in later)
+
+
+async def test_an_owner_that_reaches_the_store_but_no_worker_gives_its_cluster_up(tmp_path, monkeypatch):
+    def route(context: Context, address: str) -> str:
+        return "127.0.0.1:1" if context.name == "aggregator" else address
+
+    monkeypatch.setattr(Context, "route", route)
+    async with running_servers(tmp_path) as servers:
+        await asyncio.gather(servers.start_all(), servers.start("aggregator", "standby"))
+        await servers.open_round(["a"])
+        await asyncio.to_thread(servers.device("a", sums(40)).night, 0)
+        (cluster,) = servers.ledger.state.clusters.values()
+        await servers.until(lambda: servers.ledger.state.devices["a"].position == 40)
+    assert (cluster.owner, cluster.term) == ("standby", 2)

@@ -44,6 +44,7 @@ async def run(context: Context, settings: Settings) -> None:
     # An update is a quarter of that size, except under the exact codec.
     limits = Limits(update_bytes + 1024, 5 + update_bytes / 4 / SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
+    workers = Workers(await Roster.of(context.store, "split"), Tree(context.credentials, context.route))
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
         intake = Intake(context, ledger, cache, slots)
@@ -52,8 +53,8 @@ async def run(context: Context, settings: Settings) -> None:
             serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, reach.admit),
             running(reach.watch()),
             running(
-                announce(context.store, context.member),
-                _own_clusters(context, ledger, peers, cache, intake),
+                announce(context.store, lambda: context.member(is_cut_off=workers.tree.is_cut_off)),
+                _own_clusters(context, ledger, peers, cache, intake, workers),
                 _sweep_if_first(context, ledger, peers),
                 _compact_if_first(context, ledger, peers, settings),
             ),
@@ -62,14 +63,16 @@ async def run(context: Context, settings: Settings) -> None:
             await beat(context.store, context.member())
 
 
-async def _own_clusters(context: Context, ledger: Ledger, peers: Roster, cache: UpdateCache, intake: Intake) -> None:
-    workers = Workers(await Roster.of(context.store, "split"), Tree(context.credentials, context.route))
+async def _own_clusters(
+    context: Context, ledger: Ledger, peers: Roster, cache: UpdateCache, intake: Intake, workers: Workers
+) -> None:
     await asyncio.sleep(1.2 * BEAT_S)  # to hear who else is alive before judging anyone dead
     owning: dict[tuple[str, int], asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
             clusters = ledger.state.clusters
-            for name, heir in choose_owners(ledger.state, [peer.name for peer in peers.serving()]).items():
+            able = [peer for peer in peers.serving() if not peer.is_cut_off] or peers.serving()
+            for name, heir in choose_owners(ledger.state, [peer.name for peer in able]).items():
                 if heir == context.name != clusters[name].owner:
                     log.info("taking cluster %s over from %s", name, clusters[name].owner or "nobody")
                     with suppress(StoreUnavailable):

@@ -35,6 +35,9 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     unreached: list[str] = []
     """From a coordinator: some split servers at which the devices that were sent there have not arrived."""
 
+    is_cut_off: bool = False
+    """From an aggregator: it reaches none of its workers, so another should own its clusters."""
+
     wants: int = 0
     """From a split server: how many more legs it could use."""
     opened: list[int] = []

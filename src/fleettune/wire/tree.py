@@ -26,6 +26,7 @@ FAN_OUT = 8
 SILENCE_MS = 2000
 """A worker is pinged after so long, and given up after as long again. However slowly it computes, it answers pings."""
 HUNG_S = 120.0
+CUT_OFF_S = 5.0
 IDLE_S = 30.0
 _SERVICE, _METHOD = "fleettune.Worker", "Step"
 _OPTIONS = [
@@ -66,20 +67,34 @@ class Tree:
         self._route = route
         self._channels: dict[str, grpc.aio.Channel] = {}
         self._used_until: dict[str, float] = {}
+        self._failing: tuple[float, float] | None = None
+        """The first and the last call to fail since one was answered."""
+
+    @property
+    def is_cut_off(self) -> bool:
+        """It has been calling for some seconds, and no worker at all has answered."""
+        first, last = self._failing or (0.0, 0.0)
+        return last - first > CUT_OFF_S > time.monotonic() - last
 
     async def gather(self, step: Step, workers: list[Worker]) -> list[Sum]:
         await self._close_idle()
         return await asyncio.gather(*(self._branch(step, branch) for branch in branches(workers)))
 
     async def _branch(self, step: Step, workers: list[Worker]) -> Sum:
-        timeout_s = HUNG_S + step.window_s + 2 * step.patience_s
+        """After a failure that took time the whole branch sits this step out, since its neighbours may be gone too."""
+        timeout_s, started = HUNG_S + step.window_s + 2 * step.patience_s, time.monotonic()
         for first, worker in enumerate(workers):
             request = msgspec.msgpack.encode(replace(step, workers=workers[first:]))
             call: Any = self._channel(worker.address, timeout_s).unary_unary(f"/{_SERVICE}/{_METHOD}")
             try:
-                return msgspec.msgpack.decode(await call(request, timeout=timeout_s), type=Sum)
+                reply, self._failing = await call(request, timeout=timeout_s), None
+                return msgspec.msgpack.decode(reply, type=Sum)
             except grpc.aio.AioRpcError as error:
                 log.debug("step %d of %s goes on without %s: %s", step.number, step.cluster, worker.name, error.code())
+            now = time.monotonic()
+            self._failing = self._failing[0] if self._failing and now < self._failing[1] + CUT_OFF_S else now, now
+            if now > started + SILENCE_MS / 2000:
+                break
         return Sum()
 
     def _channel(self, address: str, for_s: float) -> grpc.aio.Channel:
