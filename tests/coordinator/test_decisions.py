@@ -170,7 +170,7 @@ def test_a_high_token_limit_costs_only_devices_with_long_examples_and_is_lowered
 
 def test_an_example_counts_for_the_usual_answer_and_a_device_that_hoards_tickets_goes_last():
     script = Script("ann", "bob", "eve")
-    for name, total, answer, tickets in ("ann", 200, 4.0, 1), ("bob", 200, 5.0, 6), ("eve", 10**7, 90.0, 40):
+    for name, total, answer, tickets in ("ann", 200, 4.0, 1), ("bob", 200, 5.0, 2), ("eve", 10**7, 90.0, 8):
         script.write(BacklogReport(name, 1, "scanner", total, "c1", mean_answer=answer))
         for _ in range(tickets):
             script.assign(name)

@@ -18,6 +18,7 @@ from fleettune.wire.refusals import OWN_LIMITS, Reason
 
 KEPT_ROUNDS = 14
 MAX_STRIKES = 3
+UNUSED_LEG = 5
 
 
 class Rejected(Struct, frozen=True):
@@ -174,12 +175,12 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     if cluster.head.number < max(device.highest_version, record.floor):
         return BEHIND
 
+    device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1
     leg = Leg(state.number, record, cluster.head, state.time, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     state.void_leg(device)
     state.legs[leg.number] = leg
     device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
-    device.legs += 1
     return leg
 
 

@@ -192,7 +192,7 @@ class Device(Struct, gc=False):
     pull: float = 0.0
     """Its examples that have moved a replica in this round, handed in or not, each times its leg's weight."""
     legs: int = 0
-    """How many it has been given in this round."""
+    """How many it has been given in this round. One that replaces an unused one counts as several."""
     excuse: Reason | None = None
     """Why it is excluded from the rest of this round."""
     is_slow: bool = False
