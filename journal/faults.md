@@ -2,12 +2,78 @@
 
 **The problem.** The audit was written beside the system, and could share its mistakes. So the promises were listed again
 ([the list](../tests/promises/PROMISES.md)) by someone who wrote none of it, with a checker that imports no rule of the
-ledger's or the audit's. It counts each file's usable examples and tokens for itself, and finds each of 37 planted
+ledger's or the audit's. It counts each file's usable examples and tokens for itself, and finds each of 49 planted
 falsehoods. It trusts the emulator's export of the ledger, and its search of what devices sent. All figures are measured.
 
 `python -m benchmarks.robustness.faults FOLDER` repeats everything but the runs on separate machines.
 
-This page has two parts: the shared server half, and then [the first design](#the-first-design), which gave each leg its own.
+This page has three parts: the one replica of today; [the shared server half](#the-shared-server-half), with a replica on each split server;
+and [the first design](#the-first-design), which gave each leg its own.
+
+## One replica
+
+A fourth checker, who wrote none of the system, listed the promises again. The old seeds keep their sizes and limits. Seeds 30 to 35 add faults aimed at
+workers in mid-step, at owners, and at all split servers at once, and a third of their devices make gradients late. Two of them have 12 split servers,
+so that workers pass steps on. The machine had 32 cores, and a load of 20 to 270 from other work.
+
+| Commit | Seeds | Faults | Updates acknowledged | Lost or doubled | Longest wait | Breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9d7f866 | 1, 16, 30, 31 | 207 | 2,728 | 0 | 24 s | none; 5 false ones at first, below |
+| 5843aa0 | 4, 9, 34 | 117 | 1,952 | 0 | 28 s | **1: a device died of its memory cap** |
+| 5843aa0 | 21, with the real commands | 31 | 360 | 0 | 50 s | none |
+| 4f0c0ed | 15, 35 | 75 | 1,543 | 0 | 35 s | none |
+| b8901fd | 34 again, after that was mended | 70 | 1,038 | 0 | 49 s | none |
+
+That is 500 faults, 7,621 acknowledged updates, 1,715 late gradients, and 6,809 times that a device was sent back. In the short windows of seeds 4 and 15 only 17 of 44
+and 6 of 20 faults fired. The runs at peak, of learning and of poisoning were not repeated. The output is in [benchmarks/results/faults](../benchmarks/results/faults).
+
+The machine itself was suspended at least twice, for 25 and 39 s: the wall clock ran on, and the monotonic one did not. The second is most of the 49 s. The first fell
+within the runs of the 50 s and the 35 s.
+
+### What one fault costs the others
+
+One fault a night in a sound fleet of 60 devices, lasting 40 s so that waiting it out is not enough. Each figure is the longest whole wait from one pass or acknowledgement
+to the next, in seconds, at a load of 20 to 80 (cd9a3a0 and just after), and then of 100 to 270 (2f8cf92). The bars are 10 s and 30 s.
+
+| Fault | A leg on another worker | Any device |
+| --- | --- | --- |
+| A worker killed in mid-step | 1.1; 4.6 | 5.7; 8.5 |
+| paused | 4.0; 7.0 | 8.9; 11.5 |
+| cut off | 4.7; 4.1 | 8.7; 9.0 |
+| The owner killed | 4.3; 5.9 | 4.6; 7.0 |
+| paused | 4.5; 8.0 | 13.1; 16.5 |
+| cut off | 4.9; 4.4 | 13.0; **36.9** |
+| All split servers killed, and restarted after 1 s | | 5.5; 6.5 |
+| A coordinator paused | 2.0; 2.8 | 9.5; 11.2 |
+| The store's leader paused | 1.5; 3.5 | 12.0; 13.3 |
+
+The 36.9 s is reported as a breach, and is an error of measurement. A history has only the lengths of passes, which are laid end to end from the ticket, and the first
+suspension fell within that leg. The ledger shows its passes stored throughout, with a longest gap of 7 s. Its update then waited 9 s, for a device tries the old owner first.
+
+### What was found
+
+| Defect | |
+| --- | --- |
+| **A device that was sent back kept that pass's graph** during its next forward pass: 21 MB in place of 16. A scanner on the light plan, whose passes are full, died of its cap. It left no trace of where, so that this was the cause is inferred. | Mended, with a test of the footprint |
+| **One silent device held a night's review for 15 minutes.** An update carried from the night before made it the whole panel of a cluster that it had left. Two of the first three runs waited so, and were ended by hand, unchecked. | Mended in fca5c7c |
+| A device's own layers take the gradient of a pass twice if it is sent back, and also those of passes beyond its receipt. The update's length is set by the receipt, so only its direction is touched. Seen by reading. | Left |
+| Each change of owner or lost worker costs passes: 6% to 14% more examples moved a replica than were saved. | By design |
+
+### Checks that were replaced
+
+| Was | Is | Verdict |
+| --- | --- | --- |
+| 1f: a saved leg has all its stored steps. | It has exactly those of some version, and all if it closed in peace. | As strict as receipts for part of a leg allow. |
+| 1f: a replica's steps rise from update to update. | No step is in two; a replica that was replaced publishes nothing (1j). | Lanes share a counter, so the order is gone. The second part is new. |
+| 3a, 3d: steps 0, 1, 2..., each stored in a step that was heard. | Sent back, but none skipped; the k-th stored pass is the k-th batch. | Stricter: it matches each pass. |
+| 3b: both halves have the same steps. | Both have at least those. | Looser alone; 1f and 3d pin the number. |
+| 1b: replicas are averaged; `test_weights.py`: legs are not summed. | Each update counts for the root of its examples: within a probe's noise in every run, and to 0.1% after a fault. | Stricter. |
+| 1h: velocity, and each version moves along its sum. | Parent plus change plus step; no step without a sum; no steps that change nothing; steps follow sums on average. | **Weaker in direction**, since no probe can follow Muon through one step. |
+| 1i: an heir takes in an ended cluster. | A retired cluster takes no work. | It had been removed with unions, rightly, but nothing replaced it. No seed retires a cluster, so only a planted falsehood tries it. |
+| Split servers' fault points `saving` and `saved`. | `stepping` and `summed`. | Sound: workers store nothing, and the owner's `publishing` and `published` cover the rest. Seeds draw the same lists. |
+| The emulator's `replay` resends every tensor of two steps ago. | Not the one that is due again after the device was sent back. | That is an honest request. It had given four false breaches in seed 4, all in legs that were sent back. |
+
+The allowance (1k) is a new check, and its first version was wrong: it took a cluster's usual night from reports that name no cluster on a first night.
 
 ## The shared server half
 
