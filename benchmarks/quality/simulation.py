@@ -57,8 +57,6 @@ class Night:
 
     def run(self) -> None:
         cluster, setup, total = self.cluster, self.setup, self.left.sum()
-        if not (setup.keeps_replica and cluster.tokens):
-            cluster.restart()
         marks = [share * total for share in (0.5, 0.2) if not cluster.losses]
         restarts = [total * (index + 1) / (setup.restarts + 1) for index in range(setup.restarts)]
         while self.left.any():
@@ -135,12 +133,13 @@ class Cluster:
             FORK.Process(target=worker.serve, args=(theirs,), daemon=True).start()
             self.pipes.append(ours)
 
-    def restart(self) -> None:
+    def restart(self, keeps_replicas: bool = False) -> None:
         config, cut = self.base.config, self.setup.cut
-        self.replicas = [
-            replica.Replica(config, self.version, cut, self.tokens, self.recipe.rate)
-            for _ in range(self.setup.replicas)
-        ]
+        if not keeps_replicas:
+            arguments = config, self.version, cut, self.tokens, self.recipe.rate
+            self.replicas = [replica.Replica(*arguments) for _ in range(self.setup.replicas)]
+        for each in self.replicas:
+            each.begin_night()
         self.merge = merge.Merge(config, adapter.of_layers(self.version, range(cut)), self.tokens)
         self.slow_parameters = self.replicas[0].parameters.copy()
 
@@ -187,10 +186,11 @@ def simulate(base: BaseModel, fleet: Fleet, setup: Setup) -> dict:
         if number == setup.aged_at:
             cluster.tokens = cluster.tokens * 100 // (number - 1)
         honest = [own[: 0 if setup.attack == "tail" and setup.is_hostile(n) else None] for n, own in enumerate(rows)]
+        cluster.restart(keeps_replicas=setup.keeps_replica and number not in (1, setup.aged_at))
         Night(cluster, honest).run()
         cluster.look(f"night {number}")
     if setup.attack == "tail":
-        cluster.setup = replace(setup, pass_examples=1, slow=0, keeps_replica=True)
+        cluster.setup = replace(setup, pass_examples=1, slow=0)
         Night(cluster, [own[: None if setup.is_hostile(n) else 0] for n, own in enumerate(rows)]).run()
         cluster.look("after the tail")
     examples = sum(len(own) for rows in nights for own in rows)
