@@ -51,6 +51,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The GPU](gpu.md): an engine for many passes at once, tested on a CPU; what its host can feed it.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
+- [Answering devices without grpcio](answering-calls.md): a third of the cost for a small call, no gain in a night, and so removed.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
 - [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
@@ -58,6 +59,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.
 - [A year](a-year.md): trimming the ledger, where its old records go, and ten times the fleet.
+- [A thousand servers, and 400,000 devices](tenfold.md): a tree whose edges stay put, and what gives out first.
 - [The control plane](control-plane.md): check-ins, heartbeats and merges at the size of a fleet.
 
 ## Security and operation

@@ -61,8 +61,8 @@ class Setup:
     scanner_rank: int = 32
     restarts: int = 0
     """How often in a night the replica is made anew, as after a failure."""
-    keeps_replica: bool = False
-    """From night to night, which the product does not."""
+    keeps_replica: bool = True
+    """From night to night, as the product does unless its owner is restarted."""
     attack: str = ""
     """Of one device in a hundred. `tail`: wrong labels after all others have finished. `lower`: harmful updates."""
     pass_scaling: str = "error"
