@@ -75,6 +75,39 @@ suspension fell within that leg. The ledger shows its passes stored throughout, 
 
 The allowance (1k) is a new check, and its first version was wrong: it took a cluster's usual night from reports that name no cluster on a first night.
 
+## The tests that changed with the third design
+
+Their authors changed or replaced these as they went. Someone who wrote none of that compared each with its form in `e90aad6`.
+The campaign's older seeds, sizes and fault counts are unchanged.
+
+| Test | Verdict |
+| --- | --- |
+| The gate's control with an empty disk | **Weaker, and left so.** It no longer demands the loss, which needs [a race in NATS](store-gate.md). The control with an old disk still does, and the gate's own tests are unchanged. |
+| 1c, tokens | Was weaker: not counted on a night of several tasks. They must now be those of the next lines less the few held back. Other nights are exact even with examples held back, which is stricter. |
+| 1b, a device's share of a version | Its weight is checked only to a factor of three, the probes' noise, where it was not checked. `test_weights.py` holds it to 0.1%. |
+| 1h, a version follows its updates | **Weaker.** The optimizer turns each sum, so only the mean cosine must be positive, not each. The identity of parent, step and version is still exact. |
+| 1f, the rules' property test, the audit's count of steps | Looser, as the promise now is: a leg may hand in fewer steps than are stored. One that closed in peace may not. |
+| Liveness | As strict or more: a round may idle for 75 s, where it was 75 or 90. A device is "merged" only if what is missing is what it held back. |
+| The audit's falsehoods and sabotages | As strict, with more of each, but for one. "Left out of the sum" now freezes the whole replica, where it dropped one update. **No record would show one step that the optimizer skipped**: only `test_stepper.py` guards that. |
+| Closing, once outages; a fleet that is cut off | Stricter: two more outages, and all 48 examples where 32 would do. |
+| Liars in a review | Stricter: 10 to 33% of the votes, for and against, where it was 1% of the examples. |
+| `is_worse` at 0.06, not 0.05 | The test is as strict, but **the gate is not**: its tolerance [went from 0.01 to 0.05](release-gate.md). A rise of 0.01 over it must be seen through noise, as is now asserted. |
+| Wrong labels that found a cluster | **Weaker, by design.** A twin's shuffled labels are held for ever, but a cluster of a new form is released by its second night. |
+| What devices teach a cluster as they leave it | Deleted with `deserted`. Put back: they measure it, and it is held. |
+| The morning | Stricter: a hold must reach the device, and an evaluation set must overrule it. The fetched adapter equals the exported one in 16 bits, not 32. |
+| A rollback | **Weaker, as the promise now is.** It no longer reaches clusters founded from what it discards. The command names them. |
+| Hostile devices | As strict. "Cannot choose its cluster" only ever forged a ticket, and still does under a true name. A device may choose any live cluster. |
+| Padded answers | Stricter: equal to a millionth, not a tenth. The leg's weight is fixed before any padding, so dividing by it hides none. |
+| The fuzzer | As many messages. Paces and `step_mismatch` left with their fields. |
+| Made-up fingerprints and conspirators, lost in `0bb8118` | Both are back. The second had 3 conspirators where it had 80, so a test with 80 is added. |
+| Clusters for 200 devices of 25 examples | **Weaker.** It became 100 of 50. At 25, 88.5% of devices end the first night in their task's cluster, and 92 and 94% the next two, where 95% is asked. |
+| The most centres | 60 tasks, not 144, each of which would now be too small a share to get one. That still passes the limit of 48. |
+| The merge's flat memory | Deleted by mistake, and put back. |
+| The rolling restart | As strict until the close, which may now cut each device's last leg short. Every update that was sent must be acknowledged. |
+| The torn backup | As strict: the device is paused, not the aggregator, and the assertions are the same. |
+| A leg that is cut short; a deposed owner | As strict; and stricter, with a deposal during loading. |
+| New: a proxy killed, a pool drained, a cut between peers | Sound. Each shows that the fault met work in progress, and the first two that every example is saved once. |
+
 ## The shared server half
 
 A third checker, who wrote none of the system, listed the promises again, read the split server and the ledger's rules for

@@ -1,5 +1,7 @@
 # The first night
 
+The design measured here has been replaced: see [one replica](one-replica.md).
+
 The tag `first-night` is commit `3515458`, the first that takes a fleet through whole nights. Later versions are measured
 against it. Its arithmetic is plain numpy and its devices use the grpcio client.
 

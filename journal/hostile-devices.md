@@ -1,5 +1,7 @@
 # What a hostile device can do to the servers
 
+Cycles and claimed paces have been removed, and with them the attacks on those: see [admission](admission.md). The other defences stand.
+
 A device is a box in a depot, and anyone may get hold of one. `tests/security` attacks real server processes with a light
 client that has a real certificate.
 

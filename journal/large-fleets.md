@@ -1,5 +1,7 @@
 # What broke at 32,000 and 40,000 devices
 
+These nights were of the first design. Its cycles and seats have been removed: see [admission](admission.md).
+
 A rehearsal with 4,000 devices on four machines showed none of these. Each was found with real device processes on 128 to
 166 virtual machines, and each is a loop that feeds itself. The runs, the failed ones too, are in
 [`benchmarks/results`](../benchmarks/results/many-machines.md).

@@ -1,5 +1,7 @@
 # What 5% of hostile devices cost a shared half
 
+These trials were of the second design, whose replicas and clip have been removed: see [what replaced them](one-replica.md).
+
 **The problem.** With a server half of its own, a device could spoil only its own update. Now its activations and gradients go into a step that
 others share. The bar: with 5% of devices hostile, no task's held-out loss is 0.04 above that of a night which leaves them out.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from contextlib import suppress
 
 import pytest
 
@@ -33,8 +34,8 @@ async def forget_acknowledged_writes(trio: Trio, disk: str, gated: bool) -> None
     trio.start(FORGETFUL, LAGGARD, gated=gated)
 
 
-async def forget_beside_a_running_peer(trio: Trio, gated: bool) -> tuple[int, int]:
-    """The same with an empty disk, but the laggard was only cut off. Returns who stays down, and who forgot.
+async def forget_beside_a_running_peer(trio: Trio, gated: bool) -> int:
+    """The same with an empty disk, but the laggard was only cut off. Returns the node that stays down.
 
     NATS discounts an empty node's vote until that node has learnt of the streams. The laggard is therefore the one
     that leads the servers' own group, so that it can teach it.
@@ -52,7 +53,7 @@ async def forget_beside_a_running_peer(trio: Trio, gated: bool) -> tuple[int, in
     trio.swap_disk(forgetful, None)
     trio.heal(dropping=True)
     trio.start(forgetful, gated=gated)
-    return keeper, forgetful
+    return keeper
 
 
 async def assert_that_it_goes_on_without_the_writes(store: Store) -> None:
@@ -66,21 +67,22 @@ async def test_without_the_gate_an_old_disk_loses_acknowledged_writes(tmp_path):
         await assert_that_it_goes_on_without_the_writes(await asyncio.wait_for(trio.connect(), 60))
 
 
-async def test_without_the_gate_an_empty_disk_can_lose_acknowledged_writes(tmp_path):
-    """A race inside NATS decides whether the empty node's vote counts, so its disk is emptied until it does."""
+async def test_without_the_gate_an_empty_disk_leaves_a_majority_that_lacks_acknowledged_writes(tmp_path):
+    """Only a race inside NATS then decides whether that majority elects a leader, so no test may depend on it."""
     async with running_trio(tmp_path, gated=False, relayed=True) as trio:
-        _, forgetful = await forget_beside_a_running_peer(trio, gated=False)
-        for _ in range(20):
-            try:
-                store = await asyncio.wait_for(trio.connect(), 15)
-            except TimeoutError:
-                print("AGAIN")
-                trio.kill(forgetful)
-                trio.swap_disk(forgetful, None)
-                trio.start(forgetful, gated=False)
-            else:
-                return await assert_that_it_goes_on_without_the_writes(store)
-    pytest.fail("NATS never went on without the writes")
+        keeper = await forget_beside_a_running_peer(trio, gated=False)
+        store = None
+        with suppress(TimeoutError):
+            store = await asyncio.wait_for(trio.connect(), 15)
+        if store:
+            return await assert_that_it_goes_on_without_the_writes(store)
+        holders = [
+            node.index
+            for node in trio.nodes
+            if any(each.stream == "LOG" and each.last > 1 for each in read_holdings(node.data_folder).values())
+        ]
+        assert holders == [keeper]
+        assert all(trio.processes[node.index].poll() is None for node in trio.nodes if node.index != keeper)
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
@@ -99,7 +101,7 @@ async def test_with_the_gate_the_store_waits_and_loses_nothing(tmp_path, disk):
 
 async def test_with_the_gate_an_empty_disk_beside_a_running_peer_loses_nothing(tmp_path):
     async with running_trio(tmp_path, relayed=True) as trio:
-        keeper, _ = await forget_beside_a_running_peer(trio, gated=True)
+        keeper = await forget_beside_a_running_peer(trio, gated=True)
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(trio.connect(), 15)
         trio.start(keeper)
