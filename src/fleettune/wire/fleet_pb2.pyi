@@ -915,7 +915,7 @@ class CheckInReply(_message.Message):
     finished: _builtins.str
     """why there is no more to do in this round"""
     fetch_layers: _builtins.int
-    """a deeper cut would suit it: hold this many layers, and check in again"""
+    """it holds fewer layers than the cut: fetch this many, and check in again"""
     token_limit: _builtins.int
     """its longest example is more than it may train: cut them to this, and check in again"""
     stray_wait_s: _builtins.float
