@@ -1,6 +1,6 @@
 # Against Flower: 1.8 times, where we wanted two
 
-This measured the first design, whose cycles have been removed. [The README](../README.md) has the present comparison.
+This measured the first design, whose cycles have been removed. [The README](../README.md) has a later comparison.
 
 **The problem.** The bar is twice the tokens a second of [Flower at its best](flower-baseline.md) on the same 8 cores,
 with all our processes counted. The tables are in [benchmarks/results/one-machine.md](../benchmarks/results/one-machine.md).

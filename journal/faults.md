@@ -102,7 +102,7 @@ The campaign's older seeds, sizes and fault counts are unchanged.
 | Made-up fingerprints and conspirators, lost in `0bb8118` | Both are back. The second had 3 conspirators where it had 80, so a test with 80 is added. |
 | Clusters for 200 devices of 25 examples | **Weaker.** It became 100 of 50. At 25, 88.5% of devices end the first night in their task's cluster, and 92 and 94% the next two, where 95% is asked. |
 | The most centres | 60 tasks, not 144, each of which would now be too small a share to get one. That still passes the limit of 48. |
-| The merge's flat memory | Deleted by mistake, and put back. |
+| The merge's flat memory | It had been deleted, and is back. |
 | The rolling restart | As strict until the close, which may now cut each device's last leg short. Every update that was sent must be acknowledged. |
 | The torn backup | As strict: the device is paused, not the aggregator, and the assertions are the same. |
 | A leg that is cut short; a deposed owner | As strict; and stricter, with a deposal during loading. |

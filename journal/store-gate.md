@@ -18,7 +18,7 @@ that held. It fails when the laggard still leads the servers' own Raft group: it
 streams, which then votes as if they were new. With that order the loss came in two of the first three runs. In the
 third the blobs elected a leader and the log did not, a race inside NATS, and on two cores six trials in a row
 once went that way. So that test now shows what always holds: the majority that runs lacks the writes, and loses them if it
-elects a leader. Emptying the disk again does not reopen the race: three stores had no leader after eight tries each.
+elects a leader. Emptying the disk again does not reopen the race: three stores had no leader after seven tries each.
 `tests/store/test_gate.py` keeps both controls, and all three orders with the gate.
 
 ## The design

@@ -31,7 +31,6 @@ log = logging.getLogger(__name__)
 SWEEP_EVERY_S = 5
 MAX_SLOTS = 16
 """More updates at once than this gain nothing: intake is then bound by the processor, not by the store's delay."""
-SLOWEST_BYTES_PER_S = 20_000
 MAX_CONNECTIONS = 384
 
 
@@ -42,7 +41,7 @@ async def run(context: Context, settings: Settings) -> None:
     # Updates for each slot: one as matrices, four in the cache or being summed, and nine as they travel.
     slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (10 * update_bytes)))
     # An update is a quarter of that size, except under the exact codec.
-    limits = Limits(update_bytes + 1024, 5 + update_bytes / 4 / SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
+    limits = Limits(update_bytes + 1024, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     workers = Workers(await Roster.of(context.store, "split"), Tree(context.credentials, context.route))
     async with context.following_ledger() as ledger:

@@ -279,7 +279,6 @@ class Device:
             highest_version=self._notes.highest_version,
             avoid=self._failed_server,
             layers=self._download.layers,
-            has_byte_cap=self._limits.bytes_a_night is not None,
             measures=self._will_measure,
             backlog=backlog.summary(),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),

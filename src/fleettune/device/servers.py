@@ -21,7 +21,6 @@ LONGEST_PAUSE_S = 10.0
 CROWD_HEAD_START = 4
 """A crowded coordinator counts as this many failures, since every device in the fleet may be calling it."""
 KEEP_LINE_S = 8.0
-SLOWEST_BYTES_PER_S = 20_000
 COMPLAIN_AFTER = 6
 
 
@@ -58,7 +57,7 @@ class Servers:
         return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)
 
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str]) -> pb.HandInReply:
-        sending_s = len(request.factors) / SLOWEST_BYTES_PER_S
+        sending_s = len(request.factors) / calls.SLOWEST_BYTES_PER_S
         failures = crowds = 0
         while True:
             earlier_crowds = crowds

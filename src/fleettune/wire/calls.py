@@ -10,6 +10,11 @@ from fleettune.wire import fleet_pb2 as pb
 Request = TypeVar("Request", bound=Message)
 Reply = TypeVar("Reply", bound=Message)
 
+SLOWEST_BYTES_PER_S = 20_000
+"""The slowest upload of an update that either end waits for."""
+MOST_MEASURED = 128
+"""The most examples in one device's measurement."""
+
 
 @dataclass(frozen=True)
 class Call(Generic[Request, Reply]):

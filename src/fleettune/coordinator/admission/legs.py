@@ -3,7 +3,7 @@
 import math
 import random
 
-from fleettune.coordinator.admission.planning import SLOW_TIMES
+from fleettune.coordinator.admission.planning import SLOW_PASSES
 from fleettune.coordinator.rounds.timing import crowding
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
@@ -38,7 +38,7 @@ def has_had_its_turns(legs: int, usual_legs: int) -> bool:
 
 def urgency(left: int, batch: float, is_slow: bool) -> float:
     """About how long a device needs, in usual passes. The longest goes first, so that all finish together."""
-    return left / batch * (SLOW_TIMES if is_slow else 1)
+    return left / batch * (SLOW_PASSES if is_slow else 1)
 
 
 def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float) -> float:

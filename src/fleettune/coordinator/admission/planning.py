@@ -20,7 +20,7 @@ LEAST_RANK = 4
 """The rank of a device which has just enough memory. It doubles with the memory, up to the version's."""
 SKIPS = 7
 """The light plan's steps that skip the device's own layers, after each that trains them."""
-SLOW_TIMES = 12
+SLOW_PASSES = 12
 """A slow device's pass takes about so many usual ones. It joins as many, if they fit the same memory, to keep up."""
 LIGHT_ABOVE_KB = 200.0
 
@@ -49,7 +49,7 @@ class Planner:
         positions, batch = max_positions(size.batch, fitted.token_limit), min(examples, size.batch)
         plan = Plan(self.recipe.cut, size.rank, batch, positions, int(self.codec), "the most that its memory allows")
         if self.codec in (Codec.INT8, Codec.INT4) and is_slow:
-            return Plan(plan.cut, plan.rank, SLOW_TIMES * batch, positions, Codec.INT4, "light, as it is slow", SKIPS)
+            return Plan(plan.cut, plan.rank, SLOW_PASSES * batch, positions, Codec.INT4, "light, as it is slow", SKIPS)
         if self.codec == Codec.INT8 and self._bytes_an_example(backlog) > 1000 * self.light_above_kb:
             return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, to spare its link", SKIPS)
         return plan

@@ -12,9 +12,9 @@ from fleettune.ledger.state import Device, State, Version
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import MOST_MEASURED
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
-MOST_EXAMPLES = 128
 HIGHEST_LOSS = 30.0
 LONGEST_WAIT_S = 20.0
 
@@ -87,9 +87,9 @@ def _losses(request: pb.MeasureRequest) -> list[list[float]]:
 
 def _check(request: pb.MeasureRequest) -> None:
     new, released, base, swapped = _losses(request)
-    if not len(request.nights) == len(new) == len(released) <= MOST_EXAMPLES:
-        raise Refused(Reason.MALFORMED, f"a measurement has a night and two losses for up to {MOST_EXAMPLES} examples")
-    if len(request.held) > MOST_EXAMPLES:
+    if not len(request.nights) == len(new) == len(released) <= MOST_MEASURED:
+        raise Refused(Reason.MALFORMED, f"a measurement has a night and two losses for up to {MOST_MEASURED} examples")
+    if len(request.held) > MOST_MEASURED:
         raise Refused(Reason.MALFORMED, "it names too many nights")
     if len(base) != [*request.nights].count(request.round) or len(swapped) not in (0, len(base)):
         raise Refused(Reason.MALFORMED, "each of this round's examples needs its loss under the base model")

@@ -14,12 +14,11 @@ from fleettune.device.training.evaluation import losses_under
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Tokens
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import MOST_MEASURED
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Refused, TryAgain
 
 log = logging.getLogger(__name__)
-
-MOST_EXAMPLES = 128
 
 
 def measure(
@@ -36,7 +35,7 @@ def measure(
         if not reply.HasField("ticket"):
             return
         held = disk.held_back.within(token_limit, [(each.night, each.cluster) for each in reply.counted])
-        held = sorted(held, key=lambda each: -each[0])[:MOST_EXAMPLES]
+        held = sorted(held, key=lambda each: -each[0])[:MOST_MEASURED]
         tonight = [example for held_on, example in held if held_on == night]
         examples = [example for _, example in held] + swap_prompts(tonight, token_limit)
         counts = len(examples), len(held), len(tonight)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from statistics import NormalDist
 from typing import NamedTuple
 
+from fleettune.coordinator.admission.planning import LEAST_RANK, LIGHT_ABOVE_KB, SKIPS
 from fleettune.errors import UserError
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec, encoded_size
@@ -19,11 +20,9 @@ from fleettune.wire.tensors import max_positions
 BUSY_SHARE = 0.85
 WINDOW_SHARE = 0.75
 """Servers are counted so as to finish in this share of the window."""
-LEAST_RANK = 4
 LEG_PASSES = 32
 FEWEST_VERSIONS = 32
 """A cluster's in one night. A store with room for more gets more, up to one a second."""
-LIGHT_ABOVE_BYTES, LIGHT_SKIPS = 200_000, 7
 LONG_DAY = math.exp(NormalDist(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD).inv_cdf(0.99))
 """The examples of the device at the 99th percentile, over the mean."""
 
@@ -138,9 +137,9 @@ def project(fleet: list[Devices], work: Work, site: Site) -> Projection:
 
 
 def _cost(group: Devices, work: Work, site: Site) -> DeviceCost:
-    is_light = group.is_slow or _pass_bytes(work, Codec.INT8, 0) > LIGHT_ABOVE_BYTES * Recipe.batch
+    is_light = group.is_slow or _pass_bytes(work, Codec.INT8, 0) > 1000 * LIGHT_ABOVE_KB * Recipe.batch
     rank = _rank(group, work)
-    codec, skips = (Codec.INT4, LIGHT_SKIPS) if is_light else (Codec.INT8, 0)
+    codec, skips = (Codec.INT4, SKIPS) if is_light else (Codec.INT8, 0)
     own_layers = packed_size(work.config, range(work.cut), Recipe.version_rank, Codec.HALF)
     moved = _pass_bytes(work, codec, skips) + (own_layers + _update_bytes(work, rank)) / LEG_PASSES
     computing_s = work.positions * device_flops(work.config, work.cut, rank, skips) / group.flops_per_s
