@@ -69,6 +69,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
 - [Hostile devices](hostile-devices.md): what one can do to the servers.
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.
+- [Thieves and seams](seams.md): a tail that wrecked an adapter, squatters, and mishaps in pairs.
 - [Closing a round](closing-a-round.md): why silence never closes one.
 - [Signs of life](signs-of-life.md): how a device leaves a silent, crowded or cut-off server.
 - [Outages and clocks](outages-and-clocks.md): two ways in which a round closed with hours left.
