@@ -168,6 +168,12 @@ class Slot:
             exchange.prediction.set_result(pb.ForwardReply(stamp=self.stamp))
         return None
 
+    def put_back(self, exchange: Exchange) -> None:
+        """The step that took it was given up before it had gone forward."""
+        self.waiting = exchange
+        if self.is_unlisted(time.monotonic()):
+            self.end()
+
     def await_gradient(self, exchange: Exchange, reply: pb.ForwardReply) -> None:
         self._in_flight, exchange.predicted_at = exchange, time.monotonic()
         exchange.prediction.set_result(reply)

@@ -33,7 +33,7 @@ class WorkerStep:
         self._closes_at = time.monotonic() + step.window_s
         self._stirred = asyncio.Event()
         self._unserved: list[Slot] = []
-        self._taken: list[Exchange] = []
+        self._taken: Group = {}
         self._held_bytes = 0
         self.passes: list[CountedPass] = []
         """Those that are in the half's sum."""
@@ -55,10 +55,10 @@ class WorkerStep:
         finally:
             self._hold(-self._held_bytes)
             late = Refused(Reason.LATE_GRADIENT, f"step {self._step.number} has closed: send the activations again")
-            for exchange in self._taken:
+            for slot, exchange in self._taken.items():
                 if not exchange.prediction.done():
-                    exchange.prediction.set_exception(late)
-                if not exchange.result.done():
+                    slot.put_back(exchange)
+                elif not exchange.result.done():
                     exchange.result.set_result(late)
 
     def _name_legs(self) -> list[Slot]:
@@ -95,7 +95,7 @@ class WorkerStep:
             if positions < most_positions and (exchange := slot.take_waiting()):
                 group[slot], positions = exchange, positions + exchange.work.layout.positions
                 self._unserved.remove(slot)
-        self._taken += group.values()
+        self._taken |= group
         return group
 
     async def _forward(self, half: ServerHalf, backward: asyncio.TaskGroup) -> bool:
