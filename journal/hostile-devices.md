@@ -98,3 +98,8 @@ At `6fdbdcc`, on half a core of a crowded machine, 3 runs of 4 then passed. In t
 new cluster. It now has one arena, since each new thread kept freed memory of its own, and the next 4 runs of 4 passed. On a ninth of a core all 40 legs closed and none was ended early, but the test
 still failed: the split server grew by 37 MB. That run had three clusters, each with replicas of its own. Every starved run founded one to three clusters too many,
 most likely from the noise of the first few fingerprints, and that is not mended.
+
+**In the third design it failed again**, with the aggregator between 300 and 450 MB. I suspected extra clusters and a fragmented heap. There was one cluster,
+and this time it was garbage: up to 16 replicas were alive at once. An owner begins again whenever the head is not its own, which the test causes 400 times.
+Cancelling a task group leaves its exception in a cycle under Python 3.11, and that held the old replica until a collection, which large arrays do nothing to
+bring on. The lanes are now stopped one by one, there is never a stale replica, and the test is unchanged.

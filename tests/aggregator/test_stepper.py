@@ -1,6 +1,8 @@
 """A replica steps on exactly the passes that it then names, and its workers compute at its present weights."""
 
 import asyncio
+import gc
+import weakref
 from unittest.mock import Mock
 
 import numpy as np
@@ -79,3 +81,18 @@ async def test_a_device_whose_allowance_is_spent_moves_nothing_however_many_step
         while len(workers.delivered.get(leg, [])) < 10:
             await asyncio.sleep(0.01)
     assert replica.tokens == 0 and (replica.parameters == before).all()
+
+
+async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector():
+    replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    stepper = Stepper(Script().state, "c1", 1, replica, Workers(Mock(), FlakyWorkers(Mock(), 0)))
+    remaining = weakref.ref(replica)
+    gc.disable()
+    try:
+        async with running(stepper.run()):
+            await asyncio.sleep(0.01)
+        del replica, stepper
+        await asyncio.sleep(0)
+        assert remaining() is None
+    finally:
+        gc.enable()

@@ -19,6 +19,7 @@ from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import Codec, encode_flat
 from fleettune.model.replica import Replica
+from fleettune.store.context import running
 from fleettune.store.presence import Roster
 from fleettune.wire import steps
 from fleettune.wire.steps import CountedPass, LegProgress, Step
@@ -93,9 +94,9 @@ class Stepper:
         return bool(self._unstored)
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            for lane in self._lanes:
-                tasks.create_task(self._run_slow_lane(lane) if lane.number else self._run_usual_lane())
+        """A bare task group, once cancelled, would leave the replica in a cycle of references (Python 3.11)."""
+        async with running(self._run_usual_lane(), *map(self._run_slow_lane, self._lanes[1:])):
+            await asyncio.Future()
 
     async def snapshot(self) -> Snapshot:
         """The weights to publish, with exactly the passes that have moved them since the last snapshot."""
