@@ -103,3 +103,6 @@ most likely from the noise of the first few fingerprints, and that is not mended
 and this time it was garbage: up to 16 replicas were alive at once. An owner begins again whenever the head is not its own, which the test causes 400 times.
 Cancelling a task group leaves its exception in a cycle under Python 3.11, and that held the old replica until a collection, which large arrays do nothing to
 bring on. The lanes are now stopped one by one, there is never a stale replica, and the test is unchanged.
+
+The split server passed by luck: its readings wandered between 144 and 194 MB. Listing what the collector found showed three more cycles, each through an
+exception's traceback: a step that was given up, a refused pass, and a bad tensor, which kept the graphs of every pass in its product, outside the budget. All three are gone.

@@ -1,5 +1,6 @@
 """Tests run many small processes side by side, and a pool of BLAS threads in each would slow them twentyfold."""
 
+import gc
 import os
 
 import pytest
@@ -19,3 +20,11 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item: pytest.Item) -> None:
     tiers.begin(item)
+
+
+@pytest.fixture
+def no_collector():
+    """Whatever is in a cycle of references then stays."""
+    gc.disable()
+    yield
+    gc.enable()

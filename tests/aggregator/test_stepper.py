@@ -1,7 +1,6 @@
 """A replica steps on exactly the passes that it then names, and its workers compute at its present weights."""
 
 import asyncio
-import gc
 import weakref
 from unittest.mock import Mock
 
@@ -83,16 +82,12 @@ async def test_a_device_whose_allowance_is_spent_moves_nothing_however_many_step
     assert replica.tokens == 0 and (replica.parameters == before).all()
 
 
-async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector():
+async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector(no_collector):
     replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
     stepper = Stepper(Script().state, "c1", 1, replica, Workers(Mock(), FlakyWorkers(Mock(), 0)))
     remaining = weakref.ref(replica)
-    gc.disable()
-    try:
-        async with running(stepper.run()):
-            await asyncio.sleep(0.01)
-        del replica, stepper
-        await asyncio.sleep(0)
-        assert remaining() is None
-    finally:
-        gc.enable()
+    async with running(stepper.run()):
+        await asyncio.sleep(0.01)
+    del replica, stepper
+    await asyncio.sleep(0)
+    assert remaining() is None

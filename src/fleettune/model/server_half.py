@@ -95,7 +95,7 @@ class ServerHalf:
             try:
                 input_TD[rows] = decode_activations(each.hidden, each.columns, input_TD[rows].shape, each.codec)
             except BadTensor as error:
-                errors[index] = error
+                errors[index] = BadTensor(str(error))  # its traceback would keep this frame's graphs in a cycle
         output_AD, graphs = self._stack.forward(input_TD, layout, keep_graph)
         prediction = self._head(output_AD)
         is_finite_A = np.isfinite(prediction.log_sum_exp_A + np.vecdot(prediction.mean_row_AD, prediction.hidden_AD))

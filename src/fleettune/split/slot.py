@@ -130,10 +130,10 @@ class Slot:
         return exchange
 
     async def predict(self, work: Pass) -> pb.ForwardReply:
-        self.waiting = exchange = Exchange(work)
+        self.waiting = Exchange(work)  # not a local, which a refusal's traceback would keep in a cycle
         self._in_flight, self._was_late = None, False
         self.stirred.set()
-        return await exchange.prediction
+        return await self.waiting.prediction
 
     async def all_stored(self) -> pb.Receipt:
         """Waits until every step that the replica took in is stored, or until no more word of the leg will come."""

@@ -74,6 +74,7 @@ class Worker:
             return Sum(), None
         own = WorkerStep(self._context, self._thread, self._pool, step)
         copy.running = running = asyncio.create_task(own.run(copy.half, copy.load))
+        running.add_done_callback(_drop_traceback)
         await asyncio.wait([running])
         if running.cancelled():
             return Sum(), None
@@ -113,3 +114,12 @@ class Worker:
     def _blank_half(self, exact: bool) -> ServerHalf:
         config, recipe = self._context.base.config, self._context.recipe
         return self._new_half(initial_adapter(config, recipe.version_rank), recipe.cut, exact)
+
+
+def _drop_traceback(task: asyncio.Task[Floats | None]) -> None:
+    """A cancelled task group leaves its frames, and so a step's tensors, in a cycle of references (Python 3.11)."""
+    if task.cancelled():
+        try:
+            task.result()
+        except asyncio.CancelledError as error:
+            error.__traceback__ = None

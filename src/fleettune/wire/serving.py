@@ -130,6 +130,12 @@ async def _started(
         # On the wire a stream of one request is a unary call. Served as a stream, it is read only when asked for.
         method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit, read_s))
         server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(call.service, {call.name: method})])
+    async with listening(server, listen, tls):
+        yield
+
+
+@asynccontextmanager
+async def listening(server: grpc.aio.Server, listen: str, tls: grpc.ServerCredentials) -> AsyncIterator[None]:
     try:
         server.add_secure_port(listen, tls)
     except RuntimeError:

@@ -16,8 +16,8 @@ import grpc
 import msgspec
 from msgspec.structs import replace
 
-from fleettune.errors import UserError
 from fleettune.wire.identity import Credentials, dns_name, role_and_name
+from fleettune.wire.serving import listening
 from fleettune.wire.steps import Step, Sum, Worker
 
 log = logging.getLogger(__name__)
@@ -126,12 +126,5 @@ async def serving_steps(
     method: Any = grpc.unary_unary_rpc_method_handler(answer)
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(_SERVICE, {_METHOD: method})])
     own = [(credentials.key_pem, credentials.certificate_pem)]
-    try:
-        server.add_secure_port(listen, grpc.ssl_server_credentials(own, credentials.servers_ca_pem, True))
-    except RuntimeError:
-        raise UserError(f"cannot listen on {listen}: stop what is using that port, or choose another") from None
-    await server.start()
-    try:
+    async with listening(server, listen, grpc.ssl_server_credentials(own, credentials.servers_ca_pem, True)):
         yield
-    finally:
-        await server.stop(grace=2)

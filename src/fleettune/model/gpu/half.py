@@ -72,7 +72,7 @@ class GpuHalf(ServerHalf):
             try:
                 by_codec[each.codec].append((index, each, self._check(each)))
             except BadTensor as error:
-                replies[index] = error
+                replies[index] = BadTensor(str(error))  # its traceback would keep this frame's graphs in a cycle
         for alike in by_codec.values():
             for first in range(0, len(alike), MOST_PASSES):
                 indices, some, columns = map(list, zip(*alike[first : first + MOST_PASSES], strict=True))
