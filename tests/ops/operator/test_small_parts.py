@@ -12,6 +12,7 @@ from fleettune.device import disk
 from fleettune.device.memory import spare_bytes
 from fleettune.ledger import recovery
 from fleettune.ledger import state as ledger
+from fleettune.ledger.review import Review
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.parts import identity_of
 from fleettune.ops.launch.deployment import Deployment
@@ -100,9 +101,13 @@ def test_noise_is_not_worse_but_a_steady_rise_is():
     assert is_worse(old_E + 0.06, old_E)
 
 
-def test_a_newest_version_that_the_backup_lacks_gives_way_to_the_last_that_it_has():
+@pytest.mark.parametrize(("outcome", "weights"), [("released", "w2"), ("held", "w1")])
+def test_a_newest_version_that_the_backup_lacks_gives_way_to_the_last_release_that_it_has(outcome, weights):
     kept = {night: ledger.Version(10 * night, night, f"w{night}", 32) for night in (1, 2, 3)}
     state = ledger.State(sequence=40, clusters={"c1": (cluster := ledger.Cluster(kept[3], kept=kept))})
+    cluster.released = kept[3]
+    for night, each in {1: "released", 2: outcome, 3: "released"}.items():
+        cluster.reviews.append(Review("c1", night, 10 * night, f"w{night}", each, "", 1, {}))
     recovery.do_without(state, {"w3"})
-    assert cluster.head == ledger.Version(40, 4, "w2", 32)
+    assert cluster.head == ledger.Version(40, 4, weights, 32)
     assert recovery.needed_blobs(state) == {"w1", "w2"}
