@@ -33,6 +33,10 @@ Three more mistakes, each seen in the centres' tables:
 
 Centres no longer move, and nothing looks for blends of two tasks, since a device cuts its own queue where the task changes and fingerprints one run at a time.
 
+A blend of two *devices* did happen, in a test of six. One with 424 examples of a known task was too few to be cut off from five with 100 of a new one, and
+weighed as much. Their centre lay half way, and the new task got two clusters. A group is now cut once more, with no least size, and a side that fits a known
+centre is left out. On the seeds below, Kestrel's fleets came out the same with and without that, and real text within one point.
+
 ## Results
 
 By the product's device code, decisions and ledger rules, without servers, on sources and seeds that no constant was chosen on (though the third

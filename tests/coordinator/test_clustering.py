@@ -8,7 +8,7 @@ import pytest
 from fleettune.coordinator.clusters.clustering import centres_for, centres_message, cluster_for
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report
 from fleettune.coordinator.clusters.founding import Sighting
-from fleettune.coordinator.clusters.proposing import MOST_CENTRES
+from fleettune.coordinator.clusters.proposing import MOST_CENTRES, propose
 from fleettune.coordinator.clusters.regrouping import EMPTY_ROUNDS, MOST_FOUNDINGS
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.choosing import Chooser
@@ -263,3 +263,11 @@ def test_only_the_latest_fingerprint_of_an_enrolled_device_is_held_and_no_record
     script.write(records.Revoke("b"))
     assert held.of_enrolled(script.state) == {"a": Report(b"new")}
     assert "fingerprint" not in records.BacklogReport.__struct_fields__ + script.state.devices["a"].__struct_fields__
+
+
+def test_a_lone_device_of_a_known_task_is_not_blended_into_a_new_tasks_centre():
+    declare(fleet := Fleet(), "damage", day_of("damage", 400))
+    working = [day_of("damage", 400, 1), *(day_of("route", 100, seed) for seed in range(5))]
+    record = propose(fleet.state, [noised(tokens(day), seed) for seed, day in enumerate(working)], 6)
+    (centre_D,) = wire.decode_centres(record.proposed)
+    assert np.linalg.norm((centre_D - SKETCHER.mean(tokens(day_of("route", 400))))[wire.FORM]) < wire.NEAR

@@ -70,8 +70,8 @@ def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list
     for _ in range(2):  # the second mends the first, whose cuts may go through a task
         for _, members in _members(centres, fleet):
             for group in divide(members, fewest, MOST_CENTRES) if len(members) >= fewest else ():
-                if _is_apart(group, centres):
-                    centres.append(_Centre(mean_of(group)))
+                if _is_apart(group, centres) and len(own := _without_strangers(group, centres)) >= fewest:
+                    centres.append(_Centre(mean_of(own)))
     for centre, members in _members(centres, fleet):
         if len(centres) < room:
             centres += _part_twins(centre, members, fewest)
@@ -87,6 +87,12 @@ def _is_apart(group: Points, centres: list[_Centre]) -> bool:
     """Whether its mean is further from every centre than its noise explains."""
     noise = 1 / np.sum(1 / np.sum(group.noise_ND[:, FORM] ** 2, axis=1))
     return min(_apart(mean_of(group), centre.mean_D, FORM) for centre in centres) ** 2 > FAR_FORM**2 + 2 * noise
+
+
+def _without_strangers(group: Points, centres: list[_Centre]) -> Points:
+    """Devices of a known task, too few to have been cut off, would make the group's mean a blend of two tasks."""
+    apart = [side for side in divide(group, 1, 2) if _is_apart(side, centres)]
+    return apart[0] if len(apart) == 1 else group
 
 
 def _part_twins(centre: _Centre, members: Points, fewest: int) -> list[_Centre]:
