@@ -15,7 +15,7 @@ TUNED_WIDTH = 128
 MOMENTUM = 0.8
 WARM_STEPS = 10
 AGE_POWER = 0.25
-USEFUL_TOKENS = 8192
+USEFUL_TOKENS = 4096
 """A step of more tokens is no longer than one of so many: beyond that, curvature limits it and not noise."""
 RECENCY_LATELY, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the recent tokens, and of all tokens so far."""
