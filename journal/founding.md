@@ -59,7 +59,7 @@ The 40,000 are copies of 400 devices, each with its own noise. A regrouping of t
 - **A small task with many labels joins one with short free answers.** In `workload --text`, `subject` mostly trains with `genus`, which misplaces 12% of
   the examples, on the running system too. In one seed of four `category` joined them. Some of their depots are only 0.21 apart. Smaller centres, placing a
   device by its overlaps, and two tighter distances each mended little, and the last split a task. None was kept.
-- **Two devices whose labels were all shifted** lay 0.16 from their own centre, and with both centres' noise over 0.22 in about one draw of twenty. They then
+- **Two devices whose labels were all shifted** lay 0.16 from their own centre, and with both centres' noise over 0.22 in under one draw of ten. They then
   founded a cluster, and so passed by the first one's evaluation set. The tests of the release gate now found none.
 - **Python and C** are 0.15 apart, and are now one cluster where they were two. Declared from 96 examples each, 0.02% of their examples are misplaced.
 - With 25 examples a device, 86 to 92% are in their task's cluster. One of twelve fleets of twelve devices gave two of Kestrel's easy tasks one cluster.

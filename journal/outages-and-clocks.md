@@ -33,3 +33,7 @@ stays, since a token must expire even then; a fast clock makes tokens expire ear
 Writing the test showed the mirror image. With a slow store clock, `fleettune open` after a quiet day would date the round hours
 in the past, and the coordinator would close it at once. The leading coordinator now writes the time to a ledger that has been
 quiet for 15 s, which bounds that error: at most 5,760 tiny records a day.
+
+**That price has now been seen, once.** In the trial of wrong clocks, a wiped device was given a token, the round closed, and the store's lead went to a node
+that was 400 days fast. The token expired six seconds old, the device could not join and ended, and the trial failed. That is not mended. Limiting the bridge
+would mend it, but tokens would then not age while every coordinator is down.
