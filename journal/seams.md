@@ -76,3 +76,6 @@ A restore also undoes any rollback or retirement since the backup. The runbook n
 [`test_mishaps.py`](../tests/ops/operator/test_mishaps.py) takes the suspicious ones through the real commands in a row, and found nothing more.
 
 Read and left: after a rebase, the blobs of clusters whose names are not used again are never swept, and a device keeps the old model's adapter until the first new release.
+
+**Found later, by the trial of wrong clocks.** A cluster that was founded in mid-night was not yet in the census, so its usual device was taken to have 100 examples.
+Devices that moved there had spent that allowance already, and their next legs were acknowledged with a weight of 10⁻¹⁷. Such a cluster is now taken to be like the others.

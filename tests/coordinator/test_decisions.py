@@ -177,3 +177,7 @@ def test_an_example_counts_for_the_usual_answer_and_a_device_that_hoards_tickets
     census, devices = FleetCensus.of(script.state), script.state.devices
     assert census.answer_tokens == {"c1": 5.0}
     assert [name for name in devices if legs.has_had_its_turns(devices[name].legs, census.legs["c1"])] == ["eve"]
+
+
+def test_a_cluster_that_the_census_has_not_seen_yet_allows_what_the_others_do():
+    assert FleetCensus(usual={"c1": 900.0, "c2": 700.0, "c3": 5000.0}).usual_examples("c4") == 900

@@ -59,6 +59,15 @@ def far_ends(process: subprocess.Popen) -> set[str]:
     }
 
 
+def is_stopped_while_connected(process: subprocess.Popen) -> bool:
+    """Between two legs a device has no connection."""
+    process.send_signal(signal.SIGSTOP)
+    until(lambda: psutil.Process(process.pid).status() == psutil.STATUS_STOPPED)
+    if not (is_connected := bool(far_ends(process))):
+        process.send_signal(signal.SIGCONT)
+    return is_connected
+
+
 def until_more_is_saved(site: Site, name: str) -> None:
     before = len(saved(site, name))
     until(lambda: len(saved(site, name)) > before)
@@ -71,7 +80,8 @@ def test_a_night_outlives_the_proxy_that_carries_it(site):
     site.device("van", "--nights", 1)
     site.run("open")
     until_more_is_saved(site, "van")
-    (van := site.processes["van"]).send_signal(signal.SIGSTOP)
+    van = site.processes["van"]
+    until(lambda: is_stopped_while_connected(van))
     assert far_ends(van) == {site.deployment.proxy}
     assert saved(site, "van")[-1].stop < EXAMPLES
     carrier = site.processes.pop("proxy")

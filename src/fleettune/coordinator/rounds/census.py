@@ -78,7 +78,9 @@ class FleetCensus:
         return round(examples), round(self.sizes[cluster] * self.enrolled / max(self.reported - self.sizes[None], 1))
 
     def usual_examples(self, cluster: str) -> float:
-        return max(self.usual.get(cluster, 0.0), FEWEST_USUAL)
+        """A cluster that was founded since this count is taken to be like the others."""
+        usual = self.usual[cluster] if cluster in self.usual else median_low(self.usual.values() or [0.0])
+        return max(usual, FEWEST_USUAL)
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
