@@ -27,7 +27,6 @@ REPORTED = (
     "peak_mb",
     "most_training_at_once",
     "why_closed",
-    "coverage",
 )
 
 
@@ -35,14 +34,18 @@ def figures(workload: Path, run: Path) -> dict[str, Any]:
     [night] = json.loads((run / "report.json").read_text())["nights"]
     ledger = [json.loads(line) for line in (run / "ledger.jsonl").read_text().splitlines()]
     opened_at = next(line["t"] for line in ledger if line["kind"] == "opened")
-    updates = [line for line in ledger if line["kind"] == "update" and not line.get("carried")]
+    updates = [line for line in ledger if line["kind"] == "update" and line["device"] and not line["carried"]]
     with (workload / "devices.csv").open() as rows:
         normal = {row["id"] for row in csv.DictReader(rows) if float(row["slowdown"]) == 1 and not row["silent_at"]}
     bulk_s = _time_of(0.95, updates) - opened_at
-    last_normal_s = max(update["t"] for update in updates if update.get("device") in normal) - opened_at
+    last_normal_s = max(update["t"] for update in updates if update["device"] in normal) - opened_at
     cpu = night["cpu_seconds"]
     split_servers = len({line["server"] for line in ledger if line["kind"] == "leg"})
+    bulk_tokens = sum(update["tokens"] for update in updates if update["t"] - opened_at <= bulk_s)
     return {name: night[name] for name in REPORTED} | {
+        "tokens_per_s_per_server_core_to_95": round(bulk_tokens / bulk_s / night["server_cores"], 1),
+        "tokens_to_95": bulk_tokens,
+        "coverage": {name: night["coverage"][name] for name in ("normal_in_full", "slow_in_part", "examples")},
         "seconds_to": {share: round(_time_of(share / 100, updates) - opened_at, 1) for share in (25, 50, 80, 90, 95)},
         "seconds_to_last_normal": round(last_normal_s, 1),
         "split_busy_share": night.get("split_busy_share"),
