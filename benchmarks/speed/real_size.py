@@ -2,7 +2,7 @@
 
     python -m benchmarks.speed.real_size FOLDER      (2.5 GB of random weights are written there, and kept)
 
-In the first round they fetch their layers. In the second the scanner alone trains a leg of Kestrel's examples, and the
+In the first round they fetch their layers. In the second the scanner alone trains some of Kestrel's examples, and the
 bytes on its sockets are scaled to a night. In the third their passes are as full as a ticket allows, so that each meets
 its peak memory, and they train until its window ends. On CPUs this takes six cores and about a quarter of an hour.
 """
@@ -55,20 +55,29 @@ def join(site: Site) -> dict[str, int]:
     return at_rest
 
 
-def scanners_night(site: Site, batch: int) -> dict:
-    """A pass has the root of the night's examples, so these are the fewest that fill one."""
-    count, earlier = batch**2, len(site.history("scanner", "acked"))
+def train_scanner(site: Site, count: int) -> None:
     site.write("scanner/day.jsonl", [(words(PROMPT), words(COMPLETION)) for _ in range(count)])
     run_round(site, 2)
+
+
+def scanners_night(site: Site) -> dict:
+    """Only training is scaled. Measuring and the release's fetch, which a rest follows, happen once a night."""
     history = map(json.loads, next(site.folder.glob("scanner/**/history.jsonl")).read_text().splitlines())
     lines = [line for line in history if line["night"] == 2]
-    moved = {way: sum(line.get(f"bytes_{way}", 0) for line in lines) for way in ("up", "down")}
+
+    def sizes_mb(*events: str, ways: tuple[str, ...] = ("up", "down")) -> list[float]:
+        return [sum(line[f"bytes_{way}"] for way in ways) / 1e6 for line in lines if line["event"] in events]
+
+    sent = [line["examples"] for line in lines if line["event"] == "sent"]
+    scale = EXAMPLES / sum(sent)
     return {
-        "examples_counted": sum(line["examples"] for line in lines if line["event"] == "sent"),
-        "legs": len(site.history("scanner", "acked")) - earlier,
+        "examples_counted": sum(sent),
+        "legs": len(sent),
         "late_gradients": sum(line.get("late", 0) for line in lines),
-        "plan": site.history("scanner", "handed")[-1]["why"],
-        **{f"{way}_mb": round(size * EXAMPLES / count / 1e6) for way, size in moved.items()},
+        "plans": sorted({line["why"] for line in site.history("scanner", "handed") if line["night"] == 2}),
+        **{f"{way}_mb": round(scale * sum(sizes_mb("trained", "finished", ways=(way,)))) for way in ("up", "down")},
+        "measuring_mb": round(sum(sizes_mb("measured")), 1),
+        "release_mb": round(max(sizes_mb("rested")), 1),
     }
 
 
@@ -101,7 +110,8 @@ def measure(site: Site, kind: str, planner: Planner, at_rest: int) -> dict:
 @click.command(context_settings={"show_default": True})
 @click.argument("folder", type=click.Path(path_type=Path))
 @click.option("--window", default=400, help="Of the third round, in seconds.")
-def main(folder: Path, window: int) -> None:
+@click.option("--examples", default=Recipe.batch**2, help="The scanner's, in the second. Fewer would not fill a pass.")
+def main(folder: Path, window: int, examples: int) -> None:
     config = ModelConfig.load(write_model(folder))
     with tempfile.TemporaryDirectory(dir=folder.parent) as scratch, free_ports() as port:
         site = Site(Path(scratch))
@@ -110,8 +120,9 @@ def main(folder: Path, window: int) -> None:
         try:
             site.up()
             planner, at_rest = Planner(config, Recipe(), DEFAULT_LIMIT, Codec.INT8), join(site)
-            results = {"a_scanners_night": scanners_night(site, planner.recipe.batch)}
+            train_scanner(site, examples)
             fill_passes(site, planner.recipe.batch, window)
+            results = {"a_scanners_night": scanners_night(site)}
             results |= {kind: measure(site, kind, planner, at_rest[kind]) for kind in MEMORY_MB}
         finally:
             for name in reversed(list(site.processes)):
