@@ -7,10 +7,10 @@ import pytest
 
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import Recipe
-from fleettune.split.demand import TARGET_BUSY, BusyShare, legs_wanted
+from fleettune.split.demand import BusyShare, legs_wanted
 from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
-from fleettune.split.slot import SILENT_S, UNLISTED_S, Slot
+from fleettune.split.slot import SILENT_S, UNLISTED_S, Exchange, Slot
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from fleettune.wire.steps import LegProgress, Step
@@ -45,10 +45,21 @@ def test_a_slow_device_on_the_full_plan_may_take_one_step_and_then_only_close():
 
 
 def test_a_server_wants_legs_only_while_it_is_idle_has_room_and_keeps_up():
-    assert legs_wanted(0.0, 40, 0, 100, False) > legs_wanted(0.8, 40, 0, 100, False) > 0
-    assert legs_wanted(0.0, 40, 0, 3, False) == 3
-    assert legs_wanted(0.0, 8, 8, 100, False) == 0
-    assert legs_wanted(TARGET_BUSY, 40, 0, 100, False) == legs_wanted(0.0, 40, 0, 100, True) == 0
+    assert legs_wanted(0.0, 40, 0, 100) > legs_wanted(0.8, 40, 0, 100) > 0
+    assert legs_wanted(0.0, 40, 0, 3) == 3
+    assert legs_wanted(0.0, 8, 8, 100) == 0
+    assert legs_wanted(1.0, 40, 0, 100) == legs_wanted(0.0, 40, 20, 100) == 0
+
+
+@pytest.mark.parametrize("lane", [0, 1])
+async def test_a_pass_that_found_no_room_holds_back_new_legs_unless_its_lane_is_slow(lane):
+    _, (slot,) = pool_of(1, 600, lane=lane)
+    work = slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)
+    slot.count_step(work.layout)
+    slot.waiting = Exchange(work)
+    assert not slot.is_queued(slot.opened_at)
+    slot.waiting.was_left_behind = True
+    assert slot.is_queued(slot.opened_at) == (lane == 0)
 
 
 def test_the_busy_share_follows_the_latest_seconds_however_often_it_is_read():

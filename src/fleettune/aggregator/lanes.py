@@ -32,9 +32,10 @@ def patience_s(lane: int, usual_s: float) -> float:
     return SLACK * SLOW_TIMES * usual_s * LANE_TIMES**lane
 
 
-def window_s(usual_s: float, overhead_s: float) -> float:
+def window_s(lane: int, usual_s: float, overhead_s: float) -> float:
     """How long a step takes forward passes: enough to keep its workers busy through the waits that follow.
 
-    Those are the devices' turnaround, and the overhead of summing, stepping and sending out the weights.
+    Those are the devices' turnaround, and the overhead of summing, stepping and sending out the weights. A slow
+    lane steps seldom, so each of its steps must take more.
     """
-    return max(WINDOW_TIMES * usual_s, overhead_s)
+    return max(WINDOW_TIMES * usual_s, overhead_s) * SLOW_TIMES**lane

@@ -165,7 +165,7 @@ class Stepper:
             self._weights,
             b"" if audience == lane.delivered else self._parameters,
             self._is_exact,
-            lanes.window_s(self._usual_s, median_low(self._overheads_s)),
+            lanes.window_s(lane.number, self._usual_s, median_low(self._overheads_s)),
             lanes.patience_s(lane.number, self._usual_s),
         )
         sums = await self._workers.tree.gather(step, workers)

@@ -2,19 +2,13 @@
 
 import math
 
-TARGET_BUSY = 0.9
-"""Any busier, and a step would spend longer in the server's queue than on the devices' links."""
 FIRST_LEGS = 8
 MEMORY_S = 2.0
 
 
-def legs_wanted(busy: float, legs: int, starting: int, free_slots: int, is_behind: bool) -> int:
-    """How many more legs a server wants. Those that are `starting` have yet to show what they add.
-
-    A server that is behind has passes which found no room in a step, so more legs would only wait.
-    """
-    spare = 0.0 if is_behind else max(0.0, 1 - busy / TARGET_BUSY)
-    return min(math.ceil(spare * max(0, FIRST_LEGS + (legs - starting) / 2 - starting)), free_slots)
+def legs_wanted(busy: float, legs: int, queued: int, free_slots: int) -> int:
+    """How many more legs a server wants. Those that are `queued` are work that its idle time does not show."""
+    return min(math.ceil(max(0.0, 1 - busy) * max(0, FIRST_LEGS + (legs - queued) / 2 - queued)), free_slots)
 
 
 class BusyShare:

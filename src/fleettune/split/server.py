@@ -166,10 +166,9 @@ class SplitServer:
     def describe(self) -> Member:
         now, pool, busy_s = time.monotonic(), self.pool, self._thread.busy_s
         self._opened_at = {leg: at for leg, at in self._opened_at.items() if now < at + LOST_AFTER_S}
-        legs, starting = len(pool.slots), sum(slot.is_starting(now) for slot in pool.slots.values())
-        is_behind = any(slot.waiting and slot.waiting.was_left_behind for slot in pool.slots.values())
+        legs, queued = len(pool.slots), sum(slot.is_queued(now) for slot in pool.slots.values())
         return self._context.member(
-            wants=legs_wanted(self._busy.update(now, busy_s), legs, starting, pool.capacity - legs, is_behind),
+            wants=legs_wanted(self._busy.update(now, busy_s), legs, queued, pool.capacity - legs),
             opened=list(self._opened_at),
             slots=pool.capacity,
             slots_taken=legs,

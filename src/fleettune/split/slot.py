@@ -189,9 +189,15 @@ class Slot:
         self._receipts.append(receipt)
         self._in_flight = None
 
-    def is_starting(self, now: float) -> bool:
-        """No step has taken a pass of it yet, and one is waiting or may soon come."""
-        return not (self.steps or self._in_flight) and (self.waiting is not None or now < self.opened_at + UNLISTED_S)
+    def is_queued(self, now: float) -> bool:
+        """Its first pass is waiting or may soon come, or a later one has found no room in a step.
+
+        A slow lane's passes wait long for their steps however idle the server is, so they do not count.
+        """
+        is_first = not (self.steps or self._in_flight)
+        if self.waiting:
+            return not self._is_slow and (is_first or self.waiting.was_left_behind)
+        return is_first and not self._is_slow and now < self.opened_at + UNLISTED_S
 
     def is_unlisted(self, now: float) -> bool:
         return now > self._listed_until

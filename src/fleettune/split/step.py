@@ -108,7 +108,7 @@ class WorkerStep:
         graph_bytes = footprint.graph_bytes(config, self._context.recipe.cut, positions)
         has_room, keep_graph = self._pool.has_room_for(size), self._pool.has_room_for(size + graph_bytes)
         self._hold(held := size + graph_bytes * keep_graph)
-        predictions, activations = await self._thread.compute(half.forward, passes, keep_graph, rank=0)
+        predictions, activations = await self._thread.compute(half.forward, passes, keep_graph, rank=step.lane)
         for (slot, exchange), prediction in zip(group.items(), predictions, strict=True):
             if isinstance(prediction, BadTensor):
                 exchange.prediction.set_exception(refusal_of(prediction))

@@ -116,14 +116,15 @@ class CheckInService:
 
     def _waiting(self, name: str, device: Device, cluster: str | None, request: pb.CheckInRequest) -> WaitingDevice:
         """Its passes are sized by its whole night's examples, so that they do not dwindle as the night goes on."""
-        census, backlog = self._view.census, request.backlog
+        census, backlog, recipe = self._view.census, request.backlog, self._planner.recipe
         left = backlog.total - backlog.position
         own, (cluster_examples, devices) = left + round(device.pull), census.expected(cluster)
-        examples = pass_examples(own, max(cluster_examples, own), devices, self._planner.recipe)
+        examples = pass_examples(own, max(cluster_examples, own), devices, recipe)
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
+        usual = pass_examples(max(1, cluster_examples // max(devices, 1)), cluster_examples, devices, recipe)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
         believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left
-        return WaitingDevice(name, cluster, plan, urgency(believed, fitting, device.is_slow), request)
+        return WaitingDevice(name, cluster, plan, urgency(believed, fitting / usual, device.is_slow), request)
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
         self._queue.enter(waiting)

@@ -36,9 +36,12 @@ def has_had_its_turns(legs: int, usual_legs: int) -> bool:
     return legs > ALLOWANCE_TIMES * (usual_legs + SPARE_LEGS)
 
 
-def urgency(left: int, batch: float, is_slow: bool) -> float:
-    """About how long a device needs, in usual passes. The longest goes first, so that all finish together."""
-    return left / batch * (SLOW_PASSES if is_slow else 1)
+def urgency(left: int, pass_size: float, is_slow: bool) -> float:
+    """About how long a device needs, in a usual one's examples. The longest goes first, so that all finish together.
+
+    `pass_size` is in its cluster's usual passes. Otherwise the clusters would train one after another.
+    """
+    return left / pass_size * (SLOW_PASSES if is_slow else 1)
 
 
 def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float) -> float:

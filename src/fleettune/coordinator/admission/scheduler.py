@@ -71,10 +71,7 @@ class Scheduler:
         census, state, now = self._view.census, self._ledger.state, self._ledger.now()
         elapsed_s, left_s = now - state.round.opened_at, state.round.last_call - now
         mean = sum(census.remaining(state, name) for name in state.centres) / max(census.unfinished, 1)
-        legs_per_s, size = (
-            self.vacancies.legs_tonight / max(elapsed_s, 1.0),
-            waiting.urgency * waiting.plan.batch / max(mean, 1.0),
-        )
+        legs_per_s, size = self.vacancies.legs_tonight / max(elapsed_s, 1.0), waiting.urgency / max(mean, 1.0)
         away_s = legs.longest_away_s(census.unfinished - len(state.legs), legs_per_s, elapsed_s, left_s, size)
         return 1 + random.uniform(0, away_s)
 
