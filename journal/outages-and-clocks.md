@@ -35,5 +35,13 @@ in the past, and the coordinator would close it at once. The leading coordinator
 quiet for 15 s, which bounds that error: at most 5,760 tiny records a day.
 
 **That price has now been seen, once.** In the trial of wrong clocks, a wiped device was given a token, the round closed, and the store's lead went to a node
-that was 400 days fast. The token expired six seconds old, the device could not join and ended, and the trial failed. That is not mended. Limiting the bridge
-would mend it, but tokens would then not age while every coordinator is down.
+that was 400 days fast. The token expired six seconds old, the device could not join and ended, and the trial failed.
+
+| Option | |
+| --- | --- |
+| Limit the bridge | Tokens would not age while every coordinator is down. |
+| Ask the coordinator's own clock | It is wrong too if it shares the store's machine, and a slow one would lengthen every token. |
+| **No long gap takes a token's first five minutes** | Chosen: a pure rule, which needs no second clock. |
+
+An older token can still expire early, and is then made again. The price is that one made in the last five minutes before every coordinator stopped, or
+while they were down, works for the rest of those minutes when they return. Short gaps count in full, or commands in a loop would keep a token fresh.

@@ -3,13 +3,26 @@
 from fleettune.ledger.records import Invite, Join, Withdraw
 from fleettune.ledger.state import Device, Invitation, State
 
+FRESH_S = 300.0
+"""A token's first minutes, which no leap of the store's clock takes from it."""
+
 
 def invite(state: State, record: Invite) -> str | None:
     if not record.is_depot and (device := state.devices.get(record.name)) and device.revoked:
         return f"{record.name} has been revoked, and a revoked name is never used again"
     invitation = Invitation(record.name, record.is_depot, record.uses, state.time + record.lifetime_s)
+    invitation.fresh_until = state.time + min(record.lifetime_s, FRESH_S)
     state.invitations.setdefault(record.token, invitation)
     return None
+
+
+def spare_the_fresh(state: State, gap_s: float) -> None:
+    """Before a gap is bridged. A long one is a wrong clock, or a time in which no coordinator could let anyone join."""
+    if gap_s > FRESH_S:
+        for each in state.invitations.values():
+            if each.fresh_until > state.time:
+                each.fresh_until += gap_s
+                each.expires_at = max(each.expires_at, each.fresh_until)
 
 
 def drop_expired(state: State) -> None:

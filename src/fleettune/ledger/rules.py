@@ -102,8 +102,11 @@ def _advance_clock(state: State, store_time: float, proposed_at: float | None) -
 
     It may be hours out, so it bridges nothing during a round: a window counts only time that a server has measured.
     """
-    bridged = state.time if state.round.open else state.time + store_time - state.store_time
-    state.time = max(state.time, bridged if proposed_at is None else proposed_at)
+    if proposed_at is not None:
+        state.time = max(state.time, proposed_at)
+    elif not state.round.open and (gap_s := store_time - state.store_time) > 0:
+        enrollment.spare_the_fresh(state, gap_s)
+        state.time += gap_s
     state.store_time = store_time
 
 

@@ -228,6 +228,7 @@ class Invitation(Struct):
     expires_at: float
     used_by: dict[str, str] = {}
     """The hash of each key that has joined, with its device."""
+    fresh_until: float = 0.0
 
 
 class State(Struct):
