@@ -79,3 +79,7 @@ Read and left: after a rebase, the blobs of clusters whose names are not used ag
 
 **Found later, by the trial of wrong clocks.** A cluster that was founded in mid-night was not yet in the census, so its usual device was taken to have 100 examples.
 Devices that moved there had spent that allowance already, and their next legs were acknowledged with a weight of 10⁻¹⁷. Such a cluster is now taken to be like the others.
+
+**And by the last campaign.** As devices moved out of a cluster, its median fell to that of the few small ones that stayed, and an honest device that had yet to move had
+spent the new allowance already. Two legs had that weight of 10⁻¹⁷. Those that have left now still count, if that raises the median.
+The price is that a liar counts in each cluster that it has trained, and not only in its last.

@@ -39,7 +39,7 @@ TRIALS |= {seed: Trial(seed, 60, 400, 30, window_s=600, converges=True) for seed
 RARE_CRASHES = (("kill", "regrouped"), ("kill", "closing"), ("pause", "closing"), ("kill", "closed"))
 TRIALS[15] = Trial(15, 60, 400, 16, window_s=30, nights=4, window_allows=False, coordinator_crashes=RARE_CRASHES)
 TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=600, spoils_steps=True) for seed in (16, 17)}
-TRIALS |= {seed: CommandsTrial(seed, devices=12, examples=6000, nights=4) for seed in (20, 21, 23, 24)}
+TRIALS |= {seed: CommandsTrial(seed, devices=12, examples=6000, nights=4) for seed in (20, 21, 23, 24, 26)}
 TRIALS |= {seed: CommandsTrial(seed, devices=12, examples=1500, nights=8, held_back=8) for seed in (22, 25)}
 TRIALS |= {seed: Trial(seed, 80, 400, 20, window_s=600, step_faults=40) for seed in (30, 31, 32, 33)}
 # With more than eight split servers, workers pass steps on to one another.

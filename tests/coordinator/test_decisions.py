@@ -15,7 +15,7 @@ from fleettune.coordinator.fleet_view import first_for_updates
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import BacklogReport, CloseRound
+from fleettune.ledger.records import BacklogReport, CloseRound, Revoke
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
@@ -181,3 +181,16 @@ def test_an_example_counts_for_the_usual_answer_and_a_device_that_hoards_tickets
 
 def test_a_cluster_that_the_census_has_not_seen_yet_allows_what_the_others_do():
     assert FleetCensus(usual={"c1": 900.0, "c2": 700.0, "c3": 5000.0}).usual_examples("c4") == 900
+
+
+def test_devices_that_leave_a_cluster_do_not_take_away_the_allowance_of_those_that_stay():
+    totals = {"tiny": 60, "small": 60, "large": 1100, "ann": 400, "bob": 400}
+    script = Script(*totals)
+    for name, total in totals.items():
+        script.report_backlog(name, total)
+    for name in "ann", "bob":
+        script.hand_in(script.assign(name), at=0)
+        script.report_backlog(name, totals[name], "c2")
+    assert FleetCensus.of(script.state).usual_examples("c1") == 400
+    script.write(Revoke("ann"))
+    assert FleetCensus.of(script.state).usual_examples("c1") == 100

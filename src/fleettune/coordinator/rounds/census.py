@@ -69,7 +69,7 @@ class FleetCensus:
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
         number = state.round.number
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
-        usual = _medians(nights), _medians(answers), _medians(legs)
+        usual = _usual_nights(state, nights), _medians(answers), _medians(legs)
         return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, *usual)
 
     def expected(self, cluster: str | None) -> tuple[int, int]:
@@ -88,6 +88,18 @@ class FleetCensus:
 
 def _medians(values: dict[str | None, list[T]]) -> dict[str | None, T]:
     return {cluster: median_low(each) for cluster, each in values.items()}
+
+
+def _usual_nights(state: State, nights: dict[str | None, list[float]]) -> dict[str | None, float]:
+    """Devices that trained a cluster and left it still count, or their going could take the others' allowance."""
+    usual = _medians(nights)
+    for name in state.clusters.keys() & nights.keys():
+        trainers = (state.devices[each] for each in state.clusters[name].unreviewed)
+        gone = [
+            each.remaining + each.pull for each in trainers if each.cluster != name and not each.revoked and each.pull
+        ]
+        usual[name] = max(usual[name], median_low(nights[name] + gone))
+    return usual
 
 
 def _believed(state: State, claims: dict[str | None, list[int]]) -> Counter[str | None]:
