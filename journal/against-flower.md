@@ -1,6 +1,6 @@
 # Against Flower: 1.8 times, where we wanted two
 
-This measured the first design, whose cycles have been removed. [The README](../README.md) has a later comparison.
+Most of this measured the first design, whose cycles have been removed. [The last section](#with-one-replica-18-times-on-smollm2) has the latest comparison.
 
 **The problem.** The bar is twice the tokens a second of [Flower at its best](flower-baseline.md) on the same 8 cores,
 with all our processes counted. The tables are in [benchmarks/results/one-machine.md](../benchmarks/results/one-machine.md).
@@ -56,3 +56,30 @@ in just these cases.
 
 Eager Flower's first round now trains one batch a client, since it has nothing to compile. The timed round is whole, and
 counted exactly the tokens that the other systems merged.
+
+## With one replica: 1.8 times on SmolLM2
+
+**The aim was to lose none of [the lead of 2.7 times](one-fast-path.md#whole-nights), and we lost 22% of our rate.** Measured on a quiet Zen 3, with no shared
+text and four cores for each side. `e90aad6` and `6caf75d` were timed alternately, three times each. Flower, compiled in float32, ran beside each night
+on four other cores, and the sides changed places in each round. Every audit passed. [Raw figures](../benchmarks/results/fast-path/zen-3-one-replica.jsonl).
+
+```
+make bench BENCH="real real-flower --model SMOLLM2_FOLDER --seed 7731"
+```
+
+| Median and range | `e90aad6` | `6caf75d` |
+| --- | --- | --- |
+| Tokens a second | 658 (614 to 659) | 515 (463 to 566) |
+| Flower's, beside it | 275 (245 to 291) | 283 (262 to 299) |
+| **Times Flower's**, night by night | **2.39** (2.27 to 2.51) | **1.82** (1.77 to 1.90) |
+| The three split servers' use of their cores | 98% | 81% |
+| Their processor time for a token | 4.5 ms | 4.8 ms |
+| Aggregators' share of the four cores | 5.9% | 8.0% |
+| Examples in a pass | 15 | 1.9 |
+
+`e90aad6` itself gave 2.4 here, and not the 2.7 of `7848eb4` on another day. We did not separate the machine from the commits between those two.
+
+**Most of the loss is idle split servers.** All 98 devices were training at once, so admission had nobody to add. The likely cause is the pause between steps,
+which was not timed within a night. Apart, on a crowded machine, the owner's optimizer and encoding took 0.24 to 0.31 s a step, and the weights are 19 MB each way for each worker.
+One cluster has four fifths of the examples, so the others seldom fill its pause. Small passes are the lesser part: eight passes of two examples took 0.95 s
+where one of sixteen took 0.88, and a lone pass of two took 0.16.
