@@ -108,6 +108,22 @@ The campaign's older seeds, sizes and fault counts are unchanged.
 | A leg that is cut short; a deposed owner | As strict; and stricter, with a deposal during loading. |
 | New: a proxy killed, a pool drained, a cut between peers | Sound. Each shows that the fault met work in progress, and the first two that every example is saved once. |
 
+A fifth checker, who wrote none of these, read the fourth's replacements again, and the changes since.
+
+| Test | Verdict |
+| --- | --- |
+| 1b, `test_weights.py` | Stricter: a replica's weight must be exactly 1, and a device's is bounded on both sides. But both take the leg's own weight on trust. |
+| 1f, 3b | **Looser, as the promise is.** Near a fault, a receipt for any earlier version's passes is accepted. 1c still finds an example that is counted twice or passed over. |
+| 1h | **Weaker in direction,** as said above. Its new demand, that every update move the published weights, is more than 16 bits can give: see [the last campaign](#the-last-campaign). |
+| 3a, 3d | 3a alone is looser, since it allows going back. With 3d, which matches each stored pass to its batch and its step, the two are stricter. |
+| The deep tree (668f561) | As strict. Workers with no places form the same chain as a fan-out of one did, and the assertions are the same. |
+| `holds_hold` (303482e) | As strict. It still demands one exact blob, now the one that `docs/releases.md` names. No planted falsehood tries a parent's. |
+| The proxy's test (303482e) | As strict. It waits for a connection before it stops the device, and then asserts all that it did. |
+| The morning, with `discover_tasks=false` (314f835) | **Weaker.** The setting steers round a real gap: by default, wrong labels can found a cluster and be released there, past the evaluation set. That is documented and not mended, and no test of the real commands holds wrong labels with the default. |
+| The ticket's test (6a0aeec) | Was a little weaker: it asked for two examples too many, where it had asked for one. With 17 examples it is one again. |
+| A restore that lacks the head (6a0aeec) | Stricter: the old case stands, and a held version must be passed over. |
+| `test_limits.py` (48dab28) | **Looser, as the rule is.** A server stops asking when it is 100% busy, not 90%, or when half of 40 legs are queued, not one. The new test is sound. Nothing tests a slow lane's longer window. |
+
 ## The shared server half
 
 A third checker, who wrote none of the system, listed the promises again, read the split server and the ledger's rules for

@@ -66,7 +66,7 @@ async def test_a_device_cannot_use_what_is_anothers(rig):
 
 @with_rig
 async def test_a_device_cannot_alter_its_ticket_or_claim_work(rig):
-    leg = await rig.light("eve").get_ticket(check_in(total=19))
+    leg = await rig.light("eve").get_ticket(check_in(total=17))
     ticket = pb.Ticket.FromString(leg.opening.ticket.body)
     ticket.cluster = "c2"
     forged = pb.Sealed(body=ticket.SerializeToString(), signature=leg.opening.ticket.signature)
@@ -75,7 +75,7 @@ async def test_a_device_cannot_alter_its_ticket_or_claim_work(rig):
     leg.examples = ticket.batch + 1
     assert await reason_for(leg.step()) == "over_ticket"
     leg.examples = min(3, ticket.batch)  # which is 1 if the census has counted her already, and otherwise 4
-    while leg.stamp.step < 19 // leg.examples:
+    while leg.stamp.step < 17 // leg.examples:
         await leg.step()
     assert await reason_for(leg.step()) == "over_ticket"
     sealed = (await leg.ask(calls.CLOSE, pb.CloseRequest(stamp=leg.stamp))).receipt
@@ -86,7 +86,7 @@ async def test_a_device_cannot_alter_its_ticket_or_claim_work(rig):
     for _ in range(3):
         await leg.hand_in(leg.update(sealed))
     await rig.ledger.propose(records.Tick())
-    assert rig.ledger.state.clusters["c1"].trained == 19 - 19 % leg.examples
+    assert rig.ledger.state.clusters["c1"].trained == 17 - 17 % leg.examples
 
 
 @with_rig
