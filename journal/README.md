@@ -20,6 +20,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 - [One recipe](one-recipe.md): one replica's optimizer, a published mean, how hard a pass pulls, and what the devices' layers earn.
 - [A cluster trains as one](one-replica.md): the third design. Who holds the weights, a tree beside Gloo, lost passes, and one device's pull.
+- [The full night](full-night.md): steps that ran too hot, why more servers learn less, and 1,000 machines.
 - [Devices share the server half](shared-server-half.md): why a wide fleet learnt so little, the second design, and its recipe.
 - [A light plan](light-plan.md): four bits and few backward passes for weak devices, and how that nearly ruined a real model.
 - [The first recipe](learning.md): what was tuned on small fleets, before the server half was shared.

@@ -16,8 +16,25 @@ Paces, duties, `load`, homes, courtesy, light slots, the cap on legs and the for
 ## Keeping it from running away
 
 A worker also idles while it waits for the slowest worker of a step. If it answered that with more legs it would become the slowest, and
-steps would lengthen without end. So a step takes forward passes for a set window, the same for all, and a server that left passes behind wants none.
-The window is the devices' usual turnaround and a half, or twice the owner's own overhead if that is more. Both are observed.
+steps would lengthen without end. So a step takes forward passes for a set window, the same for all, and passes that it left behind count against what a server wants.
+The window is the devices' usual turnaround and a half, or the owner's own overhead if that is more. Both are observed. Serving every waiting pass instead
+gave 12,500 examples a second against 11,000, but steps of 1.5 s against 1.1, and a night learns by its steps. Legs that have yet to start count in the same way:
+without that, a server whose devices were short of processor time took 443 of them.
+
+## A veto that starved the servers
+
+At first a server with *any* pass left behind wanted no legs. Timed alternately against the second design, with 3,200 devices of 250 examples, that gave **0.67 times** its rate.
+Slow devices go first, so their lanes fill. A slow lane steps seldom, but had the quick lane's window, which holds only a few of its large passes. So there was always one left behind,
+and for half a minute at a time six servers stood 4% busy while 512 devices waited. Nights with more examples for each device had hidden it.
+
+| On a busy machine, one run each | Busy, in mid-night | Examples a second |
+| --- | --- | --- |
+| The veto | 4 to 70% | 2,400 |
+| Left-behind passes are counted, slow lanes' are not, and those have a longer window | 78% | 4,100 |
+| **... and a server aims at no idle time, not a tenth** | **85%** | **4,250** |
+
+A server asks in proportion to its idle time, so it settles below its aim, and the constant could go. The same trace showed the three clusters training one after another:
+devices were ranked by their passes, and a small cluster's passes are smaller. They are now ranked against their own cluster's usual pass. [The timings](../benchmarks/results/busy-servers/README.md) have both commits.
 
 ## Servers that devices cannot reach
 

@@ -24,7 +24,7 @@ Efficiency falls with size, so expect less than 75% at 17 million, which was not
 
 **What is left.** Slow devices cost ten points: their passes are joined into a few very large, stale steps. Later nights cost more. Their one run had the fault with slow steps that is described below, which cost one night 12 points, and its reruns did not finish.
 We suspect that the rest is the nightly start from the mean, which drops the last steps' lead and the optimizer's state: three such starts in one night cost 0.017.
-The simulation's `keeps_replica=1` would show it. If it does, store the last weights beside the mean.
+An owner now keeps its replica from night to night, and on the running system [the tenth night](../benchmarks/results/one-replica/ten-nights) is worth 78 to 82%.
 
 ## The choices
 
@@ -46,6 +46,7 @@ On 296,000 lines of Python unless it says otherwise. There, 0.01 of loss is 8% o
 - **Rank 32 stays the default**, though 64 is worth 1.8 times the data. At 1B it would double a scanner's morning download to 90 MB, and each step's traffic between servers.
 - **Whitening is still not confirmed on a real model.** SmolLM2 had 2.150 with blocks of 32 and 2.147 with single columns. So a large adapter gets small blocks: a step takes 0.2 to 0.4 s of a core there, and 0.8 s at 1B.
 - The long-tailed task minds a high rate much more than text does: 0.548 at 0.0025, and 0.455 with a momentum of 0.6, against 0.468.
+- Steps of many thousands of examples need [a limit on their length](full-night.md#large-steps-ran-too-hot), which came later.
 
 ## A pass must not always pull at full length
 
@@ -60,6 +61,8 @@ right pulls as hard as one that was wrong, so the model grows certain of its lik
 | The final recipe and the coordinator's legs, with slow devices | 0.240 | 0.243 | 0.208 |
 
 With twelve devices, one slow one with one label had the night's end to itself, and the loss ended at 0.293. Keeping small steps out of the mean brought that to 0.209, and costs text about 0.004.
+On the running system that was not enough, since a slow device joins its passes into one as large as a usual step: twelve skewed devices ended 0.06 to 0.08 above even ones.
+Keeping steps of few *passes* out of the mean too [brought that under 0.02](../benchmarks/results/one-replica/labels), though two of the three even nights got worse, by 0.013 and 0.025.
 
 ## The devices' layers
 

@@ -60,6 +60,12 @@ examples. That still leaves the night: a device may claim endless examples, or a
 large device unmerged. **So the ledger counts each device's weighted examples, handed in or not, against four times its cluster's median device**, and a leg's weight spreads
 what is left of that over what the device has left. The limit of eight abandoned legs went with it.
 
+## What it is worth
+
+On the running system, real text at 3,200 devices went from 36 to 49% of its examples to [58 to 65%](../benchmarks/results/one-replica/README.md), and the tenth night to about 80%.
+At 40,000 devices it learns about as much from its examples as the second design did, at nearly twice the rate for each core: see [the full night](full-night.md).
+A small fleet on a real model [lost a fifth of its speed](against-flower.md). The two designs were not run side by side on one seed at those sizes.
+
 ## Wrong guesses
 
 - I sized a device's passes by what it had left, against its cluster's whole night. They dwindled to one example, and a night of 500 devices slowed to a sixth. They are now sized by its whole night.

@@ -57,6 +57,17 @@ def test_a_tail_of_tiny_steps_moves_the_published_mean_less_than_one_usual_step_
     assert np.std(flatten(replica.published()) - before) < 0.1 * usual_step
 
 
+def test_one_devices_passes_enter_the_mean_far_less_than_a_mixture_of_as_many_tokens():
+    def moved_by(passes):
+        replica, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
+        before = flatten(replica.published())
+        for _ in range(20):
+            replica.add_slow_step(pull, TOKENS, passes)
+        return np.std(flatten(replica.published()) - before)
+
+    assert moved_by(1) < moved_by(16) / 8
+
+
 def test_a_replica_that_begins_again_in_the_tail_gives_it_no_more_say():
     first, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
     second = Replica(CONFIG, first.published(), 1, first.tokens)

@@ -18,15 +18,13 @@ from fleettune.ledger.records import LegSteps, Stride
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import Codec, encode_flat
-from fleettune.model.replica import Replica
+from fleettune.model.replica import MIXED_PASSES, Replica
 from fleettune.store.context import running
 from fleettune.store.presence import Roster
 from fleettune.wire import steps
 from fleettune.wire.steps import CountedPass, LegProgress, Step
 from fleettune.wire.tree import Tree
 
-MIXED_PASSES = 16
-"""Lane 0 adds up passes at the same weights until it has this many, or one for each leg, to make a step a mixture."""
 IDLE_S = 0.05
 
 
@@ -106,6 +104,7 @@ class Stepper:
             return Snapshot(replica.published(), legs, replica.tokens, replica.rate, Stride(*replica.stride))
 
     async def _run_usual_lane(self) -> NoReturn:
+        """Adds up passes at the same weights until it has a mixture, or one for each leg, and then steps."""
         lane, judge_at = self._lanes[0], 0.0
         while True:
             self._admit_new_legs()

@@ -20,6 +20,8 @@ USEFUL_TOKENS = 4096
 RECENCY_LATELY, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the recent tokens, and of all tokens so far."""
 SLOW_WEIGHT = 0.5
+MIXED_PASSES = 16
+"""A step of so many devices' passes is a fair mixture of the fleet's data."""
 
 
 class Replica:
@@ -39,6 +41,7 @@ class Replica:
         self._steps = self._recent_tokens = self._quick_tokens = 0
         self._usual_tokens = 1.0
         """The size of the step that the quick lane's average token was in. A tail of small steps hardly moves it."""
+        self._usual_passes = 1.0
 
     @property
     def rate(self) -> float:
@@ -66,29 +69,30 @@ class Replica:
         if tokens > 0:
             self._steps, self._quick_tokens = self._steps + 1, self._quick_tokens + tokens
             self._usual_tokens += tokens / self._quick_tokens * (tokens - self._usual_tokens)
+            self._usual_passes += tokens / self._quick_tokens * (passes - self._usual_passes)
             self._optimizer.observe(gradient)
             self._momentum *= MOMENTUM
             self._momentum += gradient
-            self._move(gradient + MOMENTUM * self._momentum, tokens, 1.0)
+            self._move(gradient + MOMENTUM * self._momentum, tokens, passes, 1.0)
 
     def add_slow_step(self, gradient: Floats, tokens: int, passes: int) -> None:
         """Merges the one step of a slow replica, whose gradient was computed at earlier parameters."""
         if tokens > 0:
             if not self._quick_tokens:
                 self._usual_tokens = tokens
-            self._move(gradient, tokens, SLOW_WEIGHT)
+            self._move(gradient, tokens, passes, SLOW_WEIGHT)
 
     def published(self) -> Adapter:
         """The running mean of the weights. It holds less noise than the latest, so the rate need not decay."""
         return unflatten(self._mean.copy(), self._shapes)
 
-    def _move(self, gradient: Floats, tokens: int, weight: float) -> None:
+    def _move(self, gradient: Floats, tokens: int, passes: int, weight: float) -> None:
         self.tokens += tokens
         self._recent_tokens += tokens
         # Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one.
         length = weight * self.rate * min(tokens, math.sqrt(tokens * self._usual_tokens))
         self.parameters -= length * min(1.0, max(self._steps, 1) / WARM_STEPS) * self._optimizer.direction(gradient)
-        # A small step is of few devices, whose data may be unlike the fleet's, so it hardly enters the mean.
-        counted = tokens * min(1.0, tokens / self._usual_tokens)
+        # A step of few tokens or few devices may be unlike the fleet's data, so it hardly enters the mean.
+        counted = tokens * min(1.0, tokens / self._usual_tokens, passes / min(self._usual_passes, MIXED_PASSES))
         forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
         self._mean += -math.expm1(-forgetting) * (self.parameters - self._mean)
