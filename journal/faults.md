@@ -7,8 +7,44 @@ falsehoods. It trusts the emulator's export of the ledger, and its search of wha
 
 `python -m benchmarks.robustness.faults FOLDER` repeats everything but the runs on separate machines.
 
-This page has three parts: the one replica of today; [the shared server half](#the-shared-server-half), with a replica on each split server;
+This page begins with [the last campaign](#the-last-campaign). Then come the one replica of today; [the shared server half](#the-shared-server-half), with a replica on each split server;
 and [the first design](#the-first-design), which gave each leg its own.
+
+## The last campaign
+
+A fifth checker, who wrote none of the system, ran seeds 1 to 3, 16, 17 and 30 to 35 on one commit, and again after mending what they found. It had 20 cores of a
+machine with a load of 20 to 150. The real commands had fresh seeds, and power cuts, slow and emptied disks, wrong clocks, rolling restarts and rotated files.
+
+| Commit | Run | Faults | Updates acknowledged | Lost or doubled | Longest wait | Breaches |
+| --- | --- | --- | --- | --- | --- | --- |
+| 476e187 | Emulator | 597 | 8,594 | 0 | 26 s | **6**: three of A, three of B |
+| 476e187 | Real commands, 23 to 25 | 94 | 1,147 | 0 | 38 s | **1** of B |
+| 598dcbd | Emulator | 595 | 8,676 | 0 | 34 s | **3**: two of B, one of C |
+| 598dcbd | Real commands, 23 and 26 | 52 | 680 | 0 | 36 s | none |
+
+| | Breach | |
+| --- | --- | --- |
+| A | **Two honest legs, of 72 and 86 examples, were acknowledged with a weight of 10⁻¹⁷.** Each is in one version, and taught it nothing. Others had left their cluster, and its median fell. 1h saw it only by chance. | [Mended](seams.md#pairs-of-mishaps) in 598dcbd. No leg of the later runs weighed under a thousandth |
+| B | 1h: a replica's update did not move the published weights. Each was the first of a new replica, with a pull of three examples at most, and the next did move them. A warm-up step so small rounds to nothing in 16 bits. That is inferred from the probes, which shrink smoothly to it. | The check asks too much, and can fail at random, for about one new replica in a hundred |
+| C | 1k: a device pulled 1,315 examples, where 1,312 were allowed. The census counts a pass twice if it is stored and not handed in, so under faults it took a usual night of 325 for up to 437. | Left. The bound was so up to a third looser than promised |
+
+These ran on one machine: the real commands met no partition or full disk, and the emulator's seeds met both. The runs of one fault a night, at peak, of learning
+and of poisoning were not repeated, so neither were 6f, 6g, 7 and 8.
+
+### Devices that hold their slots
+
+Since 48dab28 a slow lane's window is longer, and its legs do not hold back admission. I found no way in which that breaks a promise: a step's weights stay fixed
+whatever its window, and every time limit grows with it. `benchmarks.robustness.holders` sets 16 holders beside 48 honest devices, on a server of only 16 slots. These are the honest
+passes in each of three minutes, in single runs on a busy machine.
+
+| Holders | Before (697f200) | After (476e187) |
+| --- | --- | --- |
+| None | 2,629; 3,190; 2,950 | 2,693; 3,296; 3,017 |
+| Slow | 1,249; 2,192; 48 | 1,210; 2,080; 2,284 |
+| Open a leg, and only repeat that request | 768; **0; 0** | 1,006; **0; 0** |
+
+Slow devices give their slots up, but cost the others 38% where slots are so scarce. **A hostile device that keeps calling keeps its slot for the night,** as it did before. To stop
+a night takes one for each slot, of which a server has about 540 by default. That is not mended, and the threat model now says so.
 
 ## One replica
 
