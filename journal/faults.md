@@ -21,12 +21,13 @@ machine with a load of 20 to 150. The real commands had fresh seeds, and power c
 | 476e187 | Real commands, 23 to 25 | 94 | 1,147 | 0 | 38 s | **1** of B |
 | 598dcbd | Emulator | 595 | 8,676 | 0 | 34 s | **3**: two of B, one of C |
 | 598dcbd | Real commands, 23 and 26 | 52 | 680 | 0 | 36 s | none |
+| **1c49a58**, after a change to the published mean | Emulator, without seed 35 | 531 | 7,364 | 0 | 26 s | **3**: two of B, one of C |
 
 | | Breach | |
 | --- | --- | --- |
 | A | **Two honest legs, of 72 and 86 examples, were acknowledged with a weight of 10⁻¹⁷.** Each is in one version, and taught it nothing. Others had left their cluster, and its median fell. 1h saw it only by chance. | [Mended](seams.md#pairs-of-mishaps) in 598dcbd. No leg of the later runs weighed under a thousandth |
-| B | 1h: a replica's update did not move the published weights. Each was the first of a new replica, with a pull of three examples at most, and the next did move them. A warm-up step so small rounds to nothing in 16 bits. That is inferred from the probes, which shrink smoothly to it. | The check asks too much, and can fail at random, for about one new replica in a hundred |
-| C | 1k: a device pulled 1,315 examples, where 1,312 were allowed. The census counts a pass twice if it is stored and not handed in, so under faults it took a usual night of 325 for up to 437. | Left. The bound was so up to a third looser than promised |
+| B | 1h: a replica's update did not move the published weights. Each was the first of a new replica, with a pull of three examples at most, and the next, if there was one, did move them. A warm-up step so small rounds to nothing in 16 bits. That is inferred from the probes, which shrink smoothly to it. | The check asks too much, and can fail at random, for about one new replica in a hundred |
+| C | 1k: a device pulled 1,315 examples where 1,312 were allowed, and another 1,040 for 992. The census counts a pass twice if it is stored and not handed in, so under faults it took a usual night of 325 for up to 437. In the second case the mend of A added to that, since those who had left count twice too. | Left. The usual night was overestimated by up to 45% |
 
 These ran on one machine: the real commands met no partition or full disk, and the emulator's seeds met both. The runs of one fault a night, at peak, of learning
 and of poisoning were not repeated, so neither were 6f, 6g, 7 and 8.
