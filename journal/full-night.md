@@ -34,7 +34,7 @@ A rate that observes its own overshoot is the next thing to try.
 
 The full night was first started with four split servers on each machine of devices. It trained 90,000 examples a second. But the emulated devices had too little processor left,
 their round trips lengthened, the idle servers asked for more legs, and 18,000 were open, with steps of 50,000 examples. [It was stopped](../benchmarks/results/one-replica/kestrel/progress-of-the-abandoned-start.txt) after two minutes, and begun again with two.
-That gave 55,000 a second, steps half as large, and a loss at 9 million examples of 0.3 to 0.4, against 0.5 to 0.9.
+That gave 55,000 a second, steps half as large, and a training loss at 9 million examples of 0.3 to 0.4, against 0.5 to 0.9.
 
 The same shows at 1,000 machines, where a step holds up to 200,000 examples. The rate for each core holds fairly well, and the night learns less than one on 8.
 One replica for each machine was only simulated, and with four it lost: 2.296 against 2.268. At 1,000 it may well win, and was not tried.
