@@ -52,7 +52,7 @@ with a tenth of the data missing. A first version counted a device's stored exam
 ### What is left
 
 - **A slow thief in the tail.** A slow device joins twelve batches into a pass, so by itself it makes a step of the usual size, which enters the mean
-  in full. That is the likely cause of the last row: one thief in a hundred is just inside the bar, and two are far outside it. Steps of few passes have since been kept out of the mean.
+  in full. That is the likely cause of the last row: one thief in a hundred is just inside the bar, and two are far outside it. Steps of few passes have since been kept out of the mean, and that row was not run again.
 - **Thieves that are as many as train at once** look like honest devices that call late. Only a smaller allowance, or a gate that can fall back on an earlier
   version of the night, would help. Not measured.
 - **A device chooses its cluster,** so 1% of a large one can be most of a small one, and own its medians and its vote. Not measured.
