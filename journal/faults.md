@@ -29,6 +29,9 @@ machine with a load of 20 to 150. The real commands had fresh seeds, and power c
 | B | 1h: a replica's update did not move the published weights. Each was the first of a new replica, with a pull of three examples at most, and the next, if there was one, did move them. A warm-up step so small rounds to nothing in 16 bits. That is inferred from the probes, which shrink smoothly to it. | The check asks too much, and can fail at random, for about one new replica in a hundred |
 | C | 1k: a device pulled 1,315 examples where 1,312 were allowed, and another 1,040 for 992. The census counts a pass twice if it is stored and not handed in, so under faults it took a usual night of 325 for up to 437. In the second case the mend of A added to that, since those who had left count twice too. | Left. The usual night was overestimated by up to 45% |
 
+Two replacements for 1h were written, and a second reader found each weaker, so **the check stands as it was**. One excused a successor's first few examples. The other
+also asked that the replica's count of tokens had risen, which a zeroed gradient would pass. One as strict needs a probe of the unrounded weights in the ledger.
+
 These ran on one machine: the real commands met no partition or full disk, and the emulator's seeds met both. The runs of one fault a night, at peak, of learning
 and of poisoning were not repeated, so neither were 6f, 6g, 7 and 8.
 
