@@ -34,7 +34,7 @@ and for half a minute at a time six servers stood 4% busy while 512 devices wait
 | **... and a server aims at no idle time, not a tenth** | **85%** | **4,250** |
 
 A server asks in proportion to its idle time, so it settles below its aim, and the constant could go. The same trace showed the three clusters training one after another:
-devices were ranked by their passes, and a small cluster's passes are smaller. They are now ranked against their own cluster's usual pass. [The timings](../benchmarks/results/busy-servers/README.md) have both commits.
+devices were ranked by their passes, and a small cluster's passes are smaller. They are now ranked against their own cluster's usual pass. [The timings](../benchmarks/results/busy-servers/README.md) have the raw figures.
 
 ## Servers that devices cannot reach
 
