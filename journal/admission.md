@@ -27,7 +27,7 @@ At first a server with *any* pass left behind wanted no legs. Timed alternately 
 Slow devices go first, so their lanes fill. A slow lane steps seldom, but had the quick lane's window, which holds only a few of its large passes. So there was always one left behind,
 and for half a minute at a time six servers stood 4% busy while 512 devices waited. Nights with more examples for each device had hidden it.
 
-| On a busy machine, one run each | Busy, in mid-night | Examples a second |
+| On a busy machine, [one run each](../benchmarks/results/busy-servers/admission-trials); the first was stopped early, and profiled for 20 s | Busy, in mid-night | Examples a second |
 | --- | --- | --- |
 | The veto | 4 to 70% | 2,400 |
 | Left-behind passes are counted, slow lanes' are not, and those have a longer window | 78% | 4,100 |
