@@ -1,0 +1,3 @@
+# Bugs
+
+One file for each: how it showed, its cause, the fix, the test, and what the fix cost.
