@@ -19,6 +19,13 @@ RUN python3 -m venv /opt/fleettune \
     && /opt/fleettune/bin/python -c "import fleettune.model.kernels._baseline"
 
 FROM runtime
+ARG EXTRAS=server
+# Triton compiles its launchers as a split server starts.
+RUN case "${EXTRAS}" in *gpu*) \
+        apt-get update \
+        && apt-get install --yes --no-install-recommends gcc libc6-dev python3-dev \
+        && rm -rf /var/lib/apt/lists/* ;; \
+    esac
 COPY --from=build /opt/fleettune /opt/fleettune
 RUN useradd --uid 10001 --create-home --home-dir /var/lib/fleettune fleettune
 ENV PATH=/opt/fleettune/bin:/usr/bin:/bin

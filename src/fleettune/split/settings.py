@@ -11,4 +11,5 @@ class Settings:
     """Memory for slots, weights and graphs, beside the model's own. By default 1024, or more for a model that needs
     it."""
     gpu: bool = False
-    """Whether to compute on a GPU that no other split server has. The default budget is then its free memory."""
+    """Whether to compute on a GPU that no other split server has. The default budget is then its free memory, up to
+    its share of the host's."""

@@ -27,6 +27,10 @@ def claim_gpu() -> int:
     raise UserError("split.gpu is set, but every GPU is taken: run only one split server for each GPU.")
 
 
+def count_gpus() -> int:
+    return sum(map(bool, _bus_addresses()))
+
+
 def _bus_addresses() -> list[bytes | None]:
     """Each GPU's bus address, or None for one that is too old."""
     try:
