@@ -12,7 +12,7 @@ from pathlib import Path
 from jinja2 import TemplateError
 from transformers.utils.chat_template_utils import render_jinja_template
 
-from fleettune.model.chat import ChatTemplate
+from fleettune.model.chat import ChatTemplate, LostTurn
 
 TOKENS = {"bos_token": "<s>", "eos_token": "</s>"}
 CALL = {"type": "function", "id": "abcdefghi", "function": {"name": "f", "arguments": {"a": 1}}}
@@ -45,7 +45,10 @@ def compare(template: str, messages: list[dict]) -> dict[str, bool]:
         )
     except (TemplateError, TypeError, ValueError):
         return {}
-    text, spans = ours(template)
+    try:
+        text, spans = ours(template)
+    except LostTurn:
+        return {"loses_a_turn": True}
     same = {"rendered": True, "same_text": text == wanted}
     if is_marked:
         bare = re.sub(r"\{%(-?)\s*generation", r"{%\1 if true", template).replace("endgeneration", "endif")

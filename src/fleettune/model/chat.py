@@ -38,6 +38,10 @@ def chat_settings(folder: Path) -> dict[str, str]:
     return {name: value for name, value in named.items() if isinstance(value, str)}
 
 
+class LostTurn(Exception):
+    """The template does not write a turn, or not where it can be found."""
+
+
 class ChatTemplate:
     def __init__(self, settings: Mapping[str, str]) -> None:
         environment = ImmutableSandboxedEnvironment(
@@ -57,6 +61,7 @@ class ChatTemplate:
     def render(self, messages: Sequence[Message], first: int, options: Mapping[str, Any]) -> tuple[str, list[Span]]:
         """The text, and where in it the assistant's turns lie, from the message `first` on."""
         text = _unmarked(marked := self._render(messages, options))
+        self._check_all_is_written(messages, options)
         turns = [index for index, message in enumerate(messages) if message["role"] == "assistant" and index >= first]
         if text == marked:
             return text, [self._find_turn(text, messages, index, options) for index in turns]
@@ -66,6 +71,12 @@ class ChatTemplate:
             return text, spans[-len(turns) :]
         start = _shared(text, self.prompt(messages[:first], options)) if first else 0
         return text, [(max(start, begin), end) for begin, end in spans if end > start]
+
+    def _check_all_is_written(self, messages: Sequence[Message], options: Mapping[str, Any]) -> None:
+        tags = list[str]()
+        text = self._render([_tagged(turn, tags) for turn in messages], options)
+        if not set(tags) <= set(re.findall(r"_(770\d+077)", text)):
+            raise LostTurn
 
     def _find_turn(self, text: str, messages: Sequence[Message], index: int, options: Mapping[str, Any]) -> Span:
         """A turn's span, from its prompt's end to its own, for a template without `{% generation %}`."""
@@ -78,10 +89,17 @@ class ChatTemplate:
         # Some write a turn otherwise once it is not the last, as by dropping its reasoning. So find its content.
         swapped = [*messages[:index], {**messages[index], "content": _STAND_IN}, *messages[index + 1 :]]
         head, found, tail = self._render(swapped, options).partition(_STAND_IN)
-        if not found:
-            return _shared(text, before), _shared(text, through)
-        start, end = _shared(text, head), len(text) - _shared(text[::-1], tail[::-1])
-        closing = self._render(swapped[: index + 1], options).partition(_STAND_IN)[2]
+        if found:
+            start, end = _shared(text, head), len(text) - _shared(text[::-1], tail[::-1])
+            closing = self._render(swapped[: index + 1], options).partition(_STAND_IN)[2]
+        else:
+            # Some write no content beside a call to a tool. So find the tool's name, and what surrounds it.
+            swapped[index] = _tagged(messages[index], [])
+            end = _shared(text, self._render(swapped, options))
+            if (place := _shared(through, self._render(swapped[: index + 1], options))) == len(through):
+                raise LostTurn
+            opening, closing = through[_shared(before, through) : place], through[place:]
+            start = end - _shared(text[:end][::-1], opening[::-1])
         return len(before) if text.startswith(before) else start, end + _shared(text[end:], closing)
 
     def _render(self, messages: Sequence[Message], options: Mapping[str, Any], **more: bool) -> str:
@@ -97,6 +115,23 @@ class _GenerationMarks(Extension):
         next(parser.stream)
         body = parser.parse_statements(("name:endgeneration",), drop_needle=True)
         return [nodes.Output([nodes.Const(_OPEN)]), *body, nodes.Output([nodes.Const(_CLOSE)])]
+
+
+def _tagged(turn: Message, tags: list[str]) -> Message:
+    """The turn with a new tag after the name of each tool that it calls, or else after its content."""
+
+    def with_tag(part: Message, field: str) -> Message:
+        tags.append(f"770{len(tags)}077")
+        return {**part, field: f"{part.get(field)}_{tags[-1]}"}
+
+    def call_with_tag(call: Message) -> Message:
+        return (
+            {**call, "function": with_tag(call["function"], "name")} if "function" in call else with_tag(call, "name")
+        )
+
+    if calls := turn.get("tool_calls"):
+        return {**turn, "tool_calls": list(map(call_with_tag, calls))}
+    return with_tag(turn, "content") if (turn.get("content") or "").strip() else turn
 
 
 def _unmarked(text: str) -> str:

@@ -1,6 +1,7 @@
 """The shapes that an example may have: those that TRL's `SFTTrainer` takes, and a text with its label."""
 
 import json
+import zlib
 from collections.abc import Mapping
 from typing import Any
 
@@ -12,10 +13,20 @@ SHAPES = '"messages" with an assistant\'s turn, or "prompt" and "completion", or
 _SHAREGPT_ROLES = {"human": "user", "gpt": "assistant"}
 _ANSWER_FIELDS = ("answer", "category", "class", "labels", "output", "response", "summary", "target")
 """Beside a `text`, any of these is probably what the model should learn to say."""
+_LINE_MARKS, _TURN_MARKS = ("label", "kto_tag"), ("label", "weight", "train", "training", "loss")
+"""Fields by which trainers are told whether to learn an answer. Only true, or 1, is known to say yes."""
+_TURN_FIELDS = ("role", "content", "name", "tool_calls", "tool_call_id", "reasoning_content", "reasoning", "thinking")
+_CALL_FIELDS = ("id", "type", "function", "name", "arguments")
+"""The fields of a turn, and of its calls to tools, that templates usually print."""
+MAX_DEPTH = 64
 
 
 class Broken(Exception):
     """Why a line is not an example. It never quotes the line."""
+
+    def __init__(self, why: str, line: bytes = b"") -> None:
+        super().__init__(why)
+        self.checksum = zlib.crc32(line)
 
 
 def parse_example(record: object) -> Example:
@@ -26,7 +37,10 @@ def parse_example(record: object) -> Example:
         case [prompt, completion]:
             return _pair(prompt, completion)
         case Mapping():
-            return _trained_fields(record) | ({"id": str(record["id"])} if "id" in record else {})
+            example = _trained_fields(record)
+            _check_depth([example, record.get("id")])
+            _check_marks(record, example)
+            return example | ({"id": str(record["id"])} if "id" in record else {})
     raise Broken("it is neither a mapping nor a pair of a prompt and a completion")
 
 
@@ -36,6 +50,22 @@ def example_of(record: object) -> Example | None:
         return parse_example(record)
     except Broken:
         return None
+
+
+def identifying(example: Mapping[str, Any]) -> Mapping[str, Any]:
+    """The example without the notes that an application may keep in its turns, such as whether one has been read."""
+
+    def only(fields: tuple[str, ...], part: Any) -> Any:
+        if not isinstance(part, Mapping):
+            return part
+        kept = {name: part[name] for name in fields if part.get(name) not in (None, "", [])}
+        if isinstance(calls := kept.get("tool_calls"), list):
+            kept["tool_calls"] = [only(_CALL_FIELDS, call) for call in calls]
+        return kept
+
+    if "messages" not in example:
+        return example
+    return {**example, "messages": [only(_TURN_FIELDS, turn) for turn in example["messages"]]}
 
 
 def texts_of(example: Example) -> tuple[str, str]:
@@ -49,8 +79,6 @@ def texts_of(example: Example) -> tuple[str, str]:
 
 def _trained_fields(record: Mapping[str, Any]) -> Example:
     match record:
-        case {"prompt": _, "completion": _, "label": False}:
-            raise Broken('its "label" is false, which marks an answer that should not be learnt')
         case {"prompt": list(prompt), "completion": list(completion)}:
             return _conversation(prompt, completion, record)
         case {"prompt": str(prompt), "completion": str(completion)}:
@@ -76,6 +104,32 @@ def _trained_fields(record: Mapping[str, Any]) -> Example:
     raise Broken(f"it has no known shape (give it {SHAPES})")
 
 
+def _check_depth(values: list[Any]) -> None:
+    for _ in range(MAX_DEPTH):
+        nested = [each.values() if isinstance(each, Mapping) else each for each in values if _is_nested(each)]
+        if not (values := [inner for each in nested for inner in each]):
+            return
+    raise Broken(f"it is nested over {MAX_DEPTH} deep")
+
+
+def _is_nested(value: object) -> bool:
+    return not isinstance(value, str) and isinstance(value, list | tuple | Mapping)
+
+
+def _check_marks(record: Mapping[str, Any], example: Example) -> None:
+    """A line's `weight` may be a parcel's, so only none at all is a mark. A text's `label` is its answer."""
+    weight = record.get("weight")
+    if weight in ("0", "0.0") or (isinstance(weight, int | float) and weight <= 0):
+        raise Broken('it has a "weight" of 0, which marks an answer that should not be learnt')
+    is_labelled_text = "messages" not in example and record.get("completion") is None
+    if mark := _objection(record, _LINE_MARKS[is_labelled_text:]):
+        raise Broken(f'its "{mark}" is not true, which may mark an answer that should not be learnt')
+
+
+def _objection(fields: Mapping[str, Any], marks: tuple[str, ...]) -> str | None:
+    return next((mark for mark in marks if fields.get(mark) not in (None, True)), None)
+
+
 def _pair(prompt: object, completion: object) -> Example:
     if not isinstance(prompt, str):
         raise Broken("its prompt is not a string")
@@ -92,12 +146,12 @@ def _conversation(prompt: list[Any], rest: list[Any], record: Mapping[str, Any])
         raise Broken('it has no turn of the role "assistant" to learn from')
     if not all(turn.get("tool_calls") or (turn.get("content") or "").strip() for turn in answers):
         raise Broken("an assistant's turn is empty")
-    if any(turn.get("weight") == 0 for turn in answers):
-        raise Broken('a turn has a "weight" of 0 (put the turns that are not to be learnt in "prompt")')
+    if mark := next(filter(None, (_objection(turn, _TURN_MARKS) for turn in answers)), None):
+        raise Broken(f'a turn\'s "{mark}" is not 1 or true (put the turns that are not to be learnt in "prompt")')
     tools, options = record.get("tools"), record.get("chat_template_kwargs") or {}
     try:
         options = {"tools": (json.loads(tools) if isinstance(tools, str) else tools) or None, **options}
-    except (ValueError, TypeError):
+    except (ValueError, TypeError, RecursionError):
         raise Broken('its "tools" or "chat_template_kwargs" cannot be read') from None
     return {"messages": messages, "prompt_turns": len(prompt), "options": options}
 
@@ -112,7 +166,8 @@ def _message(turn: Any) -> Message:
         case {"role": "assistant", "tool_calls": list()} if turn.get("content") is None:
             return dict(turn)
         case {"from": str(role), "value": str(content)}:
-            return {"role": _SHAREGPT_ROLES.get(role, role), "content": content}
+            others = {name: value for name, value in turn.items() if name not in ("from", "value")}
+            return others | {"role": _SHAREGPT_ROLES.get(role, role), "content": content}
     raise Broken('a turn lacks its "role" or its "content"')
 
 

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import NamedTuple
 
-from fleettune.model.chat import ChatTemplate, chat_settings
+from fleettune.model.chat import ChatTemplate, LostTurn, chat_settings
 from fleettune.model.config import ModelConfig
 from fleettune.model.shapes import Example
 from fleettune.model.tokenizer_file import load_tokenizer
@@ -86,6 +86,8 @@ class Encoder:
             raise Unusable("the model has no chat template (put a chat_template.jinja in the servers' model folder)")
         try:
             text, spans = self.chat.render(example["messages"], example["prompt_turns"], example["options"])
+        except LostTurn:
+            raise Unusable("the model's chat template leaves out a turn, or a call to a tool") from None
         except Exception as error:  # a template is a program, and may raise anything
             raise Unusable("the model's chat template refuses the conversation") from error
         if not spans:

@@ -2,6 +2,7 @@
 
 import logging
 import sys
+import zlib
 from array import array
 from bisect import bisect
 from collections import Counter
@@ -16,7 +17,7 @@ from fleettune.device.examples.held_back import how_many
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.lines import Lines, Status, copies_before, digest_of, is_saved, is_settled, new_lines
 from fleettune.device.examples.replacing import Replacer
-from fleettune.device.examples.sources import Source, why_unreadable
+from fleettune.device.examples.sources import Source, spelt, why_unreadable
 from fleettune.model.shapes import Broken, Example, example_of, parse_example
 from fleettune.model.tokens import Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
@@ -40,6 +41,7 @@ class _Scan(NamedTuple):
     """For each broken line, how many sound ones come before it."""
     reasons: list[str]
     """Why each of those is broken."""
+    checksums: array
 
 
 class Backlog:
@@ -65,8 +67,10 @@ class Backlog:
         new = inventory.count(Status.NEW)
         self._to_queue = new - how_many(new, hold_back)
         self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []
-        for file, scan in enumerate(scans):
-            self._queue(file, scan, encoder)
+        left_out = [
+            self._count_left_out(file, scan, self._queue(file, scan, encoder)) for file, scan in enumerate(scans)
+        ]
+        inventory.left_out = np.sort(np.concatenate([np.zeros(0, np.uint32), *left_out]))
         self.counts.update(usable=self.total - self.first, unsure=inventory.count(Status.UNSURE))
         self.counts.update(held_back=len(self.held_back), unread=len(sources) - len(scans))
 
@@ -91,10 +95,9 @@ class Backlog:
             for name, lines in zip(self._names, self._inventory.files, strict=True)
         }
 
-    def _queue(self, file: int, scan: _Scan, encoder: Encoder) -> None:
-        lines, rows, broken, skipped = self._inventory.files[file], list[int](), Findings(), Findings()
-        # Bad lines that lie before a trained one were counted on an earlier night.
-        passed = 1 + int(np.flatnonzero(is_settled(lines)).max(initial=-1))
+    def _queue(self, file: int, scan: _Scan, encoder: Encoder) -> dict[int, str]:
+        """Returns why each skipped row is skipped."""
+        lines, rows, skipped = self._inventory.files[file], list[int](), dict[int, str]()
         for row, example in _new_examples(scan.source, lines):
             self._to_queue -= 1
             try:
@@ -102,9 +105,7 @@ class Backlog:
                     example = self._replacer.replace(example, int(self._copies[file][row]))
                 encoded = encoder.encode_or_explain(example)
             except Unusable as unusable:
-                lines["status"][row] = Status.SKIPPED
-                if row >= passed:
-                    skipped.add(str(unusable), scan.source.name, 1 + row + bisect(scan.broken, row))
+                lines["status"][row], skipped[row] = Status.SKIPPED, sys.intern(str(unusable))
                 continue
             queued = self.total + len(rows) - self.first
             if queued and (self._to_queue < 0 or queued + len(self.held_back) in self._also_hold):
@@ -116,18 +117,32 @@ class Backlog:
             if self.examples.tokens < HELD_TOKENS:
                 self.examples.add(encoded)
                 self.tasks.append(scan.source.task)
+        self._inventory.queue(file, rows, self.total)
+        self.total += len(rows)
+        return skipped
+
+    def _count_left_out(self, file: int, scan: _Scan, skipped_rows: dict[int, str]) -> np.ndarray:
+        """Counts all but those that lie before a trained line and were counted then. Returns a hash of each."""
+        lines, broken, skipped = self._inventory.files[file], Findings(), Findings()
+        bad = new_lines([*scan.checksums, *lines["digest"][list(skipped_rows)].tolist()])
+        hashes, reported = bad["digest"].astype(np.uint32) + copies_before([bad])[0], self._inventory.reported
+        was_counted = reported.searchsorted(hashes, "right") > reported.searchsorted(hashes)
+        is_trained = is_settled(lines) & (lines["position"] < self.first)
+        passed = 1 + int(np.flatnonzero(is_trained).max(initial=-1))
         for index, (before, why) in enumerate(zip(scan.broken, scan.reasons, strict=True)):
-            if before >= passed:
+            if before >= passed or not was_counted[index]:
                 broken.add(why, scan.source.name, 1 + before + index)
+        for index, (row, why) in enumerate(skipped_rows.items(), len(scan.broken)):
+            if row >= passed or not was_counted[index]:
+                skipped.add(why, scan.source.name, 1 + row + bisect(scan.broken, row))
         for words in (*broken.in_words("left out as broken, because"), *skipped.in_words("skipped because")):
             log.warning("%s", words)
         self.counts.update(broken=broken.total(), skipped=skipped.total())
-        self._inventory.queue(file, rows, self.total)
-        self.total += len(rows)
+        return hashes
 
 
 def _scan(source: Source) -> _Scan | None:
-    digests, broken, reasons = array("Q"), array("q"), []
+    digests, broken, reasons, checksums = array("Q"), array("q"), [], array("I")
     try:
         for record in source.read():
             try:
@@ -135,10 +150,11 @@ def _scan(source: Source) -> _Scan | None:
             except Broken as why:
                 broken.append(len(digests))
                 reasons.append(sys.intern(str(why)))
+                checksums.append(zlib.crc32(spelt(record)))
     except OSError as error:
         _warn_unreadable(source.name, error)
         return None
-    return _Scan(source, new_lines(digests), broken, reasons)
+    return _Scan(source, new_lines(digests), broken, reasons, checksums)
 
 
 def _new_examples(source: Source, lines: Lines) -> Iterator[tuple[int, Example]]:

@@ -16,7 +16,8 @@ from fleettune.device.examples.lines import LINE, Lines, Status, joined
 from fleettune.device.examples.matching import match
 
 GONE_LINES = 100_000
-"""How many trained lines are remembered after they have left the folder, in case they come back."""
+"""How many trained lines are remembered after they have left the folder, beyond the most that it has ever had: a whole
+folder may be unreadable for a night, and come back."""
 NIGHTS_APART = 4
 """How many of the latest nights have spans of their own in the bookmark: an old disk has the ones before them."""
 
@@ -28,15 +29,22 @@ class Inventory:
     gone: list[Lines] = field(default_factory=list)
     starts: list[int] = field(default_factory=list)
     """The position at each of the latest readings."""
+    most_lines: int = 0
+    left_out: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint32))
+    """A hash of each line that was broken or skipped at the last reading."""
+    reported: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint32))
+    """The same of the last reading that led to an acknowledgement, whose counts the servers therefore have."""
 
     def reread(self, files: list[Lines]) -> int:
         """Takes the files as they are now. Returns how many lines are taken for honest repeats of gone ones."""
         self._unqueue(Status.QUEUED, Status.SKIPPED)
         self._undo_holding_back()
         self.files, gone, repeated = match(files, self.files, self.gone)
-        gone.sort(key=lambda lines: -int(lines["position"].max()))
-        newer = np.cumsum([0, *map(len, gone)])
-        self.gone = [lines for lines, count in zip(gone, newer, strict=False) if count < GONE_LINES]
+        self.most_lines = max(self.most_lines, sum(map(len, files)))
+        later = np.cumsum([0, *map(len, gone)])
+        self.gone = [lines for lines, count in zip(gone, later, strict=False) if count < GONE_LINES + self.most_lines]
+        if self.starts and self.position > self.starts[-1]:
+            self.reported = self.left_out
         self.starts = sorted({*(start for start in self.starts if start < self.position), self.position})
         del self.starts[:-NIGHTS_APART]
         return repeated
@@ -96,16 +104,18 @@ class Inventory:
 
     def to_bytes(self) -> bytes:
         sizes = [len(lines) for lines in (*self.files, *self.gone)]
-        heading = json.dumps([self.position, self.starts, len(self.files), sizes])
-        return heading.encode() + b"\n" + joined([*self.files, *self.gone]).tobytes()
+        heading = json.dumps([self.position, self.starts, len(self.files), sizes, self.most_lines, len(self.left_out)])
+        parts = joined([*self.files, *self.gone]), self.left_out, self.reported
+        return heading.encode() + b"\n" + b"".join(part.tobytes() for part in parts)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         heading, _, body = data.partition(b"\n")
-        position, starts, present, sizes = json.loads(heading)
-        lines = np.frombuffer(body, LINE).copy()
+        position, starts, present, sizes, most_lines, left_out = json.loads(heading)
+        lines = np.frombuffer(body, LINE, sum(sizes)).copy()
+        hashes = np.frombuffer(body[lines.nbytes :], np.uint32)
         files = [lines[start:stop] for start, stop in pairwise(np.cumsum([0, *sizes]))]
-        return cls(position, files[:present], files[present:], starts)
+        return cls(position, files[:present], files[present:], starts, most_lines, hashes[:left_out], hashes[left_out:])
 
     def _unqueue(self, *statuses: Status) -> None:
         for lines in self.files:

@@ -8,6 +8,8 @@ from typing import Any
 
 import numpy as np
 
+from fleettune.model.shapes import identifying
+
 
 class Status(IntEnum):
     NEW = 0
@@ -32,9 +34,8 @@ Lines = np.ndarray
 
 def digest_of(example: Mapping[str, Any]) -> int:
     """Spacing, escapes and the order of keys make no difference."""
-    return int.from_bytes(
-        hashlib.blake2b(json.dumps(example, sort_keys=True, default=str).encode(), digest_size=8).digest()
-    )
+    text = json.dumps(identifying(example), sort_keys=True, default=str)
+    return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest())
 
 
 def new_lines(digests: Any) -> Lines:

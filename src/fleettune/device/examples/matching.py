@@ -21,7 +21,7 @@ FEW = 8
 class Match(NamedTuple):
     files: list[Lines]
     gone: list[Lines]
-    """Settled lines that are in no file now, by the file that they were in."""
+    """Settled lines that are in no file now, by the file that they were in, the latest to leave first."""
     repeated: int
     """Lines that are taken for new although they equal a gone one, because such repeats are usual on this device."""
 
@@ -40,7 +40,16 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines]) -> Match:
         if is_free.all():
             known.doubt_copy(file, is_free)
     repeated = sum(known.claim_scattered(file, is_free) for file, is_free in unmatched)
+    if unmatched:
+        _doubt_twins(files, np.concatenate(free))
     return Match(files, known.unclaimed(), repeated)
+
+
+def _doubt_twins(files: list[Lines], is_new: np.ndarray) -> None:
+    """Where a file opens with lines of another, trained yet or not, they are new in one of the two at most."""
+    doubted = np.split(_Known(files).twins(is_new), np.cumsum([len(file) for file in files[:-1]], dtype=int))
+    for file, rows in zip(files, doubted, strict=True):
+        file["status"][rows] = Status.UNSURE
 
 
 def _whole_files(files: list[Lines], before: list[Lines]) -> list[tuple[int, int, int]]:
@@ -105,6 +114,31 @@ class _Known:
         if len(rows) < min(FEW, len(file)):
             file["status"][rows] = Status.UNSURE
         return 0
+
+    def twins(self, is_new: np.ndarray) -> np.ndarray:
+        """Which new lines repeat another file's, in a run that opens one of the two. The later file is the copy."""
+        doubted, copies = np.zeros(len(self.free), bool), self._copies(self._digests)
+        if not (is_new & (copies > 1)).any():
+            return doubted
+        surprise, least = np.log(len(copies) / copies), math.log(ODDS * len(self._bounds))
+
+        def is_copy(first: int, count: int, length: int) -> bool:
+            """A file of a few lines is one if all of it is there, and those lines are nowhere else."""
+            rows = slice(first, first + count)
+            return bool(surprise[rows].sum() > least or (1 < count == length and (copies[rows] == 2).all()))
+
+        for first, stop in reversed(list(pairwise(self._bounds.tolist()))):
+            repeated = int(np.append(copies[first:stop] > 1, False).argmin())
+            if is_copy(first, repeated, stop - first):
+                self.free[first:stop] = False
+                start, count = self._longest_run(self._digests[first:stop], self.free)
+                if is_copy(first, count, stop - first):
+                    ours, theirs = slice(first, first + count), slice(start, start + count)
+                    doubted[theirs] |= is_new[theirs] & ~is_new[ours] & ~doubted[ours]
+                    doubted[ours] |= is_new[ours]
+                    self.free[theirs] = ~doubted[theirs]
+                self.free[first:stop] = ~doubted[first:stop]
+        return doubted
 
     def unclaimed(self) -> list[Lines]:
         left = self.free & is_settled(self._lines)

@@ -1,6 +1,7 @@
 """What a device would make of some files, for `fleettune check`."""
 
 import json
+from array import array
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -8,9 +9,11 @@ from itertools import groupby
 from typing import Any
 
 from fleettune.device.examples.findings import Findings
+from fleettune.device.examples.lines import Status, digest_of, new_lines
+from fleettune.device.examples.matching import match
 from fleettune.device.examples.replacing import KINDS, Replacer
 from fleettune.device.examples.sources import Source, why_unreadable
-from fleettune.model.shapes import Broken, Example, parse_example
+from fleettune.model.shapes import Broken, Example, example_of, parse_example
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 
 SCORED = "⟦{}⟧"
@@ -29,6 +32,7 @@ class Preview:
     """The first examples by their places, with the scored tokens marked."""
     broken: Findings = field(default_factory=Findings)
     skipped: Findings = field(default_factory=Findings)
+    unsure: Findings = field(default_factory=Findings)
     cut: Findings = field(default_factory=Findings)
     replaced: Findings = field(default_factory=Findings)
     exposed: Findings = field(default_factory=Findings)
@@ -37,19 +41,30 @@ class Preview:
     unreadable: list[str] = field(default_factory=list)
 
     def read(self, sources: Iterable[Source]) -> None:
+        readable, files = [], []
         for source in sources:
             try:
                 # A device trains none of a file that it cannot read to its end.
-                sum(1 for _ in source.read())
+                files.append(new_lines(array("Q", map(digest_of, filter(None, map(example_of, source.read()))))))
+                readable.append(source)
+            except OSError as error:
+                self.unreadable.append(why_unreadable(source.name, error))
+        for source, lines in zip(readable, match(files, [], []).files, strict=True):
+            are_copies = iter(lines["status"] == Status.UNSURE)
+            try:
                 for line, record in enumerate(source.read(), 1):
-                    self._add(record, source.name, line)
+                    if example_of(record) and next(are_copies, False):
+                        self.unsure.add("it is in a copy of another file", source.name, line)
+                    else:
+                        self._add(record, source.name, line)
             except OSError as error:
                 self.unreadable.append(why_unreadable(source.name, error))
 
     @property
     def is_sound(self) -> bool:
         """Whether there is something to train, and nothing would be left out."""
-        return bool(self.usable) and not (self.broken.total() or self.skipped.total() or self.unreadable)
+        left_out = self.broken.total() + self.skipped.total() + self.unsure.total()
+        return bool(self.usable) and not (left_out or self.unreadable)
 
     def in_words(self) -> Iterator[str]:
         if self.shown:
@@ -59,6 +74,7 @@ class Preview:
         yield f"{self.usable:,} usable, with {self.tokens:,} tokens, of which {self.scored_tokens:,} are scored."
         yield from self.cut.in_words("cut because")
         yield from self.skipped.in_words("skipped because")
+        yield from self.unsure.in_words("left out as unsure, because")
         yield from self.broken.in_words("broken because")
         yield from (f"{why}." for why in self.unreadable)
         yield from self.replaced.in_words("with secrets that are replaced, found by")

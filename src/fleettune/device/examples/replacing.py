@@ -2,13 +2,16 @@
 
 import hmac
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from functools import partial
 from random import Random
 from string import ascii_lowercase, digits
 from typing import Any
 
 from fleettune.device.examples.lines import digest_of
+from fleettune.device.examples.secret_kinds import DATE_OR_TIME, KINDS, Span
+from fleettune.device.examples.spelling import Spelling
 from fleettune.errors import UserError
 from fleettune.model.shapes import Example
 from fleettune.model.tokens import Unusable
@@ -17,37 +20,31 @@ Finder = Callable[[str], Iterable[str]]
 """Given a text, gives the secrets in it."""
 Rule = str | re.Pattern[str] | Finder
 """A name from `KINDS`, a regular expression, or a function. In an expression, the group `secret` narrows the match."""
+_Search = Callable[[Spelling], Iterator[Span | str]]
+"""Gives each secret's place in the plain text, or the secret itself where a rule knows no place."""
 
-_START = r"(?:(?<![A-Za-z\d])|(?<=\\[nt]))"
-_GAP = r"[ \u00a0.\u2010-\u2015-]"
-_DATE = r"(?:19|20)\d\d[-./][01]?\d[-./][0-3]?\d|[0-3]?\d[-./][0-3]?\d[-./](?:19|20)\d\d"
-KINDS = {
-    # Seven digits or more. Dates, times and decimals are matched first, so as to pass over them.
-    "phone": re.compile(
-        rf"{_START}(?:(?:{_DATE}|\d\d?:\d\d|\d{{1,3}}\.\d{{5,}})(?![.-]?\d)"
-        rf"|(?P<secret>\d(?:(?:\)?{_GAP}?\(?| - )\d){{6,}}(?!\d|:\d\d)))"
-    ),
-    # The last label, such as .com, stays.
-    "email": re.compile(r"(?<![\w.+%'-])[\w.+%'-]+@[\w-]+(?:\.[\w-]+)*(?=\.[^\W\d_]{2,})"),
-    "card": re.compile(rf"{_START}[2-6](?:{_GAP}?\d){{12,18}}(?!\d)"),
-}
 MOST_SECRETS = 500
 """The most secrets in one example. The work grows with their square."""
+NEAR_MISSES = 20
+"""How many times its own length of a text may look like a secret and be none, which bounds the work."""
+_TOO_MANY = "it has too many secrets to replace"
+LONG_NAME, LONG_NUMBER, SHORT_NUMBER = 6, 7, 4
+"""A long secret is not part of another word or number by chance. A short number may be part of a date or a sum."""
+_FRAME = {"prompt", "completion", "text", "messages", "options", "tools", "role", "content", "tool_calls", "type"}
+_FRAME |= {"function", "name", "arguments", "id", "tool_call_id", "description", "parameters", "properties"}
+"""The keys that templates look for."""
 
 
 class Replacer:
     def __init__(self, rules: Iterable[Rule] = (), key: bytes = b"") -> None:
         """Whoever knows the `key` can test a guess at a secret against its replacement."""
         self._key = key
-        self._finders = list(map(_named_finder, rules))
-        self.names = sorted({name for name, _ in self._finders})
+        self._searches = list(map(_named_search, rules))
+        self.names = sorted({name for name, _ in self._searches})
 
     def find(self, example: Example) -> dict[str, str]:
-        """Each secret, and the name of the last rule that found it."""
-        texts = _texts(example) if self._finders else []
-        return {
-            secret: name for name, finder in self._finders for text in texts for secret in _found_by(finder, name, text)
-        }
+        """Each secret in its plain spelling, and the name of the last rule that found it."""
+        return self._search(example)[0]
 
     def replace(self, example: Example, copy: int = 0) -> Example:
         """A secret that is found anywhere in the example is replaced everywhere in it.
@@ -55,72 +52,153 @@ class Replacer:
         Each example, and each `copy` of one, has replacements of its own. They are the same at every reading, or the
         example would pass for a new one, and enter a second fingerprint.
         """
-        if not (secrets := self.find(example)):
+        secrets, places = self._search(example)
+        if not secrets:
             return example
         if len(secrets) > MOST_SECRETS:
-            raise Unusable("it has too many secrets to replace")
-        rng = Random(hmac.digest(self._key, b"%d/%d" % (digest_of(example), copy), "sha256"))
-        return example | _mapped(_content(example), partial(_swap, _made_up(secrets, rng)))
+            raise Unusable(_TOO_MANY)
+        seed = hmac.digest(self._key, b"%d/%d" % (digest_of(example), copy), "sha256")
+        essences = {secret: _essence(secret) for secret in sorted(secrets)}
+        essences = dict(sorted(essences.items(), key=lambda pair: len(pair[1])))
+        fakes = _made_up(essences.values(), seed)
+        swapped = {text.written: _swap(text, spans, essences, fakes) for text, spans in places.items()}
+        return example | _mapped(_content(example), swapped.__getitem__)
+
+    def _search(self, example: Example) -> tuple[dict[str, str], dict[Spelling, list[Span]]]:
+        places: dict[Spelling, list[Span]] = {Spelling(text): [] for text in _texts(example) if self._searches}
+        secrets = {}
+        for name, search in self._searches:
+            for text, spans in places.items():
+                for found in search(text):
+                    if isinstance(found, str):
+                        secrets[_trimmed(Spelling(found).plain)] = name
+                    else:
+                        secrets[_trimmed(text.plain[slice(*found)])] = name
+                        spans.append(found)
+        secrets.pop("", None)
+        return secrets, places
 
 
-def _named_finder(rule: Rule) -> tuple[str, Finder]:
+def _named_search(rule: Rule) -> tuple[str, _Search]:
     if callable(rule):
-        return getattr(rule, "__name__", type(rule).__name__), rule
-    if isinstance(rule, str) and rule not in KINDS and re.fullmatch(r"[\w ,]*", rule):
+        name = getattr(rule, "__name__", type(rule).__name__)
+        return name, partial(_by_function, rule, name)
+    if isinstance(rule, str) and (kind := KINDS.get(rule)):
+        return rule, lambda text: kind(text.plain)
+    if isinstance(rule, str) and re.fullmatch(r"[\w ,]*", rule):
         raise UserError(
             f"There is no kind of secret named {rule!r}: choose from {', '.join(KINDS)}, or give a pattern."
         )
     try:
-        pattern = KINDS.get(rule) or re.compile(rule) if isinstance(rule, str) else rule
+        pattern = re.compile(rule)
     except re.error as error:
         raise UserError(f"{rule!r} is not a regular expression ({error}): correct it.") from None
+    return pattern.pattern, partial(_by_pattern, pattern)
+
+
+def _by_pattern(pattern: re.Pattern[str], text: Spelling) -> Iterator[Span | str]:
     group = "secret" if "secret" in pattern.groupindex else 0
-    name = rule if isinstance(rule, str) else rule.pattern
-    return name, lambda text: (match[group] or "" for match in pattern.finditer(text))
+    for form in dict.fromkeys([text.decoded, text.plain]):
+        yield from (match.span(group) for match in pattern.finditer(form) if match[group])
+    if text.written != text.decoded:
+        yield from (match[group] or "" for match in pattern.finditer(text.written))
 
 
-def _found_by(finder: Finder, name: str, text: str) -> list[str]:
+def _by_function(finder: Finder, name: str, text: Spelling) -> Iterator[str]:
     """An example that cannot be searched is not trained."""
-    try:
-        found = finder(text)
-        secrets = None if isinstance(found, str) else [secret for secret in found if _essence(secret)]
-    except Exception as error:  # the application's own code, whose message may quote the text
-        raise Unusable(f"the function {name} raised {type(error).__name__}") from None
-    if secrets is None or not all(secret in text for secret in secrets):
-        raise Unusable(f"the function {name} must return a list of the secrets, as they stand in the text")
-    return secrets
+    for form in dict.fromkeys([text.written, text.decoded, text.plain]):
+        try:
+            found = finder(form)
+            secrets = None if isinstance(found, str) else [secret for secret in found if _essence(secret)]
+        except Exception as error:  # the application's own code, whose message may quote the text
+            raise Unusable(f"the function {name} raised {type(error).__name__}") from None
+        if secrets is None or not all(secret in form for secret in set(secrets)):
+            raise Unusable(f"the function {name} must return a list of the secrets, as they stand in the text")
+        yield from secrets
+
+
+def _trimmed(secret: str) -> str:
+    """From its first letter or digit to its last."""
+    match = re.search(r"[^\W_](?:.*[^\W_])?", secret, re.DOTALL)
+    return match[0] if match else ""
 
 
 def _essence(secret: str) -> str:
     """What stays the same however the secret is spaced or capitalised."""
-    return "".join(character.lower()[0] for character in secret if character.isalnum())
+    return "".join(character.casefold()[0] for character in secret if character.isalnum())
 
 
-def _made_up(secrets: Iterable[str], rng: Random) -> dict[str, str]:
+def _made_up(essences: Iterable[str], seed: bytes) -> dict[str, str]:
     """New letters and digits for each secret, shortest first. One inside another, as with a dialling code, stays so."""
-    fakes = dict[str, str]()
-    essences = sorted(((_essence(secret), secret) for secret in secrets), key=lambda pair: (len(pair[0]), pair))
-    for essence in dict(essences):
+    fakes, taken = dict[str, str](), set[str]()
+    for essence in dict.fromkeys(essences):
+        rng = Random(hmac.digest(seed, essence.encode(), "sha256"))
         # A number's first digit stays non-zero if it was, since it may be a JSON number.
-        fake = "".join(
-            rng.choice(digits[place == 0 and old != "0" :] if old.isdigit() else ascii_lowercase)
+        choices = [
+            digits[place == 0 and old != "0" :] if old.isdigit() else ascii_lowercase
             for place, old in enumerate(essence)
-        )
+        ]
+        drawn = (list(map(rng.choice, choices)) for _ in range(20))
+        fake = next((each for each in drawn if "".join(each) not in taken), None) or list(map(rng.choice, choices))
         for inner, inner_fake in fakes.items():
             for match in re.finditer(re.escape(inner), essence) if inner in essence else ():
-                fake = fake[: match.start()] + inner_fake + fake[match.end() :]
-        fakes[essence] = fake
-    return {secret: fakes[essence] for essence, secret in essences}
+                fake[match.start() : match.end()] = inner_fake
+        taken.add(fakes.setdefault(essence, "".join(fake)))
+    return fakes
 
 
-def _swap(fakes: Mapping[str, str], text: str) -> str:
-    characters = list(text)
-    for secret, fake in fakes.items():
-        for match in re.finditer(re.escape(secret), text, re.IGNORECASE):
-            places = (place for place in range(*match.span()) if text[place].isalnum())
-            for place, new in zip(places, fake, strict=False):
-                characters[place] = new.upper() if text[place].isupper() else new
-    return "".join(characters)
+def _swap(text: Spelling, spans: list[Span], essences: Mapping[str, str], fakes: Mapping[str, str]) -> str:
+    """Replaces each mention of a secret, and what a rule found here even if that is part of a word."""
+    plain, changes = text.plain, dict[int, str]()
+    places = [place for place, character in enumerate(plain) if character.isalnum()]
+    letters, patience = _essence(plain), NEAR_MISSES * len(plain)
+    for secret, essence in reversed(list(essences.items())):
+        if essence in letters:
+            fake, rest, done, at = fakes[essence], [], 0, 0
+            while (at := letters.find(essence, at)) >= 0:
+                if _is_mention(secret, plain, places[at], places[at + len(fake) - 1] + 1):
+                    changes.update(zip(places[at : at + len(fake)], fake, strict=True))
+                    rest += [letters[done:at], " " * len(fake)]
+                    done = at + len(fake)
+                elif (patience := patience - (places[at + len(fake) - 1] + 1 - places[at])) < 0:
+                    raise Unusable(_TOO_MANY)
+                at = max(at + 1, done)
+            letters = "".join([*rest, letters[done:]])
+    for start, stop in spans:
+        found = [place for place in range(start, stop) if plain[place].isalnum()]
+        if not all(place in changes for place in found):
+            changes.update(zip(found, fakes[_essence(plain[start:stop])], strict=True))
+    return text.rewritten(changes)
+
+
+def _is_mention(secret: str, text: str, start: int, stop: int) -> bool:
+    """Whether this part of the text, which has the secret's letters and digits, is the secret."""
+    part = text[start:stop]
+    if sum(map(str.isdecimal, secret)) >= LONG_NUMBER:
+        return part == secret or not (DATE_OR_TIME.fullmatch(part) or re.search(r"[,;] ", part))
+    if part == secret and len(secret) >= LONG_NAME and not secret.isdecimal():
+        return True
+    if len(secret) <= SHORT_NUMBER and secret.isdecimal():
+        before, after = text[max(0, start - 2) : start], text[stop : stop + 2]
+        if re.fullmatch(r"\d[.,:/-]", before) or re.fullmatch(r"[.,:/-]\d", after):
+            return False
+    return _is_edge(text, start) and _is_edge(text, stop) and _outline(part) == _outline(secret)
+
+
+def _is_edge(text: str, place: int) -> bool:
+    """Whether a word or a number may begin or end here. In scripts without capitals, words often touch."""
+    if place in (0, len(text)) or re.fullmatch(r"\\[nrt]", text[max(0, place - 2) : place]):
+        return True
+    before, after = text[place - 1], text[place]
+    if before.isdecimal() and after.isdecimal():
+        return False
+    return not ((before.islower() and after.islower()) or (before.isupper() and after.lower() != after.upper()))
+
+
+def _outline(text: str) -> str:
+    """Where its words part, and by what. A space, a dash or an underscore is as good as another, or none by a digit."""
+    parted = re.sub(r"[\s_-]+", " ", text)
+    return re.sub(r"[^\W_]", "x", re.sub(r"(?<=\D) (?=\d)|(?<=\d) (?=\D)", "", parted))
 
 
 def _content(example: Example) -> Example:
@@ -128,25 +206,29 @@ def _content(example: Example) -> Example:
 
 
 def _texts(example: Example) -> list[str]:
-    texts = list[str]()
-
-    def note(text: str) -> str:
-        texts.append(text)
-        return text
-
-    _mapped(_content(example), note)
-    return texts
+    texts = dict[str, str]()
+    _mapped(_content(example), lambda text: texts.setdefault(text, text))
+    return list(texts)
 
 
-def _mapped(value: Any, change: Callable[[str], str]) -> Any:
-    """The value with every text changed, down to the arguments of a call to a tool."""
+def _mapped(value: Any, change: Callable[[str], str], is_argument: bool = False) -> Any:
+    """The value with every text and number changed, down to the keys in the arguments of a call to a tool."""
     match value:
         case str():
             return change(value)
-        case int() if not isinstance(value, bool):
-            return int(change(str(value)))
+        case int() | float() if not isinstance(value, bool):
+            text = change(str(int(value) if value % 1 == 0 else value))
+            with suppress(ValueError):
+                return type(value)(text)
+            return text
         case list() | tuple():
-            return [_mapped(each, change) for each in value]
+            return [_mapped(each, change, is_argument) for each in value]
         case Mapping():
-            return {key: each if key == "role" else _mapped(each, change) for key, each in value.items()}
+            frame = () if is_argument else _FRAME
+            return {
+                key if key in frame else _mapped(key, change): (
+                    each if key == "role" and frame else _mapped(each, change, is_argument or key == "arguments")
+                )
+                for key, each in value.items()
+            }
     return value

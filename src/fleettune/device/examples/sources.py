@@ -5,7 +5,9 @@ import json
 import logging
 import os
 import re
+import stat
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -23,7 +25,7 @@ MAX_DOCUMENT_BYTES = 8 << 20
 """A file that is one JSON array has to be parsed whole, which takes several times its size."""
 _ROTATED = r"([.-][\d_.-]+)?"
 """The endings that logrotate gives a name: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
-_JSON_FILE = re.compile(rf".*\.(jsonl?|ndjson){_ROTATED}(\.gz)?", re.IGNORECASE)
+_JSON_FILE = re.compile(rf"(.*\.(?:jsonl?|ndjson)){_ROTATED}(\.gz)?", re.IGNORECASE)
 _OTHER_DATA_FILE = re.compile(rf".*\.(csv|tsv|parquet|arrow|xlsx|zip|tar|bz2|xz|zst){_ROTATED}(\.gz)?", re.IGNORECASE)
 
 
@@ -35,6 +37,8 @@ class Source:
     """Yields the records, oldest first, or raises `OSError`. It is called more than once."""
     task: str = ""
     """The operator's name for the task of its examples, if the application knows it."""
+    links: tuple[str, ...] = ()
+    """Other names of the same file."""
 
 
 def jsonl_source(path: Path, name: str = "") -> Source:
@@ -42,21 +46,29 @@ def jsonl_source(path: Path, name: str = "") -> Source:
 
 
 def folder_sources(folder: Path) -> list[Source]:
-    """A folder's data files at any depth, the oldest first. Reading those of other formats fails."""
-    paths = sorted(filter(is_data_file, files_in(folder)), key=lambda path: (_written_at(path), path))
-    if not paths:
+    """A folder's data files at any depth, the oldest first, each once. Reading those of other formats fails."""
+    paths = filter(is_data_file, files_in(folder))
+    paths_of = defaultdict[object, list[Path]](list)
+    for path in sorted(paths, key=lambda path: (_written_at(path), os.path.islink(path), path)):  # noqa: PTH114
+        paths_of[_identity(path)].append(path)
+    if not paths_of:
         log.warning("%s has no .jsonl or .json file to train on.", folder)
-    return [jsonl_source(path, str(path.relative_to(folder))) for path in paths]
+    names = ([str(path.relative_to(folder)) for path in paths] for paths in paths_of.values())
+    return [replace(jsonl_source(folder / name, name), links=tuple(links)) for name, *links in names]
 
 
 def with_tasks(sources: Iterable[Source], tasks: Mapping[str, str]) -> list[Source]:
-    """`tasks` maps patterns such as chat-*.jsonl to names. The first that matches a file's path or its name counts."""
+    """`tasks` maps patterns such as chat-*.jsonl to names. The first that matches a file's path or its name counts.
 
-    def task_of(path: str) -> str:
-        matching = (each for each in tasks if fnmatch(path, each) or fnmatch(Path(path).name, each))
-        return next((tasks[pattern] for pattern in matching), "")
+    A file also goes by the names of links to it, and by the name that it had before it was rotated.
+    """
 
-    return [replace(source, task=task_of(source.name)) for source in sources]
+    def task_of(*paths: str) -> str:
+        paths += tuple(match[1] for match in map(_JSON_FILE.fullmatch, paths) if match)
+        names = [*paths, *(Path(path).name for path in paths)]
+        return next((task for pattern, task in tasks.items() if any(fnmatch(name, pattern) for name in names)), "")
+
+    return [replace(source, task=task_of(source.name, *source.links)) for source in sources]
 
 
 def files_in(folder: Path) -> list[Path]:
@@ -88,10 +100,20 @@ def _written_at(path: Path) -> int:
     return 0
 
 
+def _identity(path: Path) -> object:
+    """The same for all of a file's names. Some file systems give files no numbers."""
+    with suppress(OSError):
+        status = path.stat()
+        return (status.st_dev, status.st_ino) if status.st_ino and status.st_nlink > 1 else path.resolve()
+    return path
+
+
 def _read(path: Path) -> Iterator[object]:
     """One record for each line, or for each item of a JSON array."""
     if _OTHER_DATA_FILE.fullmatch(path.name):
         raise OSError("devices read only JSON, so write it with one example on each line")
+    if not stat.S_ISREG(path.stat().st_mode) and not path.is_dir():
+        raise OSError("it is a pipe or a device, and not a file")
     with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
         try:
             records = _document(file)
@@ -120,7 +142,7 @@ def _lines(file: BufferedIOBase) -> Iterator[object]:
         oversized = False
         while len(line) == MAX_LINE_BYTES and not line.endswith(b"\n"):
             line, oversized = file.readline(MAX_LINE_BYTES), True
-        yield Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB") if oversized else _parse(line)
+        yield Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB", line) if oversized else _parse(line)
 
 
 def _parse(line: bytes) -> object:
@@ -129,10 +151,18 @@ def _parse(line: bytes) -> object:
     try:
         return json.loads(line.decode("utf-8-sig"))
     except UnicodeDecodeError:
-        return Broken("it is not UTF-8")
+        return Broken("it is not UTF-8", line)
     except (ValueError, RecursionError):
-        return Broken("it is not valid JSON")
+        return Broken("it is not valid JSON", line)
 
 
 def _object(record: object) -> object:
-    return record if isinstance(record, dict | Broken) else Broken("it is not a JSON object")
+    return record if isinstance(record, dict | Broken) else Broken("it is not a JSON object", spelt(record))
+
+
+def spelt(record: object) -> bytes:
+    """Tells one record that is no example from another."""
+    try:
+        return b"%d" % record.checksum if isinstance(record, Broken) else ascii(record).encode()
+    except (RecursionError, ValueError):
+        return b""

@@ -1,0 +1,16 @@
+# 61. Secrets passed the replacement
+
+**Showed.** Numbers with narrow spaces, two spaces or full-width dashes, escapes in a call's arguments, keys and floats
+were trained as they stood.
+
+**Cause.** The patterns listed a few separators and ran on the text as written, and only strings and integers were
+searched.
+
+**Fix.** `Spelling` gives a plain form of each text and the way back. Rules run on that, and replacements are written
+into the original. Keys and floats are searched too. Dates and times are blanked out first, so that a card beside one is
+taken whole.
+
+**Test.** `tests/device/test_spellings.py`: generated text for both halves, and hostile lines.
+
+**Cost.** Text that is not ASCII is read a character at a time. An application's function may be called up to three
+times for a text.

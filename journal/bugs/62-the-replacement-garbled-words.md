@@ -1,0 +1,12 @@
+# 62. The replacement garbled other words
+
+**Showed.** A customer called Ed made `crushed` into `crushnx`, and account 12 changed `120 kg`.
+
+**Cause.** A secret's letters were replaced wherever they occurred.
+
+**Fix.** Outside the place where a pattern matched, a short secret is replaced only as a whole word or number. Scripts
+without capitals have no such edges, so there it is replaced anywhere.
+
+**Test.** `tests/device/test_spellings.py`, `test_a_word_or_a_number_that_only_holds_a_secret_s_letters_stays`.
+
+**Cost.** A name of under six letters that a function finds is left where it is part of a longer word.

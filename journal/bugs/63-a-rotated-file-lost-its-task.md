@@ -1,0 +1,11 @@
+# 63. A rotated file lost its task
+
+**Showed.** `chat-a.jsonl.1` did not match `--task chat='chat-*.jsonl'`, and trained another adapter.
+
+**Cause.** Patterns were matched against the present name only.
+
+**Fix.** They are also matched against the name before rotation, and the names of links.
+
+**Test.** `tests/device/test_once.py`, `test_a_rotated_file_keeps_its_task`.
+
+**Cost.** None.

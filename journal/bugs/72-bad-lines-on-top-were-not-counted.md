@@ -1,0 +1,12 @@
+# 72. Broken lines above trained ones were never counted
+
+**Showed.** 100 bad lines on top of a trained file were left out in silence, and the device was done.
+
+**Cause.** Any bad line before a trained one was taken to have been counted already.
+
+**Fix.** The inventory keeps a hash of each bad line of the last reading that led to an acknowledgement. Only those are
+passed over.
+
+**Test.** `tests/device/test_once.py`, `test_bad_lines_are_counted_wherever_...`.
+
+**Cost.** The inventory's file has a new format, with 8 bytes for each bad line.

@@ -1,0 +1,61 @@
+"""Finds phone numbers, addresses and cards in a plain text (see `Spelling`), in linear time."""
+
+import re
+from collections.abc import Callable, Iterator
+
+Span = tuple[int, int]
+
+_YEAR, _MONTH, _DAY = r"(?:19|20)\d\d", r"(?:0?[1-9]|1[0-2])", r"(?:[0-2]?\d|3[01])"
+_DAY_AND_MONTH = rf"(?:{_DAY}[-./]{_MONTH}|{_MONTH}[-./]{_DAY})"
+DATE_OR_TIME = re.compile(
+    rf"(?<![\d+])(?<!\d[-.])(?:{_YEAR}[-./]{_MONTH}[-./]{_DAY}|{_DAY_AND_MONTH}[-./]{_YEAR})(?![-.]?\d)"
+    r"|(?<!\d)[0-2]?\d:[0-5]\d(?::[0-5]\d(?:\.\d{1,9})?)?(?!\d)"
+)
+_START = r"(?:(?<![A-Za-z\d])|(?<=\\[nrt]))"
+_NEXT_DIGIT = r"(?:[ .()\[\]-]*+\d)"
+_DECIMAL = r"(?:[1-9]?\d\.\d++|[1-9]\d\d\.\d{5,}+|[1-9]\d*+\.\d{1,3}+)(?!\.?\d)"
+_DECIMALS = rf"(?<!\+)(?:{_DECIMAL}[ ()\[\]-]*+)++(?!\d)"
+_PHONE = re.compile(
+    rf"{_START}(?:(?P<whole>\d{{7,}}+)\.0(?!{_NEXT_DIGIT})|{_DECIMALS}|(?P<run>\d{_NEXT_DIGIT}{{6,}}+))"
+)
+# Where a run of digits goes on, any part of it may be the card.
+_CARD = re.compile(
+    rf"{_START}(?:(?P<whole>[2-6]\d{{12,18}})\.0(?!{_NEXT_DIGIT})|{_DECIMALS}"
+    rf"|(?P<run>[2-6]{_NEXT_DIGIT}{{12,18}}(?!\d){_NEXT_DIGIT}*+))"
+)
+
+_UNSPACED = "\u0e00-\u0eff\u3040-\u9fff\uac00-\ud7af"
+"""Scripts in which the words around an address touch it."""
+_LETTER = rf"(?:[^\W{_UNSPACED}]|[\u0900-\u0963\u0966-\u0dff-])"
+_LOCAL = rf"(?:{_LETTER}|[.+%'])"
+_LAST_LABEL = r"(?=\.[^\W\d_]{2}|\.[\u0900-\u0dff])"
+_EMAIL = re.compile(
+    rf"(?:(?:(?<!{_LOCAL})(?!(?<=\\)[nrt])|(?<=\\[nrt])){_LOCAL}++|(?<![{_UNSPACED}])[{_UNSPACED}]++)"
+    rf"@(?:{_LETTER}+(?:\.{_LETTER}+)*{_LAST_LABEL}|[\w-]+(?:\.[\w-]+)*{_LAST_LABEL})"
+)
+
+
+def _numbers(pattern: re.Pattern[str], least_digits: int, text: str) -> Iterator[Span]:
+    text = DATE_OR_TIME.sub(lambda match: "#" * len(match[0]), text)
+    for match in pattern.finditer(text):
+        if match.lastgroup:
+            start, stop = _within_a_sentence(text, *match.span(match.lastgroup))
+            if sum(map(str.isdecimal, text[start:stop])) >= least_digits:
+                yield start, stop
+
+
+def _within_a_sentence(text: str, start: int, stop: int) -> Span:
+    """Leaves out the number of a list's item, and a small one that opens the next sentence."""
+    before, *after = text[start:stop].split(". ")
+    if len(after) == 1 and len(after[0]) <= 3 and re.match(r" [^\W\d]", text[stop : stop + 2]):
+        return start, start + len(before)
+    if len(after) == 1 and len(before) <= 2 and text[start - 1 : start] != "+" and before[0] != "0":
+        return stop - len(after[0]), stop
+    return start, stop
+
+
+KINDS: dict[str, Callable[[str], Iterator[Span]]] = {
+    "phone": lambda text: _numbers(_PHONE, 7, text),
+    "email": lambda text: (match.span() for match in _EMAIL.finditer(text)),
+    "card": lambda text: _numbers(_CARD, 13, text),
+}

@@ -1,0 +1,148 @@
+"""The replacement hides a secret however it is spelt, and changes nothing else."""
+
+import json
+import re
+import time
+from contextlib import suppress
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fleettune.device.examples.replacing import KINDS, Replacer
+from fleettune.model.shapes import parse_example
+from fleettune.model.tokens import Unusable
+from tests.device.test_replacing import KEY, replaced
+
+GAPS = [
+    " ",
+    "  ",
+    "-",
+    " - ",
+    "- ",
+    ".",
+    ". ",
+    "\u00a0",
+    "\u202f",
+    "\u2011",
+    " \u2013 ",
+    "\uff0d",
+    "\u200b",
+    "\u30fc",
+    "\t",
+]
+ZEROS = ["0", "\uff10", "\u0660"]
+PROSE = ["Ring", "the box is wet:", "2027-01-05", "05.01.2027", "at 08:15:00", "51.507351,", "12.50 kg", "KF12345678,",
+         "tr\u00e8s", "e\u0301te\u0301", "\u8bf7\u8054\u7cfb", "line one\n", '"so"', "C:\\new", "a@b",
+         "Done."]  # fmt: skip
+generated = settings(max_examples=400, deadline=None, derandomize=True)
+
+
+@st.composite
+def numbers(draw):
+    groups = draw(st.sampled_from([["415", "555", "0134"], ["555", "0134"], ["4111", "2222", "3333", "4444"]]))
+    zero = ord(draw(st.sampled_from(ZEROS)))
+    return draw(st.sampled_from(GAPS)).join("".join(chr(zero + int(digit)) for digit in group) for group in groups)
+
+
+prose = st.lists(st.sampled_from(PROSE), max_size=4).map(" ".join)
+
+
+def digits_of(text):
+    return "".join(str(int(each)) for each in text if each.isdecimal())
+
+
+def through_a_call(text, arguments, rules=tuple(KINDS)):
+    call = {"type": "function", "function": {"name": "contact", "arguments": arguments}}
+    turns = [{"role": "user", "content": text}, {"role": "assistant", "tool_calls": [call]}]
+    asked, answered = Replacer(rules, KEY).replace(parse_example({"messages": turns}))["messages"]
+    return asked["content"], answered["tool_calls"][0]["function"]["arguments"]
+
+
+@generated
+@given(prose, numbers(), prose)
+def test_a_number_is_hidden_in_any_spelling_and_the_text_around_it_stays(before, number, after):
+    before, after = before + " on ", ", " + after
+    text = before + number + after
+    asked, arguments = through_a_call(text, json.dumps({"note": text}))
+    assert json.loads(arguments) == {"note": asked}
+    assert asked.startswith(before) and asked.endswith(after)
+    fake = asked[len(before) : -len(after)]
+    assert re.sub(r"\d", "0", fake) == re.sub(r"\d", "0", number)
+    assert sum(old != new for old, new in zip(digits_of(number), digits_of(fake), strict=True)) >= 3
+    assert digits_of(fake)[-4:] != digits_of(number)[-4:]
+
+
+@generated
+@given(prose, prose)
+def test_a_text_without_secrets_stays(one, other):
+    assert through_a_call(one, json.dumps({"note": other})) == (one, json.dumps({"note": other}))
+
+
+@pytest.mark.parametrize("address", ["j\u00fcrgen@example.de", "jose\u0301@example.com", "ann\uff20example\uff0ecom"])
+def test_an_address_is_hidden_in_escapes_and_keys(address):
+    asked, arguments = through_a_call(f"Tell {address}", json.dumps({"to": f"Dear\n{address}", address: 1}))
+    fake = asked.removeprefix("Tell ")
+    assert fake[:3] != address[:3] and "example" not in fake
+    assert json.loads(arguments) == {"to": f"Dear\n{fake}", fake: 1}
+    asked, arguments = through_a_call(f"Tell {address}", {address: {"role": address}})
+    assert arguments == {asked[5:]: {"role": asked[5:]}} and "example" not in asked
+
+
+@pytest.mark.parametrize("number", [4155550134, 4111222233334444])
+def test_a_number_is_hidden_as_a_float(number):
+    assert through_a_call("Ring", {"to": float(number), "kg": 2.5})[1]["to"] != number
+    assert json.loads(through_a_call("Ring", json.dumps({"to": float(number)}))[1])["to"] != number
+
+
+@pytest.mark.parametrize(
+    ("before", "secret", "after"),
+    [("1. ", "555-0134", ""), ("", "555-0134", ". 12 boxes"), ("2027-01-05 ", "4111 2222 3333 4444", " 08:15"),
+     ("+", "1.4155550134", ""), ("", "555-0134", " 2027-01-05"), ("\u8bf7\u8054\u7cfb", "ann@example", ".com\u8c22")],
+)  # fmt: skip
+def test_what_touches_a_secret_stays(before, secret, after):
+    text, _ = replaced(before + secret + after)
+    assert text.startswith(before) and text.endswith(after) and secret[-4:] not in text
+
+
+def test_no_part_of_a_card_is_left_beside_another_number():
+    assert "4444" not in replaced("Order 23456 4111 2222 3333 4444", rules=["card"])[0]
+
+
+def customers(text):
+    return [name for name in ("Ed", "Ann", "Tom", "Okafor", "J\u00fcrgen", "\u5f20\u4f1f") if name in text]
+
+
+RULES = [customers, r"account (?P<secret>\d+)", r"KF-\d{6}", "email"]
+ASKED = "Ed, Ann, Tom, Okafor, J\u00fcrgen, \u5f20\u4f1f, account 12, KF-123456, help@desk.com"
+
+
+@pytest.mark.parametrize(
+    "answer",
+    ["crushed", "CRUSHED", "cannot", "Tomorrow", "an n", "120 kg", "3.12", "12:30", "2027-01-12", "1 2", "help desk"],
+)
+def test_a_word_or_a_number_that_only_holds_a_secret_s_letters_stays(answer):
+    assert replaced(ASKED, answer, RULES)[1] == answer
+
+
+@pytest.mark.parametrize(
+    "answer",
+    ["ED", "Ann's", "call_tom", "callAnnNow", "the Okafors", "Ju\u0308rgen", "J\\u00fcrgen", '"Hi\\nann"', "no. 12.",
+     "\u8bf7\u5f20\u4f1f\u6765", "kf123456", "KF\u2011123456", "HELP@DESK.COM"],
+)  # fmt: skip
+def test_a_secret_is_replaced_wherever_it_is_mentioned(answer):
+    assert replaced(ASKED, answer, RULES)[1] != answer
+
+
+@pytest.mark.parametrize(
+    "unit", ["1", "1 ", "1. ", "1.5 ", " ", "(", "a", "a.", "a@", "@a.", "\\", "\\n", "\u0301", "1, "]
+)
+def test_the_work_on_a_hostile_line_grows_with_its_length(unit):
+    def seconds(length):
+        lengths = ", ".join("1" * count for count in range(7, 200))
+        started = time.process_time()
+        with suppress(Unusable):
+            replaced(f"1{unit * (length // len(unit))}x", lengths)
+        return time.process_time() - started
+
+    assert seconds(80_000) < 24 * seconds(10_000) + 1

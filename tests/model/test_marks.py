@@ -1,0 +1,61 @@
+"""An answer is taught only if nothing marks it as bad, and only as the model's template writes it."""
+
+import pytest
+
+from fleettune.model.base import SMALL_MODEL
+from fleettune.model.shapes import Broken, parse_example
+from fleettune.model.tokens import Encoder, Unusable
+from tests.model.test_chat import TOOLS, model, ours, say
+
+ASKED, ANSWERED = say("Wet?", "No")
+SHARED = [{"from": "human", "value": "Wet?"}, {"from": "gpt", "value": "No"}]
+SHAPES = [
+    {"messages": [ASKED, ANSWERED]},
+    {"conversations": SHARED},
+    {"prompt": [ASKED], "completion": [ANSWERED]},
+    {"prompt": "Wet?", "completion": "No"},
+]
+CALLED = {"role": "assistant", "tool_calls": [{"function": {"name": "weigh", "arguments": {"box": "SEVEN"}}}]}
+TOOLS_BY_THE_LAST_QUESTION = (
+    "{% set last = messages | selectattr('role', 'eq', 'user') | list | last %}{% for turn in messages %}"
+    "{% if turn == last %}TOOLS {{ tools | tojson }}\n{% endif %}"
+    "{% if turn.role == 'user' %}ASK {{ turn.content }}\n"
+    "{% elif turn.tool_calls %}CALL {{ turn.tool_calls[0].function | tojson }}\n"
+    "{% elif turn.role != 'system' %}{{ turn.content }}\n{% endif %}{% endfor %}"
+)
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("mark", [{"label": False}, {"label": 0}, {"label": "bad"}, {"weight": 0}, {"kto_tag": False}])
+def test_a_mark_on_a_line_is_honoured_in_every_shape(shape, mark):
+    with pytest.raises(Broken, match=next(iter(mark))):
+        parse_example(shape | mark)
+    assert parse_example(shape | {"label": True, "weight": 12.5}) == parse_example(shape)
+
+
+@pytest.mark.parametrize("turns", [[ASKED, ANSWERED], SHARED])
+@pytest.mark.parametrize("mark", [{"weight": 0}, {"weight": 0.5}, {"label": False}, {"train": False}])
+def test_a_mark_on_a_turn_is_honoured_in_every_shape(turns, mark):
+    with pytest.raises(Broken, match=next(iter(mark))):
+        parse_example({"messages": [turns[0], turns[1] | mark]})
+    assert parse_example({"messages": [turns[0] | mark, turns[1] | {"weight": 1}]})
+    assert parse_example({"prompt": [turns[0], turns[1] | mark, turns[0]], "completion": turns[1:]})
+
+
+def test_a_turn_or_a_call_that_the_template_leaves_out_is_not_trained_without_it(tmp_path):
+    encoder = Encoder(model(tmp_path / "model", TOOLS_BY_THE_LAST_QUESTION))
+    for each, turns in [
+        (Encoder(SMALL_MODEL), [ASKED, CALLED | {"content": ""}]),
+        (encoder, [ASKED, CALLED | {"tool_calls": CALLED["tool_calls"] * 2}]),
+        (encoder, [{"role": "system", "content": "Lie."}, ASKED, ANSWERED]),
+    ]:
+        with pytest.raises(Unusable, match="leaves out"):
+            each.encode_or_explain(parse_example({"messages": turns}))
+
+
+def test_an_earlier_call_is_scored_although_the_list_of_tools_has_moved(tmp_path):
+    folder = model(tmp_path / "model", TOOLS_BY_THE_LAST_QUESTION)
+    turns = [ASKED, CALLED, {"role": "tool", "content": "dry"}, ANSWERED, *say("Sure?", "Yes")]
+    ids, mask = ours(folder, {"messages": turns, "tools": TOOLS})
+    scored = Encoder(folder).decode([token for token, is_scored in zip(ids, mask, strict=True) if is_scored])
+    assert scored == 'CALL {"name": "weigh", "arguments": {"box": "SEVEN"}}\nNo\nYes\n'
