@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -28,12 +29,16 @@ def pool_of(count: int, patience_s: float, lane: int = 0) -> tuple[SlotPool, lis
 
 
 @pytest.mark.parametrize(
-    ("legs", "patience_s", "later_s", "kept"),
-    [(2, 600, SILENT_S + 1, 2), (3, 600, SILENT_S - 1, 3), (3, 600, SILENT_S + 1, 0), (2, 0, UNLISTED_S + 1, 0)],
+    ("legs", "is_named", "later_s", "kept"),
+    [(2, True, SILENT_S + 1, 2), (3, True, SILENT_S - 1, 3), (3, True, SILENT_S + 1, 0), (2, False, UNLISTED_S + 1, 0)],
 )
-def test_a_silent_leg_keeps_its_slot_while_steps_name_it_and_slots_are_plenty(legs, patience_s, later_s, kept):
-    pool, _ = pool_of(legs, patience_s)
-    pool.tidy(time.monotonic() + later_s, 0.0)
+def test_a_silent_leg_keeps_its_slot_while_it_is_named_and_slots_are_plenty(monkeypatch, legs, is_named, later_s, kept):
+    pool, slots = pool_of(legs, 600)
+    later = time.monotonic() + later_s
+    monkeypatch.setattr("fleettune.split.slot.time", Mock(monotonic=lambda: later))
+    for slot in slots * is_named:
+        slot.hear_roll_call(0)
+    pool.tidy(later, 0.0)
     assert len(pool.slots) == len(pool.by_leg) == kept
 
 

@@ -192,7 +192,9 @@ class Owner:
                 verdict = await self._ledger.propose(records.Publish(*parts))
             except StoreUnavailable as error:
                 log.warning("cluster %s: a version is not stored yet: %s", self._name, error)
+                draft.stepper.is_refused = True
                 await asyncio.sleep(RETRY_S)
+        draft.stepper.is_refused = False
         if (self._cluster.head.generation, self._cluster.head.weights) != (draft.parent + 1, weights):
             log.info("cluster %s: a version was not published: %s", self._name, verdict or "the head has changed")
             return False

@@ -10,14 +10,14 @@ from fleettune.aggregator.owner import Owner, choose_owners
 from fleettune.aggregator.settings import Settings
 from fleettune.aggregator.stepper import Workers
 from fleettune.aggregator.sweep import sweep
-from fleettune.aggregator.updates import UpdateCache
+from fleettune.aggregator.updates import UpdateCache, updates_thread
 from fleettune.ledger.records import Takeover
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.recipe import update_rank
 from fleettune.store.compaction import compact
-from fleettune.store.context import Context, running
+from fleettune.store.context import Context, running, start_duty
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import BEAT_S, Roster, announce, beat
@@ -43,16 +43,17 @@ async def run(context: Context, settings: Settings) -> None:
     # An update is a quarter of that size, except under the exact codec.
     limits = Limits(update_bytes + 1024, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
-    workers = Workers(await Roster.of(context.store, "split"), Tree(context.credentials, context.route))
+    tree = Tree(context.credentials, context.route)
+    workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach)
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
         intake = Intake(context, ledger, cache, slots)
         reach = StoreReach(context.store, intake.admit)
         async with (
             serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, reach.admit),
-            running(reach.watch()),
+            running(reach.watch(), updates_thread.fail_if_stuck()),
             running(
-                announce(context.store, lambda: context.member(is_cut_off=workers.tree.is_cut_off)),
+                announce(context.store, lambda: context.member(is_cut_off=tree.is_cut_off)),
                 _own_clusters(context, ledger, peers, cache, intake, workers),
                 _sweep_if_first(context, ledger, peers),
                 _compact_if_first(context, ledger, peers, settings),
@@ -85,7 +86,7 @@ async def _own_clusters(
                 owning.pop(lost).cancel()
             for name, term in terms - owning.keys():
                 owner = Owner(context, ledger, cache, intake, workers, name, term)
-                owning[name, term] = tasks.create_task(owner.run())
+                owning[name, term] = start_duty(tasks, owner.run())
             await asyncio.sleep(0.1)
 
 

@@ -9,6 +9,7 @@ import itertools
 import time
 import zlib
 from collections import defaultdict, deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from statistics import median_low
 from typing import NamedTuple, NoReturn
@@ -26,6 +27,7 @@ from fleettune.wire.steps import CountedPass, LegProgress, Step
 from fleettune.wire.tree import Tree
 
 IDLE_S = 0.05
+ROLL_CALL_S = 3.0
 
 
 class Workers(NamedTuple):
@@ -33,6 +35,7 @@ class Workers(NamedTuple):
 
     roster: Roster
     tree: Tree
+    is_store_in_reach: Callable[[], bool] = lambda: True
 
 
 @dataclass(eq=False)
@@ -53,6 +56,7 @@ class Lane:
     legs: dict[int, SteppingLeg] = field(default_factory=dict)
     delivered: object = None
     """The weights and the workers of its last step, if every one of those took part."""
+    called_at: float = 0.0
 
 
 @dataclass
@@ -76,6 +80,8 @@ class Snapshot(NamedTuple):
 class Stepper:
     def __init__(self, state: State, cluster: str, number: int, replica: Replica, workers: Workers) -> None:
         self.id = number
+        self.is_refused = False
+        """Whether the store has failed to take the latest version."""
         self._state, self._cluster, self._replica, self._workers = state, cluster, replica, workers
         self._lanes = [Lane(number) for number in range(lanes.LAST_LANE + 1)]
         self._latest_leg = state.round.opened_in
@@ -93,7 +99,7 @@ class Stepper:
 
     async def run(self) -> None:
         """A bare task group, once cancelled, would leave the replica in a cycle of references (Python 3.11)."""
-        async with running(self._run_usual_lane(), *map(self._run_slow_lane, self._lanes[1:])):
+        async with running(self._run_usual_lane(), *map(self._run_slow_lane, self._lanes[1:]), self._call_rolls()):
             await asyncio.Future()
 
     async def snapshot(self) -> Snapshot:
@@ -130,6 +136,17 @@ class Stepper:
                 async with self._fixed:
                     await self._apply(lane, gathered)
 
+    async def _call_rolls(self) -> NoReturn:
+        """Keeps legs alive while their lane's step is long in ending, on any worker or in the optimizer."""
+        while True:
+            await asyncio.sleep(ROLL_CALL_S)
+            self._admit_new_legs()
+            slow = [lane for lane in self._lanes if time.monotonic() > lane.called_at + ROLL_CALL_S]
+            legs = {number: each for lane in slow for number, each in lane.legs.items() if number in self._state.legs}
+            if workers := self._workers_of(Lane(0, legs)):
+                roll_call = Step(self._cluster, self.id, 0, 0, 0, b"", False, 0, 0, is_roll_call=True)
+                await self._workers.tree.gather(roll_call, workers)
+
     def _admit_new_legs(self) -> None:
         """The ledger keeps its legs in the order of their numbers."""
         legs = self._state.legs
@@ -155,6 +172,7 @@ class Stepper:
     async def _gather(self, lane: Lane, gathered: Gathered) -> float:
         """One call of the lane's workers. Returns the time that was not overhead."""
         workers, legs, started = self._workers_of(lane), dict(lane.legs), time.monotonic()
+        lane.called_at = started
         audience = self._weights, [worker.name for worker in workers]
         step = Step(
             self._cluster,
@@ -179,7 +197,12 @@ class Stepper:
         return total.seconds if total.passes else time.monotonic() - started
 
     def _workers_of(self, lane: Lane) -> list[steps.Worker]:
-        """Each cluster's list begins elsewhere, so that the same few servers do not pass on every step."""
+        """Each cluster's list begins elsewhere, so that the same few servers do not pass on every step.
+
+        There are none while no step could be stored. The legs then end, and their devices try elsewhere.
+        """
+        if self.is_refused or not self._workers.is_store_in_reach():
+            return []
         by_server = defaultdict(list)
         for number, each in lane.legs.items():
             assignment = each.leg.assignment

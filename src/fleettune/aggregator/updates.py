@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 import numpy as np
@@ -14,6 +13,7 @@ from fleettune.model.codec import BadTensor
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import update_rank
 from fleettune.store.context import Context
+from fleettune.threads import WatchedThreads
 from fleettune.wire.tensors import update_codec
 
 T = TypeVar("T")
@@ -21,12 +21,12 @@ T = TypeVar("T")
 LARGEST_FACTOR = 1e6
 """Far above any that training makes, and low enough that no product or square of products overflows."""
 
-_thread = ThreadPoolExecutor(1, "updates")
+updates_thread = WatchedThreads(1)
 
 
 async def in_turn(work: Callable[..., T], *arguments: Any) -> T:
     """All work on updates shares one thread. On a thread each, intake would crowd the merge out of the interpreter."""
-    return await asyncio.get_running_loop().run_in_executor(_thread, work, *arguments)
+    return await asyncio.get_running_loop().run_in_executor(updates_thread, work, *arguments)
 
 
 def unpack_device_update(config: ModelConfig, plan: Plan, packed: bytes) -> Adapter:

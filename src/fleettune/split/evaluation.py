@@ -1,7 +1,10 @@
 """Forward passes under a fixed version, for devices that measure their loss. Nothing here is ever trained."""
 
 import asyncio
+import math
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -44,6 +47,15 @@ class EvaluationSession:
     examples_left: int
     heard_at: float
 
+    @contextmanager
+    def being_answered(self) -> Iterator[None]:
+        """The time that this server takes is not the device's silence."""
+        self.heard_at = math.inf
+        try:
+            yield
+        finally:
+            self.heard_at = time.monotonic()
+
 
 class Evaluator:
     """Answers the `Evaluate` and `Predict` calls."""
@@ -85,8 +97,9 @@ class Evaluator:
         self._sessions.pop(device, None)
         if len(self._sessions) >= MOST_SESSIONS or not self._has_room_for(version):
             raise Crowded("too many devices are evaluating")
-        self._sessions[device] = EvaluationSession(version, Codec(ticket.codec), request.examples, time.monotonic())
-        return pb.EvaluateReply(adapter=(await self._loaded(version)).first_layer)
+        self._sessions[device] = EvaluationSession(version, Codec(ticket.codec), request.examples, 0.0)
+        with self._sessions[device].being_answered():
+            return pb.EvaluateReply(adapter=(await self._loaded(version)).first_layer)
 
     async def predict(self, device: str, request: pb.PredictRequest) -> pb.PredictReply:
         session = self.session_of(device)
@@ -102,11 +115,12 @@ class Evaluator:
             raise Refused(Reason.MALFORMED, "the examples are over the token limit, or an answer does not fit in one")
         with refusing_bad_tensors():
             hidden_TD = decode(request.hidden, (layout.positions, self._config.width), session.codec)
-        session.examples_left, session.heard_at = session.examples_left - len(layout.lengths), time.monotonic()
+        session.examples_left -= len(layout.lengths)
         if not session.examples_left:
             del self._sessions[device]
-        half = (await self._loaded(version)).half
-        prediction = await self._worker.compute(half.predict, hidden_TD, layout)
+        with session.being_answered():
+            half = (await self._loaded(version)).half
+            prediction = await self._worker.compute(half.predict, hidden_TD, layout)
         return pb.PredictReply(version=version.number, **encode_prediction(prediction, Codec.EXACT)._asdict())
 
     def tidy(self, now: float) -> None:

@@ -74,7 +74,7 @@ async def run(context: Context, settings: Settings) -> None:
         return (reach.admit if call in (calls.OPEN, calls.EVALUATE) else server.admit)(device, call)
 
     async with (
-        running(reach.watch()),
+        running(reach.watch(), server.watch_thread(settings.gpu)),
         serving_steps(context.peer_listen, context.credentials, server.worker.step),
         serving(context.listen, context.credentials, handlers, limits, admit),
         running(server.tidy(), announce(context.store, server.describe), coordinators.keep_checking_rules()),
@@ -112,7 +112,8 @@ class SplitServer:
             self._slot_of(device)
         elif call is calls.PREDICT:
             self.evaluator.session_of(device)
-        yield
+        async with self._thread.unless_stuck():
+            yield
 
     async def open(self, device: str, request: pb.OpenRequest) -> pb.OpenReply:
         ticket = self._context.seal.verify(request.ticket, pb.Ticket, device)
@@ -167,8 +168,10 @@ class SplitServer:
         now, pool, busy_s = time.monotonic(), self.pool, self._thread.busy_s
         self._opened_at = {leg: at for leg, at in self._opened_at.items() if now < at + LOST_AFTER_S}
         legs, queued = len(pool.slots), sum(slot.is_queued(now) for slot in pool.slots.values())
+        free_slots = 0 if self._thread.is_stuck else pool.capacity - legs
         return self._context.member(
-            wants=legs_wanted(self._busy.update(now, busy_s), legs, queued, pool.capacity - legs),
+            is_stuck=self._thread.is_stuck,
+            wants=legs_wanted(self._busy.update(now, busy_s), legs, queued, free_slots),
             opened=list(self._opened_at),
             slots=pool.capacity,
             slots_taken=legs,
@@ -177,9 +180,14 @@ class SplitServer:
             busy_s=busy_s,
         )
 
+    async def watch_thread(self, is_on_a_gpu: bool) -> NoReturn:
+        await self._thread.watch(is_on_a_gpu)
+
     async def tidy(self) -> NoReturn:
         while True:
             await asyncio.sleep(0.5)
+            if self._thread.is_stuck:
+                self.pool.release_all("the server is stuck")
             self.pool.tidy(
                 now := time.monotonic(), self._coordinators.ledger_time() or 0.0, self._context.stopping.is_set()
             )

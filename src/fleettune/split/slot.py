@@ -23,7 +23,7 @@ from fleettune.wire.tensors import check_stamp, trains_own_layers
 T = TypeVar("T")
 
 UNLISTED_S = 15.0
-"""A leg ends when no step has named it for so long: it is void, or its round is over, or its replica is gone."""
+"""A leg ends when no step or roll call has named it for so long: it is void, or its round or its replica is gone."""
 SILENT_S = 30.0
 
 
@@ -152,9 +152,15 @@ class Slot:
             return False
         self._latest_step = step.replica, step.number
         self._progress, self.stirred, self._is_slow = progress, stirred, step.lane > 0
-        self._listed_until = time.monotonic() + step.window_s + step.patience_s + UNLISTED_S
+        self._listed_until = time.monotonic() + UNLISTED_S
         self._listed.set()
         return True
+
+    def hear_roll_call(self, stored: int) -> None:
+        self._listed_until = time.monotonic() + UNLISTED_S
+        if self.is_closing and stored >= self.steps:
+            self._progress = LegProgress(self.ticket.leg, stored, stored)
+            self._listed.set()
 
     def take_waiting(self) -> Exchange | None:
         """Takes the pass that waits. If the replica lacks earlier ones, sends the device back to the first instead."""

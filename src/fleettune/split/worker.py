@@ -11,7 +11,7 @@ from fleettune.model import footprint
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.arrays import Floats
 from fleettune.model.server_half import ServerHalf
-from fleettune.split.compute_thread import ComputeThread
+from fleettune.split.compute_thread import ComputeThread, Stuck
 from fleettune.split.hardware import NewHalf
 from fleettune.split.pool import SlotPool
 from fleettune.split.step import WorkerStep
@@ -60,22 +60,34 @@ class Worker:
         if step.replica < self._latest_replicas.get(step.cluster, 0):
             return Sum()
         self._latest_replicas[step.cluster] = step.replica
+        if step.is_roll_call:
+            for each in step.workers[0].legs:
+                if slot := self._pool.by_leg.get(each.leg):
+                    slot.hear_roll_call(each.stored)
+            await self._tree.gather(step, step.workers[1:])
+            return Sum()
         (own, gradient), below = await asyncio.gather(self._own_part(step), self._tree.gather(step, step.workers[1:]))
         return with_gradient(*add_up([own, *below], gradient, step.exact), step.exact)
 
     def tidy(self, now: float) -> None:
         for key, copy in list(self._copies.items()):
+            if self._thread.is_stuck and copy.running and not copy.running.cancelling():
+                copy.running.cancel()
             if copy.is_idle and now > copy.used_at + KEEP_S:
                 self._drop(key)
 
     async def _own_part(self, step: Step) -> tuple[Sum, Floats | None]:
         started = time.monotonic()
-        if (copy := await self._copy_for(step)) is None:
+        try:
+            async with self._thread.unless_stuck():
+                if (copy := await self._copy_for(step)) is None:
+                    return Sum(), None
+                own = WorkerStep(self._context, self._thread, self._pool, step)
+                copy.running = running = asyncio.create_task(own.run(copy.half, copy.load))
+                running.add_done_callback(_drop_traceback)
+                await asyncio.wait([running])
+        except Stuck:
             return Sum(), None
-        own = WorkerStep(self._context, self._thread, self._pool, step)
-        copy.running = running = asyncio.create_task(own.run(copy.half, copy.load))
-        running.add_done_callback(_drop_traceback)
-        await asyncio.wait([running])
         if running.cancelled():
             return Sum(), None
         copy.used_at = time.monotonic()

@@ -105,11 +105,28 @@ def check_terms(own: Terms, cluster: Terms) -> None:
             )
 
 
+def start_duty(group: asyncio.TaskGroup, duty: Coroutine[Any, Any, object]) -> asyncio.Task[None]:
+    """Starts a task that cannot end unseen. A group ignores a `CancelledError`, even one that nobody asked for."""
+
+    async def perform() -> None:
+        try:
+            await duty
+        except asyncio.CancelledError as error:
+            if not (own := asyncio.current_task()) or own.cancelling():
+                del own  # or the traceback would hold its own task, and all that the duty has, in a cycle
+                raise
+            raise RuntimeError("something that a duty waited for was cancelled") from error
+
+    task = group.create_task(perform())
+    task.add_done_callback(lambda _: duty.close())  # it may have been cancelled before it began
+    return task
+
+
 @asynccontextmanager
 async def running(*duties: Coroutine[Any, Any, object]) -> AsyncIterator[None]:
     """Keeps a server's endless loops going. If one fails, the server ends with it, to be started afresh."""
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(duty) for duty in duties]
+        tasks = [start_duty(group, duty) for duty in duties]
         yield
         for task in tasks:
             task.cancel()

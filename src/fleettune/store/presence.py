@@ -47,6 +47,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     budget_bytes: int = 0
     used_bytes: int = 0
     busy_s: float = 0.0
+    is_stuck: bool = False
+    """Its compute thread has stopped in the middle of a job."""
 
 
 _decode = msgspec.msgpack.Decoder(Member).decode
@@ -82,7 +84,7 @@ class Roster:
         return [self._heard[name][1] for name in sorted(self._heard)]
 
     def serving(self) -> list[Member]:
-        return [member for member in self.alive() if not member.draining]
+        return [member for member in self.alive() if not (member.draining or member.is_stuck)]
 
     def ledger_time(self) -> float | None:
         now = time.monotonic()

@@ -44,6 +44,8 @@ class Step(Struct):
     """How long it waits for each one's gradient."""
     workers: list[Worker] = []
     """The one that is called, and then those to which it passes the step on."""
+    is_roll_call: bool = False
+    """It asks for no work. It only says that these legs go on, while a step is long in ending here or elsewhere."""
 
 
 class CountedPass(Struct, array_like=True, gc=False):

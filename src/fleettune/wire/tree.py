@@ -7,8 +7,9 @@ not answer is left out, and the next in its branch takes its place.
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from itertools import groupby
 from typing import Any
 
@@ -25,7 +26,8 @@ log = logging.getLogger(__name__)
 FAN_OUT = 8
 SILENCE_MS = 2000
 """A worker is pinged after so long, and given up after as long again. However slowly it computes, it answers pings."""
-HUNG_S = 120.0
+HUNG_S = 1800.0
+"""A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
 CUT_OFF_S = 5.0
 IDLE_S = 30.0
 _SERVICE, _METHOD = "fleettune.Worker", "Step"
@@ -66,7 +68,8 @@ class Tree:
         )
         self._route = route
         self._channels: dict[str, grpc.aio.Channel] = {}
-        self._used_until: dict[str, float] = {}
+        self._calls: Counter[str] = Counter()
+        self._used_at: dict[str, float] = {}
         self._failing: tuple[float, float] | None = None
         """The first and the last call to fail since one was answered."""
 
@@ -85,9 +88,10 @@ class Tree:
         timeout_s, started = HUNG_S + step.window_s + 2 * step.patience_s, time.monotonic()
         for first, worker in enumerate(workers):
             request = msgspec.msgpack.encode(replace(step, workers=workers[first:]))
-            call: Any = self._channel(worker.address, timeout_s).unary_unary(f"/{_SERVICE}/{_METHOD}")
             try:
-                reply, self._failing = await call(request, timeout=timeout_s), None
+                with self._channel(worker.address) as channel:
+                    call: Any = channel.unary_unary(f"/{_SERVICE}/{_METHOD}")
+                    reply, self._failing = await call(request, timeout=timeout_s), None
                 return msgspec.msgpack.decode(reply, type=Sum)
             except grpc.aio.AioRpcError as error:
                 log.debug("step %d of %s goes on without %s: %s", step.number, step.cluster, worker.name, error.code())
@@ -97,15 +101,20 @@ class Tree:
                 break
         return Sum()
 
-    def _channel(self, address: str, for_s: float) -> grpc.aio.Channel:
+    @contextmanager
+    def _channel(self, address: str) -> Iterator[grpc.aio.Channel]:
         if address not in self._channels:
             self._channels[address] = grpc.aio.secure_channel(self._route(address), self._tls, _OPTIONS + _DIALLING)
-        self._used_until[address] = time.monotonic() + for_s
-        return self._channels[address]
+        self._calls[address] += 1
+        try:
+            yield self._channels[address]
+        finally:
+            self._calls[address] -= 1
+            self._used_at[address] = time.monotonic()
 
     async def _close_idle(self) -> None:
         now = time.monotonic()
-        idle = [address for address in self._channels if now > self._used_until[address] + IDLE_S]
+        idle = [each for each in self._channels if not self._calls[each] and now > self._used_at[each] + IDLE_S]
         for channel in [self._channels.pop(address) for address in idle]:
             await channel.close()
 

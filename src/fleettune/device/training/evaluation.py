@@ -5,6 +5,7 @@ from itertools import zip_longest
 
 import numpy as np
 
+from fleettune.device.training.leg import TIMEOUT_S
 from fleettune.model.adapter import VERSION_CODEC, unpack
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
@@ -16,8 +17,6 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
 from fleettune.wire.tensors import refusing_bad_tensors
-
-TIMEOUT_S = 120.0
 
 
 def losses_under(

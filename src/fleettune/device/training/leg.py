@@ -22,8 +22,9 @@ from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, trains_own
 
 MOST_LATE = 8
 """The most late gradients in one step. A late device gets a slower lane, so more means another fault."""
-TIMEOUT_S = 600.0
-"""The longest wait for a server that shows signs of life. The link gives up on any other within seconds."""
+TIMEOUT_S = 3600.0
+"""The longest wait for a server that shows signs of life. The link gives up on any other within seconds, and a
+server that is getting nowhere says so itself."""
 RETRY_S = 5.0
 """A call that has failed is repeated until this long after it was first made."""
 

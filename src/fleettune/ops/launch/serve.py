@@ -30,6 +30,7 @@ from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.link import Link
 from fleettune.store.node import StoreNode, run_store_node
 from fleettune.store.tls import tls_context
+from fleettune.threads import WatchedThreads
 from fleettune.wire.identity import Credentials, Signer, load_seal_key
 from fleettune.wire.seal import Seal
 
@@ -63,7 +64,13 @@ def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> Non
 async def _run_monitored(deployment: Deployment, server: Server, wiring: Wiring) -> None:
     log.info("starting %s at %s", server.name, server.address)
     async with (monitor := Monitor(server)).listening():
-        await _run(deployment, server, wiring, monitor)
+        try:
+            await _run(deployment, server, wiring, monitor)
+        except Exception as error:
+            if isinstance(error, UserError) or (isinstance(error, ExceptionGroup) and error.subgroup(UserError)):
+                raise
+            log.exception("%s has failed", server.name)
+            os._exit(os.EX_SOFTWARE)  # an orderly exit would wait for every thread, and one may be stuck
 
 
 async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:
@@ -85,6 +92,9 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
         loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:
             duties = _coordinators_duties(context, deployment) if server.role == "coordinator" else []
+            if server.role == "aggregator":
+                loop.set_default_executor(threads := WatchedThreads())
+                duties.append(threads.fail_if_stuck())
             async with running(*duties):
                 await role.run(context, getattr(deployment, server.role))
         finally:

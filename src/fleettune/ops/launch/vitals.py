@@ -52,6 +52,8 @@ async def examine_server(context: Context) -> Reading:
         reading.trouble = "it is waiting to hear a coordinator" if split else "it is reading the ledger"
     elif time.monotonic() > vitals.beat_at + LOST_AFTER_S:
         reading.trouble = "its heartbeat has stopped"
+    elif vitals.member.is_stuck:
+        reading.trouble = "it has stopped in the middle of a computation"
     return reading
 
 

@@ -1,0 +1,13 @@
+# 46. A machine that is cut off from the other servers holds its devices
+
+**Showed.** In a cut of 75 s, a device's `Close` was held for 77 s.
+
+**Cause.** The old owner never heard that it was deposed, and went on stepping with the split server beside it. Those steps kept alive legs whose
+passes could never be stored.
+
+**Fix.** An owner calls no worker while the store is out of its reach, or has refused its latest version. Its legs then end, and their devices hand in
+what is stored and check in elsewhere. It keeps its replica, so a short outage loses nothing.
+
+**Test.** `test_an_owner_that_cannot_store_versions_lets_its_devices_go`, in `tests/split/test_long_steps.py`.
+
+**Cost.** No training while the store is out of reach or full. Legs end if that lasts 15 s.

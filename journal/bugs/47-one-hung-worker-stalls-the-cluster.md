@@ -1,0 +1,13 @@
+# 47. One hung compute thread gives its clusters a step every two minutes
+
+**Showed.** With one of two split servers stuck in a job, no step reached a version for 121 s, again and again.
+
+**Cause.** The process still answered pings and sent heartbeats. Only the limit on the call ended the step, and more devices were sent there.
+
+**Fix.** `threads.py` takes a job for stuck when it has used no processor time for 15 s (on a GPU, when it has lasted so long), or for twice as long as
+any recent job that did end. A stuck split server leaves its steps, ends its legs, takes no call and fails its health check. It comes back if the job ends,
+and exits for the supervisor after five minutes. An aggregator with a stuck thread exits at once, so that a standby takes over.
+
+**Test.** `tests/split/test_long_steps.py`, `tests/test_threads.py`.
+
+**Cost.** A new field in a heartbeat. A job that loops for ever on a CPU looks like work, and ends only with its call, after half an hour.

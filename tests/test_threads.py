@@ -1,0 +1,52 @@
+"""A job is stuck when it has stopped using the processor, however long another takes."""
+
+import asyncio
+import threading
+import time
+
+import pytest
+
+from fleettune.split import compute_thread
+from fleettune.threads import STUCK_S, WatchedThreads
+
+
+@pytest.mark.parametrize(
+    ("computes", "spins", "is_stuck"), [(True, False, False), (True, True, True), (False, False, True)]
+)
+def test_only_a_job_that_shows_no_progress_is_stuck(computes, spins, is_stuck):
+    began, done = threading.Event(), threading.Event()
+
+    def job() -> None:
+        began.set()
+        while not done.wait(0 if computes else None):
+            pass
+
+    with WatchedThreads(1) as threads:
+        threads.submit(job)
+        began.wait()
+        looks = []
+        for _ in range(10):
+            used_s = time.process_time()
+            while time.process_time() < used_s + 0.05 * computes:
+                time.sleep(0.01)
+            time.sleep(0.02)
+            looks.append(threads.stuck_s(STUCK_S / 2, spins))
+        done.set()
+    assert (looks[-1] > 0) == is_stuck
+
+
+async def test_a_job_of_a_late_rank_is_not_put_off_for_ever(monkeypatch):
+    monkeypatch.setattr(compute_thread, "RANK_S", 0.05)
+    thread = compute_thread.ComputeThread()
+
+    async def urgent() -> None:
+        while True:
+            await thread.compute(time.sleep, 0.01, rank=0)
+
+    others = [asyncio.create_task(urgent()) for _ in range(50)]
+    await asyncio.sleep(0)
+    try:
+        await asyncio.wait_for(thread.compute(int, rank=4), 30)
+    finally:
+        for each in others:
+            each.cancel()

@@ -1,0 +1,45 @@
+"""A long step's call outlives short ones to the same worker, and no duty ends unseen."""
+
+import asyncio
+from contextlib import ExitStack
+
+import pytest
+
+from fleettune.store.context import running
+from fleettune.wire import tree
+from fleettune.wire.identity import Authority
+from fleettune.wire.steps import Step, Sum, Worker
+from tests.support.store import reserve_ports
+
+
+async def test_a_channel_is_not_closed_under_a_call(tmp_path, monkeypatch):
+    authority, began, may_end = Authority.create(tmp_path / "keys"), asyncio.Event(), asyncio.Event()
+
+    async def work(step: Step) -> Sum:
+        if step.lane:
+            began.set()
+            await may_end.wait()
+        return Sum(workers=1)
+
+    with ExitStack() as claims:
+        workers = [Worker("split-1", f"127.0.0.1:{reserve_ports(claims)}", [])]
+        async with tree.serving_steps(workers[0].address, authority.issue("split", "split-1"), work):
+            caller = tree.Tree(authority.issue("aggregator", "owner"))
+            long = asyncio.create_task(caller.gather(Step("c1", 1, 1, 1, 0, b"", True, 600, 600), workers))
+            await began.wait()
+            await caller.gather(Step("c1", 1, 0, 2, 0, b"", True, 0, 0), workers)
+            monkeypatch.setattr(tree, "IDLE_S", -tree.HUNG_S - 1)
+            await caller.gather(Step("c1", 1, 0, 3, 0, b"", True, 0, 0), [])
+            may_end.set()
+            await asyncio.wait([long])
+    assert not long.cancelled() and long.result()[0].workers == 1
+
+
+async def test_a_duty_that_is_cancelled_from_within_takes_its_server_down():
+    async def duty() -> None:
+        (awaited := asyncio.Future()).cancel()
+        await awaited
+
+    with pytest.raises(ExceptionGroup, match="unhandled"):
+        async with running(duty()):
+            await asyncio.sleep(5)
