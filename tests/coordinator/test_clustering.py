@@ -1,4 +1,3 @@
-from collections import Counter
 from dataclasses import replace
 from random import Random
 
@@ -160,20 +159,20 @@ def test_a_named_run_goes_to_that_task_whatever_it_looks_like():
     assert legs == [("c2", 3), ("c1", 63)]
 
 
-def test_devices_with_too_little_to_tell_found_nothing_and_go_to_the_likeliest_cluster():
+def test_devices_with_too_little_to_tell_found_nothing_and_are_not_placed_by_noise():
     fleet = Fleet()
     chat = fleet.night(days()).largest("chat")
     fleet.night({f"few{seed}": day_of("booking", wire.TELLING - 1, seed) for seed in range(100)})
-    centres, chats = fleet.state.centres, [tokens(day_of("chat", 40, seed)) for seed in range(10)]
+    centres, chats = fleet.state.centres, [tokens(day_of("chat", 100, seed)) for seed in range(20)]
     assert len(centres) == 3 and not fleet.state.proposed
 
-    def places(examples: int, sizes: dict, last: str | None = None) -> Counter:
-        requests = (pb.CheckInRequest(fingerprint=noised(day[:examples], 7)) for day in chats)
-        return Counter(cluster_for(request, centres, sizes, last) for request in requests)
+    def places(examples: int, last: str | None = None) -> set:
+        requests = (pb.CheckInRequest(fingerprint=noised(day[:examples], seed)) for seed, day in enumerate(chats))
+        return {cluster_for(request, centres, last) for request in requests}
 
     other = min(centres.keys() - {chat})
-    assert places(1, {other: 9}).keys() == places(1, {}, last=other).keys() == {other}
-    assert places(40, {other: 9}, last=other).keys() == {chat}
+    assert places(1) == places(6) == {None} and places(1, other) == places(6, other) == {other}
+    assert places(100, other) == {chat}
 
 
 def test_copies_of_a_fingerprint_are_no_task_of_their_own():
@@ -191,7 +190,7 @@ def test_made_up_fingerprints_found_no_cluster_and_move_no_centre():
     for fleet.reports in (honest | hostile, hostile, honest):
         assert not fleet.regroup() and fleet.state.all_centres == before
     for each in made_up:
-        assert cluster_for(pb.CheckInRequest(fingerprint=each), fleet.state.centres, {}, None) in fleet.state.centres
+        assert cluster_for(pb.CheckInRequest(fingerprint=each), fleet.state.centres, "c1") in fleet.state.centres
     assert not wire.is_valid(b"") and not wire.is_valid(b"x" * 5000)
 
 

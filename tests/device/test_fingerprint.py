@@ -10,7 +10,7 @@ from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints, fingerprint
 from fleettune.device.training.gradient import Sketcher
 from fleettune.model.base import SMALL_MODEL, BaseModel
-from fleettune.model.tokens import Encoded
+from fleettune.model.tokens import Encoded, Encoder
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 
@@ -90,3 +90,14 @@ def test_the_sketch_is_of_the_models_own_weights(tmp_path):
         file.write(embedding.values[::-1].astype("<f2").tobytes())
     change_D = Sketcher(BaseModel(tmp_path / "other")).mean(examples) - SKETCHER.mean(examples)
     assert min(np.linalg.norm(change_D[part]) for part in (wire.ANSWERS, wire.PROMPTS, wire.PAIRING)) > 0.1
+
+
+def test_an_example_enters_no_second_fingerprint_when_its_tokens_change(tmp_path):
+    """As they do under a chat template that prints the date, and under another token limit."""
+    pairs = [(f"Is van {n} late, or is it at the gate, or has it left?", "No.") for n in range(40)]
+
+    def sent_at(limit: int) -> bytes:
+        examples = Examples.of(pairs, Encoder(SMALL_MODEL, limit))
+        return Fingerprints(SKETCHER, tmp_path / "fingerprint").latest(examples, 0, len(pairs))
+
+    assert sent_at(192) == sent_at(12)

@@ -5,7 +5,7 @@ import shutil
 
 import numpy as np
 
-from fleettune.device.examples.held_back import HeldBack, places_in_earlier_runs
+from fleettune.device.examples.held_back import HeldBack, places_in_runs
 from fleettune.model.tokens import Encoder
 from tests.support.servers import running_servers, sums
 
@@ -48,5 +48,5 @@ def test_it_keeps_tonights_and_the_last_three_trusted_nights(tmp_path):
 
 def test_each_of_a_nights_tasks_has_its_share():
     runs = [range(200), range(200, 209), range(209, 400), range(400, 600)]
-    assert places_in_earlier_runs(runs, 8) == {runs[0]: range(100, 102), runs[2]: range(304, 306)}
-    assert not places_in_earlier_runs(runs[:1], 8)
+    assert places_in_runs(runs, 8) == {runs[0]: range(100, 102), runs[2]: range(304, 306), runs[3]: range(500, 502)}
+    assert places_in_runs(runs[:2], 8) == {runs[0]: range(100, 108)}

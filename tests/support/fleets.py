@@ -11,8 +11,9 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.clusters.regrouping import Regrouper
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.training.choosing import Chooser
+from fleettune.device.training.choosing import NO_SKETCHES, Chooser
 from fleettune.device.training.gradient import Sketcher
+from fleettune.device.training.recent import KEPT
 from fleettune.lab.workloads.fleet import Member, Scenario
 from fleettune.lab.workloads.task import Task
 from fleettune.lab.workloads.writer import gathered
@@ -44,13 +45,13 @@ def days_of(scenario: Scenario, tasks: dict[str, Task], night: int = 1) -> dict[
 
 
 class SimulatedDevice:
-    def __init__(self, day: Day, seed: int) -> None:
+    def __init__(self, day: Day, seed: int, earlier_ED: np.ndarray = NO_SKETCHES) -> None:
         self.examples, self.tasks, self.first, self._seed = Examples(), [], 0, seed
         for task, (prompt, completion) in day:
             if encoded := ENCODER.encode_example({"prompt": prompt, "completion": completion}):
                 self.examples.add(encoded)
                 self.tasks.append(task)
-        self.chooser, self._fingerprints = Chooser(SKETCHER, self.examples, [""] * len(self.tasks)), {}
+        self.chooser, self._fingerprints = Chooser(SKETCHER, self.examples, [""] * len(self.tasks), earlier_ED), {}
 
     def check_in(self, centres: pb.Centres) -> pb.CheckInRequest:
         run = self.chooser.run_at(self.first)
@@ -67,6 +68,8 @@ class Night:
     """Examples, by their task and the cluster that they were trained in."""
     homes: dict[str, tuple[str, str]] = field(default_factory=dict)
     """The task of each device's last example, and the cluster that it ended in."""
+    unplaced: set[str] = field(default_factory=set)
+    """The devices whose examples wait for more."""
 
     def largest(self, task: str) -> str:
         return Counter(home for own, home in self.homes.values() if own == task).most_common(1)[0][0]
@@ -89,6 +92,7 @@ class Fleet:
 
     def __init__(self, discovers: bool = True) -> None:
         self.state, self.reports, self.regrouper = State(), dict[str, Report](), Regrouper(discovers)
+        self.sketches: dict[str, np.ndarray] = {}
 
     def write(self, record: records.AnyRecord) -> None:
         verdict = rules.apply(self.state, self.state.sequence + 1, 0, records.Envelope(record, 0, 0))
@@ -108,18 +112,26 @@ class Fleet:
     def night(self, days: dict[str, Day]) -> Night:
         self.begin_night(days)
         state, night, number = self.state, Night(), self.state.round.number
-        devices = {name: SimulatedDevice(day, zlib.crc32(f"{name} {number}".encode())) for name, day in days.items()}
+        earlier = {name: self.sketches.get(name, NO_SKETCHES) for name in days}
+        devices = {
+            name: SimulatedDevice(day, zlib.crc32(f"{name} {number}".encode()), earlier[name])
+            for name, day in days.items()
+        }
+        for name, device in devices.items():
+            self.sketches[name] = np.vstack([earlier[name], device.chooser.latest_sketches(KEPT)])[-KEPT:]
         while devices := {name: each for name, each in devices.items() if each.first < len(each.tasks)}:
             centres = clustering.centres_message(state)
-            sizes = Counter(cluster for _, cluster in night.homes.values())
             for name, device in devices.items():
                 self.reports[name] = Report.of(request := device.check_in(centres))
                 if request.is_stray:
                     device.chooser.has_waited(device.first)
-                elif cluster := clustering.cluster_for(request, state.centres, sizes, state.devices[name].cluster):
+                elif cluster := clustering.cluster_for(request, state.centres, state.devices[name].cluster):
                     self.write(records.BacklogReport(name, number, "", 0, cluster))
                     stop = device.chooser.leg_stop(centres, device.first, cluster)
                     night.trained.update((task, cluster) for task in device.tasks[device.first : stop])
                     night.homes[name], device.first = (device.tasks[stop - 1], cluster), stop
+                elif state.centres:
+                    night.unplaced.add(name)
+                    device.first = len(device.tasks)
             self.regroup()
         return night

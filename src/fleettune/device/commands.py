@@ -174,13 +174,12 @@ def fetch(state: Path, task: str, base: str | None, as_json: bool) -> None:
 @_state_option
 def forget(state: Path) -> None:
     """Erase the examples that this device holds back. Its data folder is not touched."""
-    from fleettune.device.disk import HELD_BACK_FILE
-    from fleettune.device.examples.held_back import HeldBack
+    from fleettune.device.disk import forget_examples
 
     if not (state / "keys").is_dir():
         raise UserError(f"{state} is not a device's state folder: by default that is .fleettune in its data folder.")
     try:
-        count = HeldBack(state / HELD_BACK_FILE).erase()
+        count = forget_examples(state)
     except OSError as error:
         raise UserError(f"Cannot erase {error.filename} ({error.strerror}): run this as the device's user.") from None
     click.echo(f"Erased {count} held-back examples. Adapters may still remember examples that were trained.")

@@ -16,12 +16,19 @@ from google.protobuf.message import DecodeError
 
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.inventory import Inventory
+from fleettune.device.training.recent import RecentSketches
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 from fleettune.wire.refusals import Reason, Refused
 
 HISTORY_BYTES = 4 << 20
-HELD_BACK_FILE = "held-back.json"
+HELD_BACK_FILE, SKETCHES_FILE = "held-back.json", "sketches"
+
+
+def forget_examples(folder: Path) -> int:
+    """Erases all that a state folder keeps of examples but their hashes. Returns how many were held back."""
+    RecentSketches(folder / SKETCHES_FILE).erase()
+    return HeldBack(folder / HELD_BACK_FILE).erase()
 
 
 @dataclass
@@ -64,7 +71,7 @@ class Disk:
         self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
         self.model = folder / "model"
         self.inventory = self._load_inventory()
-        self.held_back = HeldBack(folder / HELD_BACK_FILE)
+        self.held_back, self.sketches = HeldBack(folder / HELD_BACK_FILE), RecentSketches(folder / SKETCHES_FILE)
 
     def save_inventory(self) -> None:
         data = self.inventory.to_bytes()
@@ -89,10 +96,11 @@ class Disk:
         return inventory
 
     def use_model(self, identity: str) -> None:
-        """Drops all that was made with another base model: its layers, a fingerprint, and tokens held back."""
+        """Drops all that was made with another base model: its layers, sketches, and tokens held back."""
         if self.notes.model not in ("", identity):
             shutil.rmtree(self.model, ignore_errors=True)
             self.fingerprint.unlink(missing_ok=True)
+            self.sketches.erase()
             self.held_back.drop_unconfirmed(position=0)
         if self.notes.model != identity:
             self.notes.model = identity
@@ -100,12 +108,13 @@ class Disk:
 
     @contextmanager
     def erasing_if_revoked(self) -> Iterator[None]:
-        """Erases the held-back examples if a server says that this device is not, or no longer, one of the fleet."""
+        """Erases what it keeps of examples if a server says that this device is not, or no longer, one of the fleet."""
         try:
             yield
         except Refused as refusal:
             if refusal.reason == Reason.NOT_ENROLLED:
                 self.held_back.erase()
+                self.sketches.erase()
             raise
 
     def save_notes(self) -> None:

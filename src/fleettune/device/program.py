@@ -12,7 +12,7 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.held_back import places_in_earlier_runs
+from fleettune.device.examples.held_back import places_in_runs
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
@@ -23,6 +23,7 @@ from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.device.training.leg import Leg
 from fleettune.device.training.measuring import measure
+from fleettune.device.training.recent import KEPT
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.heap import map_large_blocks, return_freed_memory
@@ -197,14 +198,17 @@ class Device:
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
         backlog = self._queue(sources, most)
-        if places := places_in_earlier_runs(self._chooser.runs, most):  # only a reading shows where its tasks change
-            last_run, share = self._chooser.runs[-1], most // (len(places) + 1)
+        newest = backlog.held_back.some(0, most)
+        runs = self._chooser.runs_with(newest, backlog.held_back_tasks) if newest else []
+        if len(runs) > 1 or (newest and backlog.first + len(backlog.examples) < backlog.total):
+            places = places_in_runs(runs, most)  # only a reading shows that the newest may be of another task
             del backlog, self._chooser
-            backlog = self._queue(sources, share, {index for place in places.values() for index in place})
-            self._disk.record(self._night, "held_back_from_runs", runs=len(places) + 1)
-            held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places, last_run)
+            backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
+            self._disk.record(self._night, "held_back_from_runs", runs=len(places))
+            held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places)
         else:
-            held.add(self._night, backlog.first, backlog.held_back.some(0, most))
+            held.add(self._night, backlog.first, newest)
+        self._disk.sketches.add(backlog.examples, self._chooser.latest_sketches(KEPT))
         self._disk.save_inventory()
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
@@ -214,7 +218,9 @@ class Device:
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
         encoding = encoder(self._base.folder, self._token_limit)
         backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
-        self._chooser = Chooser(Sketcher(self._base), backlog.examples, backlog.tasks)
+        self._chooser = Chooser(
+            Sketcher(self._base), backlog.examples, backlog.tasks, self._disk.sketches.before(backlog.examples)
+        )
         return backlog
 
     def _train(self) -> str:

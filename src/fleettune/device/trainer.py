@@ -11,9 +11,8 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, Self
 
-from fleettune.device.disk import HELD_BACK_FILE, Disk
+from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.backlog import Progress
-from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources, with_tasks
 from fleettune.device.joining import join
@@ -117,7 +116,7 @@ class Trainer:
     def forget(self) -> int:
         """Erases the examples that the device holds back, the only ones of which it has a copy. Returns how many."""
         try:
-            return HeldBack(self._folder / HELD_BACK_FILE).erase()
+            return forget_examples(self._folder)
         except OSError as error:
             raise UserError(self._disk_trouble(error)) from None
 

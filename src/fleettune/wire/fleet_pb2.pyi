@@ -710,6 +710,7 @@ class CheckInRequest(_message.Message):
     CLUSTER_FIELD_NUMBER: _builtins.int
     SIGHTING_FIELD_NUMBER: _builtins.int
     IS_STRAY_FIELD_NUMBER: _builtins.int
+    IS_OTHER_WORK_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
     round: _builtins.int
@@ -732,6 +733,8 @@ class CheckInRequest(_message.Message):
     """the one whose centre is nearest to its next examples"""
     is_stray: _builtins.bool
     """its next examples fit no cluster, and it would wait for one to be founded"""
+    is_other_work: _builtins.bool
+    """its examples are too few to choose by, and unlike its earlier ones"""
     pause: _builtins.str
     """A check-in with either of these only says why the device has stopped.
     the application's reason; it will call again when it may
@@ -762,12 +765,13 @@ class CheckInRequest(_message.Message):
         cluster: _builtins.str = ...,
         sighting: Global___Sighting | None = ...,
         is_stray: _builtins.bool = ...,
+        is_other_work: _builtins.bool = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015

@@ -22,10 +22,11 @@ class Reason(StrEnum):
     LEG_VOID = "leg_void"
     CLUSTER_ENDED = "cluster_ended"
     OLDER_VERSION = "older_version"
+    TOO_FEW_EXAMPLES = "too_few_examples"
 
 
-OWN_LIMITS = (Reason.TOO_SMALL, Reason.BYTE_CAP)
-"""A device may be given more of either in mid-round, and then goes on."""
+OWN_LIMITS = (Reason.TOO_SMALL, Reason.BYTE_CAP, Reason.TOO_FEW_EXAMPLES)
+"""A device may be given more of any of these in mid-round, and then goes on."""
 
 
 class Refused(Exception):

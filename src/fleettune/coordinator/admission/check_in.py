@@ -86,7 +86,7 @@ class CheckInService:
             return first
         if wait := clustering.wait_for_founding(request, state, self._settings.discover_tasks):
             return wait
-        cluster = clustering.cluster_for(request, state.centres, self._view.census.examples, device.cluster)
+        cluster = clustering.cluster_for(request, state.centres, device.cluster)
         if backlog.total == backlog.position:
             cluster = cluster or device.cluster
             has_changed = (
@@ -97,7 +97,11 @@ class CheckInService:
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
+        if is_early := self._is_too_early_to_place(device, request):
+            cluster = None
         try:
+            if state.centres and not (cluster or is_early):
+                raise Refused(Reason.TOO_FEW_EXAMPLES, "its examples are too few to show their task, and wait for more")
             waiting = self._waiting(name, device, cluster, request)
         except Refused as refusal:
             if device.excuse != refusal.reason:
@@ -106,6 +110,8 @@ class CheckInService:
         has_changed = is_news(device, request, cluster)
         if has_changed and not await self._reporter.record(name, request, cluster):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+        if is_early:
+            return pb.CheckInReply(call_again_s=clustering.STRAY_WAIT_S)
         if 0 < request.layers < waiting.plan.cut:
             return pb.CheckInReply(fetch_layers=waiting.plan.cut)
         # Each of these costs the ledger a record, and no update comes of it.
@@ -113,6 +119,14 @@ class CheckInService:
         if is_wasteful and not self._reporter.may_cause_record(name):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return await self._hold(waiting)
+
+    def _is_too_early_to_place(self, device: Device, request: pb.CheckInRequest) -> bool:
+        """A new device that cannot choose takes the only cluster, once it is clear that there is only one."""
+        state = self._ledger.state
+        if device.cluster or not (self._settings.discover_tasks and len(state.centres) == 1):
+            return False
+        is_unsettled = timing.may_find_more_tasks(state, self._view.census, self._ledger.now())
+        return is_unsettled and clustering.has_too_few_to_tell(request)
 
     def _waiting(self, name: str, device: Device, cluster: str | None, request: pb.CheckInRequest) -> WaitingDevice:
         """Its passes are sized by its whole night's examples, so that they do not dwindle as the night goes on."""

@@ -2,35 +2,41 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from itertools import chain
 
 import numpy as np
 
 from fleettune.ledger.state import State
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.fingerprint import decode, decode_centres
+from fleettune.wire.fingerprint import TELLING, decode, decode_centres
 
 Centres = Mapping[str, Sequence[bytes]]
 """Each cluster's centres."""
 
-LOYALTY = 20
-"""How many times likelier a device is to be in its last cluster than that cluster's size alone would make it."""
+ODDS = 1000
+"""How much likelier a fingerprint must be in one cluster than in any other, to place a device."""
 STRAY_WAIT_S, STRAY_CALLS_PER_S = 0.5, 10_000
 
 
-def cluster_for(
-    request: pb.CheckInRequest, centres: Centres, sizes: Mapping[str, float], last: str | None
-) -> str | None:
-    """The device's own choice, or else the likeliest: the more noise there is, the more the clusters' sizes decide."""
-    names = [name for name, own in centres.items() for _ in own]
+def cluster_for(request: pb.CheckInRequest, centres: Centres, last: str | None) -> str | None:
+    """The device's own choice, or what its fingerprint shows beyond doubt, or where it was, or the only one."""
     if request.cluster in centres:
         return request.cluster
-    if not names or not request.fingerprint:
+    if not centres or not request.fingerprint:
         return None
+    if len(centres) == 1:
+        return next(iter(centres))
     point = decode([request.fingerprint])
-    misfits_C = np.sum(((decode_centres(chain(*centres.values())) - point.means_ND) / point.noise_ND) ** 2, axis=1)
-    priors_C = [math.log((1 + sizes.get(name, 0)) * (LOYALTY if name == last else 1)) for name in names]
-    return names[int(np.argmax(priors_C - misfits_C / 2))]
+    (least, likeliest), (second, _), *_ = sorted(
+        (np.sum(((decode_centres(own) - point.means_ND) / point.noise_ND) ** 2, axis=1).min() / 2, name)
+        for name, own in centres.items()
+    )
+    if second - least > math.log(ODDS):
+        return likeliest
+    return last if last in centres and not request.is_other_work else None
+
+
+def has_too_few_to_tell(request: pb.CheckInRequest) -> bool:
+    return not request.cluster and request.backlog.total - request.backlog.position < TELLING
 
 
 def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | None:

@@ -9,6 +9,7 @@ from fleettune.ledger.state import State
 DAY_S = 86_400
 ENOUGH_FINGERPRINTS = 2000
 QUIET_S = 1.0
+FOUNDING_S = 3.0
 SPREAD_S = 30.0
 """Devices that wait for a round spread their next calls over this long."""
 LONGEST_IDLE_S = 3600
@@ -67,3 +68,10 @@ def may_regroup(state: State, census: FleetCensus, now: float) -> bool:
         return True
     enough = census.reported >= min(0.9 * census.enrolled, ENOUGH_FINGERPRINTS)
     return census.round == state.round.number and (enough or now > census.grew_at + QUIET_S)
+
+
+def may_find_more_tasks(state: State, census: FleetCensus, now: float) -> bool:
+    """Whether the round's first callers are still coming, or have had no time to found their clusters."""
+    if census.round != state.round.number:
+        return True
+    return census.reported < ENOUGH_FINGERPRINTS and now < census.grew_at + FOUNDING_S

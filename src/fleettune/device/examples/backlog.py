@@ -60,6 +60,7 @@ class Backlog:
         """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
         self.examples, self.held_back = Examples(), Examples()
         self.tasks: list[str] = []
+        self.held_back_tasks: list[str] = []
         """The task of each example's source."""
         scans = [scan for source in sources if (scan := _scan(source))]
         self._names = [scan.source.name for scan in scans]
@@ -111,11 +112,12 @@ class Backlog:
             if queued and (self._to_queue < 0 or queued + len(self.held_back) in self._also_hold):
                 self._inventory.hold_back(file, row)
                 self.held_back.add(encoded)
+                self.held_back_tasks.append(scan.source.task)
                 continue
             rows.append(row)
             self.counts["trimmed"] += encoded.trimmed
             if self.examples.tokens < HELD_TOKENS:
-                self.examples.add(encoded)
+                self.examples.add(encoded, int(lines["digest"][row]))
                 self.tasks.append(scan.source.task)
         self._inventory.queue(file, rows, self.total)
         self.total += len(rows)

@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 
 import numpy as np
 
+from fleettune.device.examples.lines import digest_of
 from fleettune.model.batch import Batch, Tokens
 from fleettune.model.shapes import example_of
 from fleettune.model.tokens import Encoded, Encoder
@@ -25,6 +26,8 @@ class Examples:
     def __init__(self) -> None:
         self._tokens, self._ends, self._answers = array("i"), array("q", [0]), array("i")
         self._ignored, self._ignored_ends = array("i"), array("q", [0])
+        self.digests = array("Q")
+        """Of each one's line. Its tokens may differ from night to night, with the limit or a date in the template."""
 
     @classmethod
     def of(cls, records: Iterable[object], encoder: Encoder) -> Self:
@@ -32,10 +35,11 @@ class Examples:
         examples = cls()
         for example in filter(None, map(example_of, records)):
             if encoded := encoder.encode_example(example):
-                examples.add(encoded)
+                examples.add(encoded, digest_of(example))
         return examples
 
-    def add(self, encoded: Encoded) -> None:
+    def add(self, encoded: Encoded, digest: int | None = None) -> None:
+        self.digests.append(digest_of({"ids": encoded.ids}) if digest is None else digest)
         self._tokens.extend(encoded.ids)
         self._ends.append(len(self._tokens))
         self._answers.append(encoded.answer)

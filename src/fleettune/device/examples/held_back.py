@@ -20,17 +20,16 @@ def how_many(new_examples: int, most: int) -> int:
     return min(most, (new_examples + ONE_IN // 2) // ONE_IN)
 
 
-def places_in_earlier_runs(runs: Sequence[range], most: int) -> dict[range, range]:
-    """Which examples to hold back from the longest runs before the last, if a device has done several tasks.
+def places_in_runs(runs: Sequence[range], most: int) -> dict[range, range]:
+    """Which examples to hold back, in equal shares, from the longest runs of a device that has done several tasks.
 
-    They are from each run's middle, where no other task's are. The last run keeps an equal share of `most`.
+    They are from each run's middle, where no other task's are.
     """
-    longest = sorted(runs[:-1], key=len, reverse=True)[: MOST_RUNS - 1]
-    places = {}
-    for run in sorted(longest, key=lambda run: run.start):
-        if count := how_many(len(run), most // (len(longest) + 1)):
-            places[run] = run[len(run) // 2 :][:count]
-    return places
+    longest = sorted((run for run in runs if how_many(len(run), most)), key=len, reverse=True)[: min(MOST_RUNS, most)]
+    return {
+        run: run[len(run) // 2 :][: how_many(len(run), most // len(longest))]
+        for run in sorted(longest, key=lambda run: run.start)
+    }
 
 
 @dataclass
@@ -76,15 +75,13 @@ class HeldBack:
             plain = [[np.asarray(part).tolist() for part in example] for example in examples]
             self._replace([*self.nights, Night(night, position, plain, "", list(run))])
 
-    def add_runs(
-        self, night: int, position: int, examples: list[Any], places: dict[range, range], last_run: range
-    ) -> None:
-        """`examples` are those at the `places`, and then the last run's. A run's ends may be of another task."""
+    def add_runs(self, night: int, position: int, examples: list[Any], places: dict[range, range]) -> None:
+        """`examples` are those at the `places`. Each belongs to the cluster in which its neighbours train."""
+        held = 0
         for run, place in places.items():
-            middle = position + run.start + len(run) // 4, position + run.stop - len(run) // 4
-            self.add(night, position, examples[: len(place)], middle)
-            examples = examples[len(place) :]
-        self.add(night, position, examples, (position + last_run.start + len(last_run) // 4, NO_END))
+            neighbours = position + run.start + len(run) // 4 - held, position + place.start + 1 - held
+            self.add(night, position, examples[held : held + len(place)], neighbours)
+            held += len(place)
 
     def drop_unconfirmed(self, position: int) -> None:
         """Drops examples whose holding back no update has confirmed. The inventory treats their lines as new again."""

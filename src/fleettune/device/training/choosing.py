@@ -8,7 +8,7 @@ import numpy as np
 
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher, label_directions, labels_of
-from fleettune.device.training.runs import SHORTEST, Run, runs_of
+from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -23,6 +23,7 @@ FAVOURED = 1 / 8
 FAVOURITE = 0.48
 """The cosine with a centre's labels that makes a label one of its favourites. Chance gives 0 ± 0.125."""
 FAR = 2 * wire.SAME_FORM
+NO_SKETCHES = np.zeros((0, wire.WIDTH), np.float32)
 MOST_WAITS = 12
 """How often a run that fits no cluster waits for one to be founded, before it trains in the nearest."""
 
@@ -53,10 +54,15 @@ def like(rare_EF: np.ndarray, centres_CD: np.ndarray) -> list[int]:
 
 
 class Chooser:
-    """Chooses clusters for one reading of the sources. `tasks` names each example's task, or is blank there."""
+    """Chooses clusters for one reading of the sources.
 
-    def __init__(self, sketcher: Sketcher, examples: Examples, tasks: Sequence[str]) -> None:
-        self._sketcher, self._examples = sketcher, examples
+    `tasks` names each example's task, or is blank there. `earlier_ED` has the sketches of some that came before them.
+    """
+
+    def __init__(
+        self, sketcher: Sketcher, examples: Examples, tasks: Sequence[str], earlier_ED: np.ndarray = NO_SKETCHES
+    ) -> None:
+        self._sketcher, self._examples, self._tasks, self._earlier_ED = sketcher, examples, tasks, earlier_ED
         self._forms_EF = np.empty((len(examples), wire.FORM.stop), np.float16)
         self._labels_E = np.empty(len(examples), "<u8")
         for first in range(0, len(examples), AT_ONCE):
@@ -66,13 +72,28 @@ class Chooser:
         self._waits = dict.fromkeys(self._runs, 0)
         self._unknown: set[str] = set()
 
-    @property
-    def runs(self) -> list[range]:
-        return [range(run.start, run.stop) for run in self._runs]
+    def runs_with(self, more: Sequence[Tokens], tasks: Sequence[str]) -> list[range]:
+        """The runs as they would be with these examples after its own. However few of another task end one."""
+        forms_EF = np.vstack([self._forms_EF, self._sketcher.forms(more)])
+        *runs, last = runs_of(forms_EF, [*self._tasks, *tasks])
+        stop = last.stop if last.task else last.stop - odd_ending(forms_EF[last.start :])
+        ends = *((run.start, run.stop) for run in runs), (last.start, stop), (stop, last.stop)
+        return [range(*each) for each in ends if each[0] < each[1]]
+
+    def latest_sketches(self, most: int) -> np.ndarray:
+        """E x D, of its last examples. Each has its own form, and the rest of its run's mean."""
+        first, parts = len(self._examples) - most, [NO_SKETCHES]
+        for run in (run for run in self._runs if run.stop > first):
+            start = max(first, run.start)
+            parts.append(np.tile(self._sketcher.mean(self._examples.some(start, run.stop)), (run.stop - start, 1)))
+            parts[-1][:, wire.FORM] = self._forms_EF[start : run.stop]
+        return np.vstack(parts)
 
     def run_at(self, first: int) -> Run:
-        """The run of that example. After the last example, the last run."""
-        return next((run for run in self._runs if first < run.stop), self._runs[-1])
+        """The run of that example. After the last example, the last run that is long enough to be the device's work."""
+        if first >= len(self._examples):
+            return max(reversed(self._runs), key=lambda run: min(run.stop - run.start, wire.TELLING))
+        return next(run for run in self._runs if first < run.stop)
 
     def describe(self, request: pb.CheckInRequest, centres: pb.Centres, first: int) -> None:
         """Fills in the cluster for the examples from `first` on, and what the device sees of the centres."""
@@ -80,8 +101,10 @@ class Chooser:
         may_wait = first < run.stop and self._waits[run] < MOST_WAITS
         if run.task in centres.labels:
             request.cluster = centres.labels[run.task]
-        elif len(self._examples) < wire.TELLING:
+            return
+        if len(self._examples) < wire.TELLING:
             request.is_stray = may_wait and not all(centres.clusters)
+            self._describe_few(request, centres)
         elif any(centres.clusters):
             centres_CD, mean_D = wire.decode_centres(centres.centres), self._mean(run, first)
             request.cluster, own = nearest_cluster(mean_D, centres), int(wire.nearest(mean_D[None], centres_CD)[0])
@@ -89,9 +112,9 @@ class Chooser:
             if sighting := self._sighting(run, own, centres_CD):
                 request.sighting.CopyFrom(sighting)
             request.is_stray = may_wait and bool(not centres.clusters[own] or (sighting and is_far))
-            if run.task and run.task not in self._unknown:
-                self._unknown.add(run.task)
-                log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
+        if run.task and request.cluster and run.task not in self._unknown:
+            self._unknown.add(run.task)
+            log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
 
     def has_waited(self, first: int) -> None:
         self._waits[self.run_at(first)] += 1
@@ -107,6 +130,15 @@ class Chooser:
 
         following = (each for each in self._runs if run.stop <= each.start < first + 4 * wire.MOST_EXAMPLES)
         return max(each.stop for each in (run, *takewhile(belongs, following)))
+
+    def _describe_few(self, request: pb.CheckInRequest, centres: pb.Centres) -> None:
+        """Too few examples to tell are taken together with the earlier ones, as far back as those are like them."""
+        sketches_ED = np.vstack([self._earlier_ED, self.latest_sketches(len(self._examples))])
+        alike_ED = sketches_ED[runs_of(sketches_ED[:, wire.FORM], [""] * len(sketches_ED))[-1].start :]
+        if len(alike_ED) < wire.TELLING:
+            request.is_other_work = len(alike_ED) < len(sketches_ED)
+        elif any(centres.clusters):
+            request.cluster = nearest_cluster(alike_ED.mean(axis=0), centres)
 
     def _sighting(self, run: Run, nearest: int, centres_CD: np.ndarray) -> pb.Sighting | None:
         """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""

@@ -4,7 +4,6 @@ Noise that is drawn afresh for the same examples can be averaged away. So an exa
 is written to disk before it is sent, and is sent again unchanged.
 """
 
-import zlib
 from collections.abc import Sequence
 from pathlib import Path
 from random import SystemRandom
@@ -38,16 +37,17 @@ class Fingerprints:
         if len(stored) < wire.SIZE or (len(stored) - wire.SIZE) % 4:
             stored = b""
         latest, described_E = stored[: wire.SIZE], np.frombuffer(stored[wire.SIZE :], "<u4")
-        if first >= len(examples) or _hash(examples[first]) in described_E:
+        if first >= len(examples) or _hash(examples, first) in described_E:
             return latest
-        known, upcoming = set(described_E.tolist()), examples.some(first, min(stop, first + 2 * wire.MOST_EXAMPLES))
-        fresh = [example for example in upcoming if _hash(example) not in known]
+        known, upcoming = set(described_E.tolist()), range(first, min(stop, first + 2 * wire.MOST_EXAMPLES))
+        fresh = [index for index in upcoming if _hash(examples, index) not in known]
         if len(fresh) > wire.MOST_EXAMPLES:  # in halves, since a short last part would be mostly noise
             del fresh[(len(fresh) + 1) // 2 :]
-        latest, described_E = fingerprint(self._sketcher, fresh), np.append(described_E, list(map(_hash, fresh)))
+        latest = fingerprint(self._sketcher, [examples[index] for index in fresh])
+        described_E = np.append(described_E, [_hash(examples, index) for index in fresh])
         replace_file(self._path, latest + described_E[-REMEMBERED:].astype("<u4").tobytes())
         return latest
 
 
-def _hash(example: Tokens) -> int:
-    return zlib.crc32(example[0].tobytes())
+def _hash(examples: Examples, index: int) -> int:
+    return examples.digests[index] % 2**32

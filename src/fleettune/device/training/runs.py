@@ -31,24 +31,31 @@ def runs_of(forms_EF: np.ndarray, tasks: Sequence[str]) -> list[Run]:
     return runs
 
 
+def odd_ending(forms_EF: np.ndarray) -> int:
+    """How many of a run's last examples are unlike it, though too few to be a run."""
+    count = len(forms_EF)
+    before = _change_in(forms_EF.astype(np.float32), np.arange(max(SHORTEST, count - SHORTEST), count))
+    return before and count - before
+
+
 def _changes(forms_EF: np.ndarray, start: int, stop: int) -> list[int]:
     """Binary segmentation: cuts where the means of the two sides differ most surely, and again within each side."""
     cuts, todo = [], [(start, stop)]
     while todo:
         start, stop = todo.pop()
-        if before := _change_in(forms_EF[start:stop].astype(np.float32)):
+        befores_K = np.arange(SHORTEST, stop - start - SHORTEST + 1)
+        if before := _change_in(forms_EF[start:stop].astype(np.float32), befores_K):
             cuts.append(start + before)
             todo += [(start, start + before), (start + before, stop)]
     return sorted(cuts)
 
 
-def _change_in(forms_EF: np.ndarray) -> int:
-    """How many examples come before the surest change, or 0 if there is none."""
-    if (count := len(forms_EF)) < 2 * SHORTEST:
+def _change_in(forms_EF: np.ndarray, befores_K: np.ndarray) -> int:
+    """Which of these numbers of examples comes before the surest change, or 0 if there is none."""
+    if not len(befores_K):
         return 0
     forms_EF -= forms_EF.mean(axis=0)
-    befores_K = np.arange(SHORTEST, count - SHORTEST + 1)
-    sums_KF = np.cumsum(forms_EF, axis=0)[SHORTEST - 1 : count - SHORTEST]
+    count, sums_KF = len(forms_EF), np.cumsum(forms_EF, axis=0)[befores_K - 1]
     evidence_K = np.vecdot(sums_KF, sums_KF) * count / (befores_K * (count - befores_K))
     before = int(befores_K[evidence_K.argmax()])
     sides = forms_EF[:before], forms_EF[before:]

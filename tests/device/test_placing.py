@@ -1,0 +1,70 @@
+"""Where a device's examples train, and which cluster's version they measure, when some of them are few."""
+
+import asyncio
+import math
+from contextlib import asynccontextmanager
+
+import pytest
+
+from fleettune.coordinator.clusters import clustering
+from fleettune.device.disk import Disk, forget_examples
+from fleettune.device.examples.encoding import Examples
+from fleettune.ledger import records
+from fleettune.wire import fingerprint as wire
+from tests.support.fleets import ENCODER, SKETCHER
+from tests.support.servers import running_servers, sums
+
+
+def chats(count: int, first: int = 0) -> list[tuple[str, str]]:
+    return [(f"Is van {n} late?", f"No, van {n} is at the gate and leaves soon.") for n in range(first, first + count)]
+
+
+@asynccontextmanager
+async def two_tasks(folder, **settings):
+    """Sums are c1's, and chats c2's."""
+    async with running_servers(folder) as servers:
+        await servers.start_all(discover_tasks=False, **settings)
+        for label, pairs in ("sums", sums(20)), ("chats", chats(20)):
+            centre = wire.encode_centre(SKETCHER.mean(Examples.of(pairs, ENCODER).some(0, 20)))
+            await servers.ledger.propose(records.Declare(servers.ledger.state.grouping, label, centre, None))
+        yield servers
+
+
+async def night(servers, **gathered) -> dict[str, int]:
+    """The examples that each cluster trained."""
+    state = servers.ledger.state
+    await servers.open_round(list(gathered))
+    await asyncio.gather(*(asyncio.to_thread(servers.device(name, pairs).night) for name, pairs in gathered.items()))
+    await servers.until(lambda: state.reviewed)
+    return {name: cluster.trained for name, cluster in state.clusters.items() if cluster.trained}
+
+
+async def test_a_few_examples_wait_until_they_show_their_task_and_a_quiet_day_moves_no_device(tmp_path, monkeypatch):
+    monkeypatch.setattr(clustering, "ODDS", math.inf)  # nine examples' fingerprint sometimes does show their task
+    async with two_tasks(tmp_path) as servers:
+        devices = servers.ledger.state.devices
+
+        def standing(name: str) -> tuple:
+            return devices[name].cluster, devices[name].excuse
+
+        assert await night(servers, kept=sums(9), deleted=sums(9, 100), busy=chats(60)) == {"c2": 60}
+        assert standing("kept") == standing("deleted") == (None, "too_few_examples")
+        assert await night(servers, kept=sums(18), deleted=sums(9, 200), busy=chats(60, 100)) == {"c1": 27, "c2": 60}
+        forget_examples(tmp_path / "deleted")
+        assert not (tmp_path / "deleted" / "sketches").exists()
+        assert await night(servers, kept=sums(20), deleted=sums(1, 300), busy=chats(60, 200)) == {"c1": 3, "c2": 60}
+        assert standing("kept") == standing("deleted") == ("c1", None)
+
+        assert await night(servers, kept=chats(9), deleted=[], busy=[]) == {}
+        assert standing("kept") == ("c1", "too_few_examples")
+        assert await night(servers, kept=chats(18), deleted=[], busy=[]) == {"c2": 18}
+
+
+@pytest.mark.parametrize("count", [1, 3, 8])
+async def test_a_few_last_examples_of_another_task_are_not_held_back_as_the_first_tasks(tmp_path, count):
+    async with two_tasks(tmp_path, held_back=8) as servers:
+        trained = await night(servers, van=sums(160) + chats(count))
+        (held,) = Disk(tmp_path / "van").held_back.nights
+        assert held.cluster == servers.ledger.state.devices["van"].cluster == "c1" and len(held.examples) == 8
+        assert all("kilos" in ENCODER.decode(ids) for ids, *_ in held.examples)
+        assert count < 8 or trained == {"c1": 152, "c2": 8}
