@@ -20,6 +20,7 @@ from fleettune.store.compaction import compact
 from fleettune.store.context import Context, running, start_duty
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
+from fleettune.store.pins import Pins
 from fleettune.store.presence import BEAT_S, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
@@ -91,11 +92,12 @@ async def _own_clusters(
 
 
 async def _sweep_if_first(context: Context, ledger: Ledger, peers: Roster) -> NoReturn:
+    pins = await Pins.on(context.store.bus)
     while True:
         await asyncio.sleep(SWEEP_EVERY_S)
         if _is_first(context, peers):
             with suppress(StoreUnavailable):
-                await sweep(context.store, ledger.state)
+                await sweep(context.store, ledger.state, pins)
 
 
 async def _compact_if_first(context: Context, ledger: Ledger, peers: Roster, settings: Settings) -> NoReturn:

@@ -1,7 +1,7 @@
 """Deletes the blobs that the ledger will never need again."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
@@ -29,8 +29,9 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     return [key for key, label in labels.items() if is_dead(key, label)]
 
 
-async def sweep(store: Store, state: State) -> None:
+async def sweep(store: Store, state: State, pins: Container[str] = ()) -> None:
+    """`pins` are the blobs that a backup is copying."""
     keys = await store.blobs.keys()
     dead = garbage(state, keys)
     for first in range(0, len(dead), AT_ONCE):
-        await asyncio.gather(*map(store.blobs.delete, dead[first : first + AT_ONCE]))
+        await asyncio.gather(*(store.blobs.delete(key) for key in dead[first : first + AT_ONCE] if key not in pins))

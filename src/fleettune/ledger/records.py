@@ -335,6 +335,8 @@ class Restored(Record, frozen=True):
     """Blobs that the log needs and the backup lacks."""
     revoked: list[str] = []
     """Every device that the operator ever revoked, since the backup may be older than that."""
+    store: str = ""
+    """The identity of the store that the backup was taken from."""
 
 
 AnyRecord = (

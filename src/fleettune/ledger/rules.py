@@ -273,7 +273,7 @@ def _republish(state: State, record: r.Republish) -> Verdict:
 def _restore(state: State, record: r.Restored) -> Verdict:
     if record.epoch <= state.epoch:
         return Rejected(f"the ledger is already in epoch {state.epoch}")
-    state.epoch, state.invitations = record.epoch, {}
+    state.epoch, state.invitations, state.origin = record.epoch, {}, state.origin or record.store
     for name in record.revoked:
         state.devices.setdefault(name, Device()).revoked = True
         releases.strike_off(state, name)

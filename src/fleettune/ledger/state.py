@@ -250,6 +250,8 @@ class State(Struct):
     legs: dict[int, Leg] = {}
     """Started and not yet answered: at most one for each device."""
     answers: Answers = field(default_factory=Answers)
+    origin: str = ""
+    """The identity of the store in which this ledger began, once a restore has moved it to another."""
 
     @property
     def number(self) -> int:

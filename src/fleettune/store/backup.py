@@ -1,25 +1,30 @@
 """Copy the log and the blobs into a folder, and from there into an empty store, with the same numbers and times."""
 
 import asyncio
+import fcntl
 import hashlib
 import json
 import os
+import shutil
 import struct
-from collections.abc import Iterator
-from contextlib import aclosing, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from contextlib import aclosing, contextmanager
 from dataclasses import asdict, dataclass
 from itertools import islice
 from pathlib import Path
 
 from fleettune.errors import UserError
+from fleettune.store.blobs import key_of
 from fleettune.store.client import Store
-from fleettune.store.errors import BlobMissing, Trimmed
-from fleettune.store.log import Entry, Extent
+from fleettune.store.errors import BlobMissing
+from fleettune.store.labels import RESTORING
+from fleettune.store.log import Entry
+from fleettune.wire.files import replace_file
 
-_MANIFEST, _LOG, _BLOBS = "manifest.json", "log.bin", "blobs"
+_MANIFEST, _LOG, _BLOBS, _UNFINISHED = "manifest.json", "log.bin", "blobs", "unfinished-backup"
 _HEADER = struct.Struct("<QdI")  # sequence, time, length
-_PASSES = 5
 _ENTRIES_IN_FLIGHT = 128
+_PRIVATE = 0o600
 
 
 @dataclass(frozen=True)
@@ -28,86 +33,124 @@ class Backup:
     last_time: float  # of that entry: whatever the store acknowledged later is not in the backup
     log_sha256: str
     blobs: list[str]
-    missing: list[str]  # listed but not readable: half written, damaged, or deleted while the backup ran
-    first_sequence: int = 1  # the log had been trimmed of those before it
+    missing: list[str]  # wanted, but no node could supply them
+    first_sequence: int  # the log had been trimmed of those before it
+    store: str  # the identity of the store that it was taken from
 
 
-async def back_up(store: Store, folder: Path) -> Backup:
+class Draft:
+    """A backup that is being written."""
+
+    def __init__(self, store: Store, folder: Path) -> None:
+        self.store, self.folder = store, folder
+        self.first, self.last, self.last_time = 1, 0, 0.0
+        self.copied: set[str] = set()
+        self.wanted: set[str] = set()
+        """The blobs of the finished backup. Any other that was copied on the way is dropped."""
+
+    def begin_log(self, first: int) -> None:
+        self.first, self.last = first, first - 1
+        replace_file(self.folder / _LOG, b"", _PRIVATE)
+
+    async def copy_log(self, through: int) -> AsyncIterator[Entry]:
+        """Goes on from the last entry that it has, and yields each as it is written."""
+        with (self.folder / _LOG).open("ab") as file:
+            async with aclosing(self.store.log.follow(self.last)) as entries:
+                while self.last < through:
+                    self.last, self.last_time, data = entry = await anext(entries)
+                    file.write(_HEADER.pack(self.last, self.last_time, len(data)) + data)
+                    yield entry
+
+    async def copy_blobs(self, keys: Iterable[str]) -> None:
+        """Leaves out those that no node supplies."""
+        for key in sorted(set(keys) - self.copied):
+            try:
+                data = await self.store.blobs.get(key, is_unhurried=True)
+            except BlobMissing:
+                continue
+            (path := self.folder / _BLOBS / key).touch(_PRIVATE)
+            await asyncio.to_thread(path.write_bytes, data)
+            self.copied.add(key)
+
+
+async def copy_everything(draft: Draft) -> None:
+    """Copies the log and every blob that any node holds, without asking what they mean."""
+    first, last = await draft.store.log.span()
+    draft.begin_log(first)
+    async for _ in draft.copy_log(last):
+        pass
+    draft.wanted = set(await draft.store.blobs.holders())
+    await draft.copy_blobs(draft.wanted)
+
+
+async def back_up(store: Store, folder: Path, copy: Callable[[Draft], Awaitable[None]] = copy_everything) -> Backup:
     """Safe while the store is in use. The manifest is written last, so a folder without one is not a backup."""
-    if (folder / _MANIFEST).exists():
-        raise UserError(f"{folder} already holds a backup: choose another folder.")
-    (folder / _BLOBS).mkdir(parents=True, exist_ok=True)
-    copied: set[str] = set()
-    while True:
-        extent, wanted = await _copy_blobs(store, folder, copied)
-        with suppress(Trimmed):
-            last_time = await _copy_log(store, extent, folder / _LOG)
-            break
-    for key in copied - wanted:
-        (folder / _BLOBS / key).unlink()
-    blobs, missing = sorted(wanted & copied), sorted(wanted - copied)
-    backup = Backup(extent.last, last_time, _sha256(folder / _LOG), blobs, missing, extent.first)
-    await asyncio.to_thread(os.sync)
-    with (folder / _MANIFEST).open("w") as manifest:
-        json.dump(asdict(backup), manifest, indent=1)
-        manifest.flush()
-        os.fsync(manifest.fileno())
+    with _claimed(folder):
+        await copy(draft := Draft(store, folder))
+        for key in draft.copied - draft.wanted:
+            (folder / _BLOBS / key).unlink()
+        blobs, missing = sorted(draft.wanted & draft.copied), sorted(draft.wanted - draft.copied)
+        log_sha256 = await asyncio.to_thread(_sha256, folder / _LOG)
+        backup = Backup(draft.last, draft.last_time, log_sha256, blobs, missing, draft.first, store.identity)
+        await asyncio.to_thread(os.sync)
+        replace_file(folder / _MANIFEST, json.dumps(asdict(backup), indent=1).encode(), _PRIVATE)
     return backup
 
 
-async def restore(store: Store, folder: Path) -> Backup:
-    """Run it before any other server uses the store. If it is interrupted, run it again."""
+@contextmanager
+def _claimed(folder: Path) -> Iterator[None]:
+    """Takes a new or empty folder, or one that a killed backup has left, and empties it again if the block fails."""
+    if (folder / _MANIFEST).exists():
+        raise UserError(f"{folder} already holds a backup: choose another folder.")
+    folder.mkdir(0o700, parents=True, exist_ok=True)
+    if any(folder.iterdir()) and not (folder / _UNFINISHED).exists():
+        raise UserError(f"{folder} holds other files: choose a new or empty folder.")
+    with (folder / _UNFINISHED).open("ab") as mark:
+        try:
+            fcntl.flock(mark, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UserError(f"Another backup is being written into {folder}: choose another folder.") from None
+        shutil.rmtree(folder / _BLOBS, ignore_errors=True)
+        try:
+            (folder / _BLOBS).mkdir(0o700)
+            yield
+        except BaseException:
+            for name in (_MANIFEST, _LOG):
+                (folder / name).unlink(missing_ok=True)
+                (folder / name).with_suffix(".draft").unlink(missing_ok=True)
+            shutil.rmtree(folder / _BLOBS, ignore_errors=True)
+            raise
+        finally:
+            (folder / _UNFINISHED).unlink()
+
+
+async def restore(store: Store, folder: Path, closing_entry: bytes | None = None) -> Backup:
+    """Fills an empty store, and appends `closing_entry`. If it is interrupted, run it again.
+
+    Until it is done the store holds a mark, at which every reader of the ledger stops.
+    """
     backup = await asyncio.to_thread(verified, folder)
-    entries, present = entries_in(folder), await store.log.extent()
-    another_log = UserError("The store already holds another log: restore into nodes with empty folders.")
-    if present.last and present.first != backup.first_sequence:
-        raise another_log
-    async with aclosing(store.log.follow(present.first - 1)) as stored:
-        for _ in range(present.first, present.last + 1):
-            if await anext(stored) != next(entries, None):
-                raise another_log
+    label, content = f"{RESTORING}.0", json.dumps(asdict(backup)).encode()
+    mark, present, keys = await key_of(label, content), await store.log.extent(), await store.blobs.keys()
+    if mark not in keys and (present.last or keys):
+        raise UserError(
+            "The store already holds another log, or this backup in full: restore into nodes with empty folders."
+        )
+    await store.blobs.put(label, content)
     await store.log.trim(backup.first_sequence - 1)
     for key in backup.blobs:
         await store.blobs.put(key.rpartition(".")[0], blob_in(folder, key))
+    entries = (entry for entry in entries_in(folder) if entry.sequence > present.last)
     while window := list(islice(entries, _ENTRIES_IN_FLIGHT)):
         await asyncio.gather(*map(store.log.reinstate, window))
+    if closing_entry is not None:
+        await store.log.append(closing_entry)
+    await store.blobs.delete(mark)
     return backup
-
-
-async def _copy_blobs(store: Store, folder: Path, copied: set[str]) -> tuple[Extent, set[str]]:
-    """Adds to `copied`. Returns a moment of the log, and the blobs that existed then."""
-    for _ in range(_PASSES):
-        # A blob that the log needs at that moment is in one of the two lists. If one vanishes, try a later moment.
-        wanted = set(await store.blobs.keys())
-        extent = await store.log.extent()
-        wanted.update(await store.blobs.keys())
-        copied.update([key for key in sorted(wanted - copied) if await _copy_blob(store, key, folder)])
-        if wanted - copied <= set(await store.blobs.keys()):
-            break
-    return extent, wanted
 
 
 def blob_in(folder: Path, key: str) -> bytes:
     return (folder / _BLOBS / key).read_bytes()
-
-
-async def _copy_blob(store: Store, key: str, folder: Path) -> bool:
-    try:
-        data = await store.blobs.get(key)
-    except BlobMissing:
-        return False
-    (folder / _BLOBS / key).write_bytes(data)
-    return True
-
-
-async def _copy_log(store: Store, extent: Extent, path: Path) -> float:
-    last_time = 0.0
-    with path.open("wb") as file:
-        async with aclosing(store.log.follow(extent.first - 1)) as entries:
-            for _ in range(extent.first, extent.last + 1):
-                sequence, last_time, data = await anext(entries)
-                file.write(_HEADER.pack(sequence, last_time, len(data)) + data)
-    return last_time
 
 
 def entries_in(folder: Path) -> Iterator[Entry]:

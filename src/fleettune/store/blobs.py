@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import json
 import logging
 import random
 import re
@@ -10,7 +11,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from fleettune.store.errors import BlobMissing, StoreUnavailable
-from fleettune.store.layout import BLOB_PREFIX, CHUNK_BYTES, READ_PREFIX
+from fleettune.store.layout import BLOB_PREFIX, CHUNK_BYTES, NODES_PER_GROUP, READ_PREFIX
 from fleettune.store.link import Link, NoAnswer, status_of
 from fleettune.store.stream import PATIENCE_S, RETRY_PAUSE_S, SCRUB_TRIES, Stream
 
@@ -23,6 +24,11 @@ _WRITES_IN_FLIGHT = 4  # chunks, of all of a client's blobs together; the leader
 _READS_IN_FLIGHT = 16
 _CHUNKS_OF_ONE_BLOB = 4
 _NODE_LAG_S = 2.0  # how long "not found" is doubted when a node could not be asked
+_LISTING_BATCH = {"batch": 256, "max_bytes": CHUNK_BYTES}
+
+
+async def _nothing() -> set[str]:
+    return set()
 
 
 class Blobs:
@@ -41,16 +47,18 @@ class Blobs:
                 chunk = data[index * CHUNK_BYTES : (index + 1) * CHUNK_BYTES]
                 await stream.write(f"{BLOB_PREFIX}.{key}.{index}", chunk, {_CHUNK_COUNT: str(count)})
 
-        await _for_each(range(count), write)
+        await _for_each(range(count), write, _CHUNKS_OF_ONE_BLOB)
         return key
 
-    async def get(self, key: str) -> bytes:
+    async def get(self, key: str, is_unhurried: bool = False) -> bytes:
+        """An unhurried read asks for one chunk at a time and waits long for each, so it gets through a slow link."""
         stream, started = self._stream_of(key), time.monotonic()
         while True:
             denials = 0
+            stream.check_identity()
             for link in random.sample(stream.links, len(stream.links)):
                 try:
-                    return await self._read(stream, link, key)
+                    return await self._read(stream, link, key, is_unhurried)
                 except NoAnswer:
                     pass
                 except BlobMissing:
@@ -79,15 +87,33 @@ class Blobs:
             while offset < total:
                 page = await stream.call("INFO", {"subjects_filter": pattern, "offset": offset})
                 subjects = page["state"].get("subjects") or {}
-                keys.update(subject.partition(".")[2].rpartition(".")[0] for subject in subjects)
+                keys.update(map(_key_in, subjects))
                 offset, total = offset + len(subjects), page["total"] if subjects else 0
         return keys
 
-    async def scrub(self) -> list[str]:
-        suspects = [(link, key) for key in await self.keys() for link in self._stream_of(key).links]
+    async def holders(self) -> Counter[str]:
+        """How many nodes hold a chunk of each key. Only a leader gives a list, so this reads every node's copy."""
+        holders: Counter[str] = Counter()
+        for stream in self._streams:
+            await stream.barrier()
+            last = (await stream.call("INFO", {}))["state"]["last_seq"]
+            for link in stream.links:
+                holders.update(await _keys_on(stream, link, last))
+        return holders
+
+    async def scrub(self, needed: Callable[[], Awaitable[set[str]]] = _nothing) -> list[str]:
+        """Says which node lacks what the caller needs, what the leader lists, or what the two other nodes supply.
+
+        `needed` is asked again at the end, since a blob may be deleted meanwhile.
+        """
+        keys = sorted({*await needed(), *await self.keys(), *await self.holders()})
+        suspects = [(link, key) for key in keys for link in self._stream_of(key).links]
         for _ in range(SCRUB_TRIES):
             suspects = [(link, key) for link, key in suspects if not await self._supplies(link, key)]
-        kept = set(await self.keys())
+        kept = {*await self.keys(), *await needed()}
+        for key in {key for _, key in suspects} - kept:
+            if sum([await self._supplies(link, key) for link in self._stream_of(key).links]) == NODES_PER_GROUP - 1:
+                kept.add(key)
         return [f"{link.address} cannot supply the blob {key}" for link, key in suspects if key in kept]
 
     async def _supplies(self, link: Link, key: str) -> bool:
@@ -102,25 +128,41 @@ class Blobs:
             raise BlobMissing(f"{key[:200]!r} is not the key of a blob.")
         return self._streams[int(key[-8:], 16) % len(self._streams)]
 
-    async def _read(self, stream: Stream, link: Link, key: str) -> bytes:
+    async def _read(self, stream: Stream, link: Link, key: str, is_unhurried: bool = False) -> bytes:
         chunks: dict[int, bytes] = {}
 
         async def read(index: int) -> int:
             async with self._reading:
                 subject = f"{READ_PREFIX}.{stream.name}.{BLOB_PREFIX}.{key}.{index}"
-                reply = await link.request(subject, b"", stream.attempt_s)
+                reply = await link.request(subject, b"", PATIENCE_S / 2 if is_unhurried else stream.attempt_s)
             count = (reply.headers or {}).get(_CHUNK_COUNT, "")
             if status_of(reply) is not None or not count.isdecimal():
                 raise BlobMissing(key)
             chunks[index] = reply.data
             return int(count)
 
-        await _for_each(range(1, await read(0)), read)
+        await _for_each(range(1, await read(0)), read, 1 if is_unhurried else _CHUNKS_OF_ONE_BLOB)
         data = b"".join(chunks[index] for index in sorted(chunks))
         if await _digest(data) != key[-64:]:
             logger.warning("store node %s has a damaged copy of %s", link.address, key)
             raise BlobMissing(key)
         return data
+
+
+async def _keys_on(stream: Stream, link: Link, through: int) -> set[str]:
+    keys, after, failures = set(), 0, 0
+    while after < through and failures < SCRUB_TRIES:
+        request = json.dumps({"seq": after + 1, "next_by_subj": f"{BLOB_PREFIX}.>", **_LISTING_BATCH}).encode()
+        batch = await link.request_batch(f"{READ_PREFIX}.{stream.name}", request, stream.attempt_s)
+        failures = 0 if batch else failures + 1
+        for headers in (each.headers or {} for each in batch):
+            keys.add(_key_in(headers["Nats-Subject"]))
+            after = int(headers["Nats-Sequence"])
+    return set(filter(_KEY.fullmatch, keys))
+
+
+def _key_in(subject: str) -> str:
+    return subject.partition(".")[2].rpartition(".")[0]
 
 
 async def key_of(label: str, data: bytes) -> str:
@@ -133,7 +175,7 @@ def chunks_for(size: int) -> int:
     return max(1, -(-size // CHUNK_BYTES))
 
 
-async def _for_each(indices: Sequence[int], action: Callable[[int], Awaitable[object]]) -> None:
+async def _for_each(indices: Sequence[int], action: Callable[[int], Awaitable[object]], at_once: int) -> None:
     """Act on a few indices at a time, and stop at the first failure."""
 
     async def work(share: Iterable[int]) -> None:
@@ -143,7 +185,7 @@ async def _for_each(indices: Sequence[int], action: Callable[[int], Awaitable[ob
     if len(indices) <= 1:
         return await work(indices)
     remaining = iter(indices)
-    workers = [asyncio.create_task(work(remaining)) for _ in range(min(len(indices), _CHUNKS_OF_ONE_BLOB))]
+    workers = [asyncio.create_task(work(remaining)) for _ in range(min(len(indices), at_once))]
     try:
         await asyncio.gather(*workers)
     finally:

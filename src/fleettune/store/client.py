@@ -4,11 +4,13 @@ import asyncio
 import logging
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NoReturn
 
 from fleettune.errors import UserError
 from fleettune.store.blobs import Blobs
 from fleettune.store.bus import Bus
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.identity import Loyalty
 from fleettune.store.layout import BLOB_STREAM, LOG_STREAM, NODES_PER_GROUP, Address
 from fleettune.store.link import Link
 from fleettune.store.log import Log
@@ -20,10 +22,12 @@ logger = logging.getLogger(__name__)
 _LOG_ATTEMPT_S = 1.0
 _BLOB_ATTEMPT_S = 3.0
 _COMPLAIN_AFTER_S = 15.0
+_WATCH_S = 0.25
 
 
 class Store:
-    def __init__(self, log_stream: Stream, blob_streams: Sequence[Stream]) -> None:
+    def __init__(self, log_stream: Stream, blob_streams: Sequence[Stream], loyalty: Loyalty) -> None:
+        self._loyalty = loyalty
         self._streams = [log_stream, *blob_streams]
         self.log = Log(log_stream)
         self.blobs = Blobs(blob_streams)
@@ -31,19 +35,23 @@ class Store:
 
     @classmethod
     async def connect(cls, groups: Sequence[Sequence[str]], credentials_folder: Path) -> "Store":
-        """Waits, for as long as it takes, until every stream has a leader. The first group holds the log."""
+        """Waits, for as long as it takes, until every stream has a leader. The first group holds the log.
+
+        The handle talks only to the store that it finds. Once another has taken its place, it raises `OtherStore`.
+        """
         if not groups or any(len(group) != NODES_PER_GROUP for group in groups):
             raise UserError(f"Give the store one or more groups of exactly {NODES_PER_GROUP} addresses.")
         addresses = [[Address.parse(text) for text in group] for group in groups]
-        tls = tls_context(credentials_folder)
+        tls, loyalties = tls_context(credentials_folder), [Loyalty() for _ in groups]
 
-        def stream(name: str, group: Sequence[Address], attempt_s: float) -> Stream:
+        def stream(name: str, group: int, attempt_s: float) -> Stream:
             # Each stream has connections of its own, so that an entry never queues behind a blob.
-            return Stream(name, [Link(address, tls) for address in group], attempt_s)
+            return Stream(name, [Link(address, tls, loyalties[group]) for address in addresses[group]], attempt_s)
 
         store = cls(
-            stream(LOG_STREAM, addresses[0], _LOG_ATTEMPT_S),
-            [stream(BLOB_STREAM, group, _BLOB_ATTEMPT_S) for group in addresses],
+            stream(LOG_STREAM, 0, _LOG_ATTEMPT_S),
+            [stream(BLOB_STREAM, group, _BLOB_ATTEMPT_S) for group in range(len(groups))],
+            loyalties[0],
         )
         try:
             for each in store._streams:
@@ -53,6 +61,16 @@ class Store:
             await store.close()
             raise
         return store
+
+    @property
+    def identity(self) -> str:
+        return self._loyalty.identity or ""
+
+    async def keep_checking_identity(self) -> NoReturn:
+        while True:
+            for stream in self._streams:
+                stream.check_identity()
+            await asyncio.sleep(_WATCH_S)
 
     def reachable(self) -> set[str]:
         """The addresses of the nodes that answer pings."""

@@ -1,4 +1,13 @@
-"""The store's errors. Each means "try again later", so all share one base class."""
+"""The store's errors. Those that mean "try again later" share one base class."""
+
+from fleettune.errors import UserError
+
+
+class OtherStore(UserError):
+    """The nodes at the store's addresses have begun anew, so nothing that this process has read holds there."""
+
+    def __init__(self) -> None:
+        super().__init__("The store has been emptied or restored since this process began: start it again.")
 
 
 class StoreUnavailable(Exception):

@@ -6,7 +6,6 @@ It elects nobody, and never changes a Raft log that holds anything. The reasonin
 import asyncio
 import json
 import logging
-import secrets
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, closing, suppress
@@ -29,6 +28,7 @@ from fleettune.store.gate_rules import (
     must_stop,
     ought_to_serve,
 )
+from fleettune.store.identity import identity_of, mark_disk, new_stamp
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer
 from fleettune.store.positions import Holding, raft_path, read_holdings, read_positions, stream_path
@@ -78,10 +78,11 @@ class Gate:
             if decision.reason != reason:
                 reason, pause = decision.reason, _QUICKEST_POLL_S
                 logger.info("%s: %s: %s", self._node.name, decision.step.value, reason)
-            if decision.step is Step.START or (
+            may_start = decision.step is Step.START or (
                 decision.step is Step.START_AFTER_BARRIER and await self._barrier(self._node.peers, self._patience_s)
-            ):
-                self._report = replace(me, is_running=True, invited=decision.invited)
+            )
+            if may_start and self._join(decision.identity):
+                self._report = replace(me, is_running=True, invited=decision.invited, identity=decision.identity)
                 self._vouched.unlink(missing_ok=True)
                 return
             if decision.copy is not None:
@@ -106,11 +107,27 @@ class Gate:
 
     def _read_disk(self) -> Report:
         positions, holdings = read_positions(self._node.data_folder), read_holdings(self._node.data_folder)
-        return Report(self._node.index, secrets.token_hex(8), positions=positions, holdings=holdings)
+        identity = identity_of(self._node.data_folder)
+        return Report(self._node.index, new_stamp(), positions=positions, holdings=holdings, identity=identity)
+
+    def _join(self, identity: str) -> bool:
+        """Makes this a disk of that store, and returns whether it could. What it holds of another is kept aside."""
+        data_folder = self._node.data_folder
+        if identity_of(data_folder) == identity:
+            return True
+        try:
+            if data_folder.exists():
+                aside = data_folder.rename(data_folder.with_name(f"aside-{new_stamp()}"))
+                logger.warning("%s: this disk was another store's; its data is now in %s", self._node.name, aside)
+            mark_disk(data_folder, identity)
+        except OSError as error:
+            logger.error("%s: the disk takes no writes (%s); mend %s", self._node.name, error.strerror, data_folder)
+            return False
+        return True
 
     async def _consult(self, me: Report) -> Decision:
         if self._vouched.exists():
-            return Decision(Step.START, "the operator vouches for this disk")
+            return Decision(Step.START, "the operator vouches for this disk", identity=me.identity)
         peers = await self._ask_peers()
         # Two equal answers from each peer prove that there was one moment at which all of them were true.
         while peers != (again := await self._ask_peers()):
@@ -134,7 +151,7 @@ class Gate:
                 self._stalls += 1
                 return trouble
             await asyncio.sleep(_SLOWEST_POLL_S)
-        return "both peers wait to compare disks"
+        return "both peers wait to compare disks, or belong to another store"
 
     async def _watch_disk(self) -> str:
         """Returns once the server leads on a slow disk. NATS would keep the lead, and every write would wait.

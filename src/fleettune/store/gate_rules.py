@@ -2,10 +2,13 @@
 
 Raft assumes that a node never forgets. A node that is back with an old or empty disk has forgotten, cannot tell that it
 has, and could vote a lagging peer into the lead. So no node trusts its disk, on any start.
+
+A disk from before a restore holds another store's Raft log, which may look the newest. So logs are compared only within
+one identity.
 """
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import Enum
 from itertools import combinations, permutations
 
@@ -26,6 +29,7 @@ class Report:
     positions: dict[str, Position] = field(default_factory=dict)  # while it waits
     holdings: dict[str, Holding] = field(default_factory=dict)  # likewise
     invited: tuple[str, ...] = ()  # while it runs: the spells that were chosen to start with it
+    identity: str = ""  # of the store that its disk belongs to
 
     def position(self, group: str) -> Position:
         return self.positions.get(group, NOTHING)
@@ -52,6 +56,13 @@ class Decision:
     reason: str
     invited: tuple[str, ...] = ()
     copy: Copy | None = None
+    identity: str = ""  # of the store in which the node starts
+
+
+_TWO_STORES = (
+    "the disks belong to different stores ({}), as before and after a restore; "
+    "move aside the folder of each node that has the wrong one, and see docs/store.md"
+)
 
 
 def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Decision:
@@ -59,14 +70,31 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
     heard = [peer for peer in peers if peer is not None]
     for peer in heard:
         if me.spell in peer.invited:
-            return Decision(Step.START, f"node {peer.index} saw every disk and chose this one", peer.invited)
+            reason = f"node {peer.index} saw every disk and chose this one"
+            return Decision(Step.START, reason, peer.invited, identity=peer.identity)
     if len(heard) < len(peers):
         return Decision(Step.WAIT, "both peers must answer, because this disk may be out of date")
-    if all(peer.is_running for peer in heard):
-        return Decision(Step.START_AFTER_BARRIER, "both peers are running")
-    if any(peer.is_running for peer in heard):
+    if len({peer.is_running for peer in heard}) > 1:
         return Decision(Step.WAIT, "one peer is running and the other is not yet")
-    return _compare_disks(me, sorted([me, *heard], key=lambda report: report.index), stream_count)
+    reports = sorted([me, *heard], key=lambda report: report.index)
+    if (identity := _agreed_identity(reports)) is None:
+        whose = ", ".join(f"node {each.index} to {each.identity or 'none'}" for each in reports)
+        return Decision(Step.WAIT, _TWO_STORES.format(whose))
+    if all(peer.is_running for peer in heard):
+        return Decision(Step.START_AFTER_BARRIER, "both peers are running", identity=identity)
+    reports = [each if each.identity == identity else replace(each, positions={}, holdings={}) for each in reports]
+    return replace(_compare_disks(me, reports, stream_count), identity=identity)
+
+
+def _agreed_identity(reports: Sequence[Report]) -> str | None:
+    """The store to go on with, or None if only the operator can tell.
+
+    One disk of an earlier store counts as empty. One of a later store does not: the two others may be the old ones.
+    """
+    identities = sorted(each.identity for each in reports if each.positions or each.is_running)
+    if not identities:
+        return max(each.identity for each in reports) or max(each.spell for each in reports)
+    return identities[-1] if len(set(identities[-2:])) == 1 else None
 
 
 def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> Decision:
@@ -82,7 +110,7 @@ def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> 
         return Decision(Step.START, "the first boot is not over, so nothing has been acknowledged", everyone)
     pair = _first_to_start(reports)
     if copy := _missing_messages(reports) or _missing_log(pair):
-        return Decision(Step.COPY, copy.reason, copy=copy) if copy.target is me else Decision(Step.WAIT, copy.reason)
+        return Decision(Step.COPY, copy.reason, copy=copy) if copy.target == me else Decision(Step.WAIT, copy.reason)
     warning = ""
     if not all(_able_to_lead(reports, group) for group in _groups(reports)):
         warning = "; the newest log lacks older messages, and no peer has them all: if this repeats, see docs/store.md"
@@ -109,6 +137,8 @@ def _first_to_start(reports: Sequence[Report]) -> Sequence[Report]:
 
 def must_stop(me: Report, peers: Sequence[Report | None]) -> bool:
     """A running node has no quorum if both peers wait, and they can go on only once it waits with them."""
+    if all(peer is not None and peer.is_running and peer.identity != me.identity for peer in peers):
+        return True  # it has slept through a restore
     return all(peer is not None and not peer.is_running and peer.spell not in me.invited for peer in peers)
 
 

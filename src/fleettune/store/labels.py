@@ -4,6 +4,8 @@ from typing import NamedTuple
 
 HALF = "half"
 """Numbered by its leg."""
+RESTORING = "restoring"
+"""The mark of a restore that has not finished."""
 SNAPSHOT = "state"
 """Numbered by the last record in it."""
 VERSION = "version-"

@@ -14,6 +14,7 @@ from nats.aio.client import Client
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
+from fleettune.store.identity import Loyalty
 from fleettune.store.layout import Address
 from fleettune.store.tls import STORE_NAME
 
@@ -43,9 +44,11 @@ def status_of(message: Msg) -> str | None:
 
 
 class Link:
-    def __init__(self, address: Address, tls: ssl.SSLContext) -> None:
+    def __init__(self, address: Address, tls: ssl.SSLContext, loyalty: Loyalty | None = None) -> None:
         self.address = address
         self.trouble = "not dialled yet"
+        self.reaches_another_store = False
+        self._loyalty = loyalty
         self._tls = tls
         self._client: Client | None = None
         self._listeners: list[tuple[str, Listener]] = []
@@ -165,6 +168,10 @@ class Link:
             pending_size=0,  # never wait for the socket inside a publish; callers bound what they have in flight
             error_cb=self._on_error,
         )
+        if self._loyalty is not None:
+            self.reaches_another_store = not self._loyalty.admits(client._server_info["cluster"])
+            if self.reaches_another_store:
+                raise ConnectionRefusedError("it belongs to another store")
         for subject, listener in self._listeners:
             await client.subscribe(subject, cb=_as_callback(listener))
         self._client = client

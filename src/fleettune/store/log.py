@@ -19,7 +19,7 @@ from nats.aio.msg import Msg
 
 from fleettune.store.errors import StoreUnavailable, Trimmed
 from fleettune.store.layout import LARGEST_MESSAGE, LOG_ECHO, LOG_SUBJECT, READ_PREFIX
-from fleettune.store.link import Link
+from fleettune.store.link import Link, NoAnswer, status_of
 from fleettune.store.stream import RETRY_PAUSE_S, SCRUB_TRIES, Stream
 
 logger = logging.getLogger(__name__)
@@ -94,6 +94,13 @@ class Log:
     async def last_sequence(self) -> int:
         return (await self.extent()).last
 
+    async def span(self) -> tuple[int, int]:
+        """The first and the last entry that a sound node holds. A damaged leader's own extent may be narrower."""
+        extent, quorum = await self.extent(), len(self._stream.links) // 2
+        held = [each for each in await asyncio.gather(*map(self._span_of, self._stream.links)) if each]
+        firsts, lasts = sorted(first for first, _ in held), sorted((last for _, last in held), reverse=True)
+        return min([extent.first, *firsts[quorum : quorum + 1]]), max([extent.last, *lasts[:1]])
+
     async def follow(self, after: int) -> AsyncGenerator[Entry, None]:
         """Raises `Trimmed` if the next entry is gone."""
         follower = _Follower()
@@ -120,20 +127,27 @@ class Log:
             self._followers.remove(follower)
 
     async def scrub(self) -> list[str]:
-        last, findings = await self.last_sequence(), []
+        (first, last), findings = await self.span(), []
         for link in self._stream.links:
-            after, failures = (await self.extent()).first - 1, 0
+            after, failures = first - 1, 0
             while after < last and failures < SCRUB_TRIES:
-                try:
-                    entries = await self._read_from(link, after)
-                except Trimmed:
-                    after = (await self.extent()).first - 1
-                    continue
-                after, failures = after + len(entries), 0 if entries else failures + 1
-                await asyncio.sleep(failures * _QUIET_S)
+                if entries := _unbroken(await self._batch(link, after), after):
+                    after, failures = after + len(entries), 0
+                else:
+                    await asyncio.sleep((failures := failures + 1) * _QUIET_S)
+                    first, _ = await self.span()
+                    after, failures = (first - 1, 0) if first - 1 > after else (after, failures)
             if after < last:
                 findings.append(f"{link.address} cannot supply entry {after + 1} of the log")
         return findings
+
+    async def _span_of(self, link: Link) -> tuple[int, int] | None:
+        subject, ends = f"{READ_PREFIX}.{self._stream.name}", []
+        for request in ({"seq": 1, "next_by_subj": LOG_SUBJECT}, {"last_by_subj": LOG_SUBJECT}):
+            with suppress(NoAnswer):
+                reply = await link.request(subject, json.dumps(request).encode(), self._stream.attempt_s)
+                ends += [_entry(reply).sequence] if status_of(reply) is None else []
+        return (ends[0], ends[1]) if len(ends) == 2 else None
 
     async def _listen(self) -> None:
         if not self._is_listening:
@@ -149,23 +163,24 @@ class Log:
 
     async def _read(self, after: int) -> list[Entry]:
         """What one node holds straight after `after`. If it has nothing, the next call asks another."""
+        self._stream.check_identity()
         entries = await self._read_from(self._stream.links[self._node], after)
         if not entries:
             self._node = (self._node + 1) % len(self._stream.links)
         return entries
 
     async def _read_from(self, link: Link, after: int) -> list[Entry]:
+        entries = _unbroken(batch := await self._batch(link, after), after)
+        if len(entries) < len(batch):
+            if not entries and await self._is_trimmed(after + 1):
+                raise Trimmed(f"The log has been trimmed past entry {after + 1}: start again from a snapshot.")
+            logger.warning("store node %s lacks entry %d of the log", link.address, after + len(entries) + 1)
+        return entries
+
+    async def _batch(self, link: Link, after: int) -> list[Entry]:
         request = json.dumps({"seq": after + 1, "next_by_subj": LOG_SUBJECT, **_BATCH}).encode()
         batch = await link.request_batch(f"{READ_PREFIX}.{self._stream.name}", request, self._stream.attempt_s)
-        entries: list[Entry] = []
-        for entry in map(_entry, batch):
-            if entry.sequence != (expected := after + len(entries) + 1):
-                if not entries and await self._is_trimmed(expected):
-                    raise Trimmed(f"The log has been trimmed past entry {expected}: start again from a snapshot.")
-                logger.warning("store node %s lacks entry %d of the log", link.address, expected)
-                break
-            entries.append(entry)
-        return entries
+        return list(map(_entry, batch))
 
     async def _is_trimmed(self, sequence: int) -> bool:
         """Whether a record was trimmed. Only the leader can tell that from a damaged copy."""
@@ -183,6 +198,11 @@ async def _stirs(follower: _Follower) -> bool:
     finally:
         timer.cancel()
     return bool(follower.echoes)
+
+
+def _unbroken(batch: list[Entry], after: int) -> list[Entry]:
+    """A batch up to its first gap. Its numbers rise, so none is in its place after one."""
+    return [entry for expected, entry in enumerate(batch, after + 1) if entry.sequence == expected]
 
 
 def _entry(message: Msg) -> Entry:

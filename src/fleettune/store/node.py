@@ -41,6 +41,8 @@ async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None
 
 
 async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
+    if _prepare_disk(node):  # again, since the gate may have given the disk an identity
+        return
     async with running_server(node, lock) as server, asyncio.TaskGroup() as tasks:
         endings = [tasks.create_task(wait_for_exit(server)), tasks.create_task(gate.wait_for_call_to_stop())]
         chores = [tasks.create_task(provision(node))] if node.index == 0 else []

@@ -16,6 +16,7 @@ from typing import IO, Any
 
 from fleettune.errors import UserError
 from fleettune.orphans import die_with
+from fleettune.store.identity import cluster_name, identity_of
 from fleettune.store.layout import BUS_PREFIX, LARGEST_MESSAGE, LOG_ECHO, READ_PREFIX, Address, streams_of
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
@@ -93,7 +94,7 @@ def configuration(node: StoreNode) -> dict[str, Any]:
             "max_memory_store": 0,
         },
         "cluster": {
-            "name": f"store-{node.group}",
+            "name": cluster_name(node.group, identity_of(node.data_folder)),
             "listen": f"{node.listen_host}:{node.address.route_port}",
             "routes": [f"tls://{peer.host}:{peer.route_port}" for peer in node.peers],
             "no_advertise": True,

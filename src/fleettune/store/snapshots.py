@@ -8,12 +8,14 @@ from typing import NamedTuple
 
 import msgspec
 
+from fleettune.errors import UserError
+from fleettune.ledger import records, rules
 from fleettune.ledger.state import State
 from fleettune.ledger.versioning import RULES, check_rules, version_of
 from fleettune.store.blobs import chunks_for
 from fleettune.store.client import Store
-from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
-from fleettune.store.labels import SNAPSHOT
+from fleettune.store.errors import BlobMissing, StoreFull
+from fleettune.store.labels import RESTORING, SNAPSHOT
 
 log = logging.getLogger(__name__)
 
@@ -29,8 +31,8 @@ class Snapshot(NamedTuple):
 
     @classmethod
     def of(cls, key: str) -> "Snapshot":
-        sequence, round_number, rules, size = map(int, key.split(".")[1:5])
-        return cls(sequence, round_number, rules, size, key)
+        sequence, round_number, version, size = map(int, key.split(".")[1:5])
+        return cls(sequence, round_number, version, size, key)
 
 
 Preference = Callable[[list[Snapshot]], Iterable[Snapshot | None]]
@@ -69,6 +71,7 @@ async def starting_state(store: Store, prefer: Preference = newest_first) -> Sta
 
     There is no time limit: however slowly a snapshot arrives, the records that it stands for would take longer.
     """
+    await check_is_whole(store)
     (kept, _), extent = await listed(store), await store.log.extent()
     if kept:
         check_rules(max(each.rules for each in kept))
@@ -82,7 +85,29 @@ async def starting_state(store: Store, prefer: Preference = newest_first) -> Sta
             if extent.last:
                 check_rules(await _rules_of_first_record(store))
             return State()
-    raise StoreUnavailable("The log is trimmed, and no snapshot can be read: run `fleettune scrub`.")
+    raise BlobMissing("The log is trimmed, and no snapshot can be read: run `fleettune scrub`.")
+
+
+async def latest_state(store: Store) -> State:
+    """The state at the log's end, read without writing anything."""
+    await catch_up(store, state := await starting_state(store))
+    return state
+
+
+async def catch_up(store: Store, state: State) -> None:
+    last = await store.log.last_sequence()
+    async with aclosing(store.log.follow(state.sequence)) as entries:
+        while state.sequence < last:
+            entry = await anext(entries)
+            rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
+
+
+async def check_is_whole(store: Store) -> None:
+    if await store.blobs.chunk_counts(RESTORING):
+        raise UserError(
+            "A restore of this store has not finished: run `fleettune up --only store`, "
+            "and the same `fleettune restore` again."
+        )
 
 
 def decode(data: bytes) -> State:

@@ -9,7 +9,7 @@ from typing import Any
 
 from nats.aio.msg import Msg
 
-from fleettune.store.errors import StoreFull, StoreUnavailable
+from fleettune.store.errors import OtherStore, StoreFull, StoreUnavailable
 from fleettune.store.link import Link, NoAnswer
 
 PATIENCE_S = 30.0  # an election takes up to 9 s, and may have to be held twice
@@ -38,6 +38,7 @@ class Stream:
         deadline, busy_pause = time.monotonic() + patience, RETRY_PAUSE_S
         attempt_s = min(self.attempt_s + len(data) / _SLOWEST_BYTES_PER_S, PATIENCE_S)
         while True:
+            self.check_identity()
             index, election = self._pick(), self._election
             try:
                 reply = await self.links[index].request(subject, data, attempt_s, headers)
@@ -57,6 +58,10 @@ class Stream:
                 if self._favourite == index:
                     self._favourite = (index + 1) % len(self.links)
                 await asyncio.sleep(RETRY_PAUSE_S)
+
+    def check_identity(self) -> None:
+        if 2 * sum(link.reaches_another_store for link in self.links) > len(self.links):
+            raise OtherStore
 
     async def call(self, verb: str, request: dict[str, Any], patience: float = PATIENCE_S) -> dict[str, Any]:
         return await self.write(f"$JS.API.STREAM.{verb}.{self.name}", json.dumps(request).encode(), None, patience)

@@ -1,11 +1,15 @@
 import subprocess
 import sys
+from unittest.mock import AsyncMock
 
 import pytest
 from click.testing import CliRunner
 
 from fleettune.cli import main
+from fleettune.errors import UserError
+from fleettune.lab.emulator import emulation
 from tests.support.emulation import add_faults, calm_workload, trouble_devices
+from tests.support.site import Site
 
 KILL = {"night": 1, "at": 0.5, "role": "split", "action": "kill"}
 
@@ -57,3 +61,25 @@ def test_a_devices_install_has_help_and_is_told_what_a_servers_command_needs():
 
     assert "emulate" in run("--help").stdout
     assert "pip install 'fleettune[server]'" in run("emulate", "workload", "--out", "run").stderr
+
+
+def test_with_a_deployment_file_only_the_same_unfinished_run_is_taken_up(tmp_path, monkeypatch):
+    async def be_interrupted(*_):
+        raise UserError("interrupted")
+
+    def emulate(workload, out) -> str:
+        options = ["--out", str(out), "--cluster", str(tmp_path / "site/cluster.toml")]
+        return CliRunner().invoke(main, ["emulate", str(workload), *options]).output
+
+    first, second = (calm_workload(tmp_path / f"of{count}", devices=count, examples=2) for count in (2, 3))
+    (site := Site(tmp_path / "site")).folder.mkdir()
+    site.run("init", "--cores", 2)
+    site.edit("emulates_devices = false", "emulates_devices = true")
+    monkeypatch.setattr(emulation, "_take_part", be_interrupted)
+    assert "in the way" in emulate(first, site.folder)
+    assert "interrupted" in emulate(first, tmp_path / "run") and "interrupted" in emulate(first, tmp_path / "run")
+    assert "in the way" in emulate(second, tmp_path / "run")
+
+    monkeypatch.setattr(emulation, "_take_part", AsyncMock())
+    emulate(first, tmp_path / "run")
+    assert "in the way" in emulate(first, tmp_path / "run")

@@ -1,6 +1,7 @@
 """Runs an emulation, from its options to its report. One machine or many follow the same path."""
 
 import asyncio
+import hashlib
 import logging
 import shutil
 import signal
@@ -34,6 +35,7 @@ from fleettune.ops.launch.writing import as_toml
 from fleettune.ops.transcript.export import export_ledger
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
+from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Authority
 
 _IDLE_CALL_S = 0.5
@@ -69,6 +71,7 @@ def emulate(options: Options) -> Mapping[str, Any] | None:
             uvloop.run(_take_part(share, options.capture and (workload.folder / "canaries.txt").exists()))
         except* UserError as errors:
             raise first_user_error(errors) from None
+    share.unfinished.unlink()
     return report_run(share.run) if share.is_controller else None
 
 
@@ -90,12 +93,15 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
     share = Share(run, workload, deployment, deployment.this_host(options.machine))
     _check(share)
 
-    may_rejoin = options.deployment_file is not None and share.deployment_file.exists()
+    order = hashlib.sha256(f"{workload}{as_toml(deployment)}".encode())
+    is_same_run = share.unfinished.is_file() and share.unfinished.read_bytes() == order.digest()
+    may_rejoin = options.deployment_file is not None and is_same_run
     if run.exists() and not may_rejoin and (not run.is_dir() or any(run.iterdir())):
         raise UserError(f"{options.out} is in the way: remove it, or name a new folder.")
     authority = Authority.load(deployment.authority) if options.deployment_file else None
     try:
         share.scratch.mkdir(parents=True, exist_ok=True)
+        replace_file(share.unfinished, order.digest())
     except OSError as error:
         raise UserError(
             f"Cannot write {options.out} ({error.strerror}): name a folder that you may write to."

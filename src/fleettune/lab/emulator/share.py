@@ -49,6 +49,11 @@ class Share:
         return self.run / "scratch"
 
     @property
+    def unfinished(self) -> Path:
+        """Names the workload and the settings until the run is over, so that only the same command rejoins it."""
+        return self.run / "unfinished"
+
+    @property
     def log(self) -> Path:
         """What this machine's devices and its tap print."""
         return self.run / "machines" / f"{self.host}.log"

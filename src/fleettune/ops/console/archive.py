@@ -10,11 +10,14 @@ from typing import NamedTuple
 
 import msgspec
 
+from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ledger.state import EPOCH, State
 from fleettune.ops.transcript.export import transcribe
 from fleettune.store.client import Store
 from fleettune.store.snapshots import Snapshot, oldest_first, starting_state
+
+_FILE_NAME = re.compile(r"ledger\.(\d+)\.after-(\d+)(?:\.of-([\w-]+))?\.jsonl\.gz")
 
 
 @dataclass(frozen=True)
@@ -31,17 +34,20 @@ class ArchiveFile(NamedTuple):
     last: int
     after: int
     path: Path
+    origin: str | None
+    """The identity of the store in which its ledger began."""
 
 
 def archived_files(folder: Path) -> list[ArchiveFile]:
-    named = ((re.fullmatch(r"ledger\.(\d+)\.after-(\d+)\.jsonl\.gz", path.name), path) for path in folder.glob("*"))
-    return sorted(ArchiveFile(int(name[1]), int(name[2]), path) for name, path in named if name)
+    named = ((_FILE_NAME.fullmatch(path.name), path) for path in folder.glob("*"))
+    return sorted(ArchiveFile(int(name[1]), int(name[2]), path, name[3]) for name, path in named if name)
 
 
 async def archive(store: Store, folder: Path) -> Archived:
     """Adds one file of all that the folder lacks. In the order of their names, its files make one `ledger.jsonl`."""
     folder.mkdir(parents=True, exist_ok=True)
-    archived = max((file.last for file in archived_files(folder)), default=0)
+    files = archived_files(folder)
+    archived = max((file.last for file in files), default=0)
     state, last = await _state_before(store, archived), await store.log.last_sequence()
     after, gap = max(archived, state.number), state.number > archived
     count, encoder, unfinished = 0, msgspec.json.Encoder(), folder / "unfinished"
@@ -56,10 +62,14 @@ async def archive(store: Store, folder: Path) -> Archived:
                         file.write(encoder.encode_lines(lines))
         raw.flush()
         os.fsync(raw.fileno())
+    origin = state.origin or store.identity
+    if archived > state.number or any(each.origin not in (None, origin) for each in files):
+        unfinished.unlink()
+        raise UserError(f"{folder} holds the records of another ledger than this deployment's: name a new folder.")
     if not count:
         unfinished.unlink()
         return Archived(None, 0, gap)
-    finished = unfinished.replace(folder / f"ledger.{state.number:018}.after-{after}.jsonl.gz")
+    finished = unfinished.replace(folder / f"ledger.{state.number:018}.after-{after}.of-{origin}.jsonl.gz")
     return Archived(str(finished), count, gap)
 
 

@@ -27,8 +27,11 @@ from fleettune.ops.status.questions import answer_questions
 from fleettune.store.client import Store
 from fleettune.store.context import Context, Joining, running
 from fleettune.store.disk_probe import DiskProbe
+from fleettune.store.errors import OtherStore, StoreUnavailable
 from fleettune.store.link import Link
 from fleettune.store.node import StoreNode, run_store_node
+from fleettune.store.presence import BEAT_S
+from fleettune.store.snapshots import check_is_whole
 from fleettune.store.tls import tls_context
 from fleettune.threads import WatchedThreads
 from fleettune.wire.identity import Credentials, Signer, load_seal_key
@@ -86,19 +89,41 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
                 return await run_store_node(node, disk)
             finally:
                 await link.close()
-        role = import_module(f"fleettune.{server.role}.server")
-        context = context_of(deployment, server, wiring, await Store.connect(wiring.store, keys))
-        monitor.examine = partial(examine_server, context)
-        loop.add_signal_handler(signal.SIGTERM, context.stopping.set)
         try:
-            duties = _coordinators_duties(context, deployment) if server.role == "coordinator" else []
-            if server.role == "aggregator":
-                loop.set_default_executor(threads := WatchedThreads())
-                duties.append(threads.fail_if_stuck())
-            async with running(*duties):
-                await role.run(context, getattr(deployment, server.role))
-        finally:
-            await context.store.close()
+            await _run_role(deployment, server, wiring, monitor)
+        except* OtherStore:
+            loop.add_signal_handler(signal.SIGTERM, task.cancel)
+            await _wait_for_a_ledger(wiring, keys)
+
+
+async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:
+    role = import_module(f"fleettune.{server.role}.server")
+    context = context_of(deployment, server, wiring, await Store.connect(wiring.store, deployment.keys_of(server)))
+    monitor.examine = partial(examine_server, context)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, context.stopping.set)
+    try:
+        duties = _coordinators_duties(context, deployment) if server.role == "coordinator" else []
+        if server.role == "aggregator":
+            asyncio.get_running_loop().set_default_executor(threads := WatchedThreads())
+            duties.append(threads.fail_if_stuck())
+        async with running(context.store.keep_checking_identity(), *duties):
+            await role.run(context, getattr(deployment, server.role))
+    finally:
+        await context.store.close()
+
+
+async def _wait_for_a_ledger(wiring: Wiring, keys: Path) -> None:
+    """A server that began afresh at once would write a new ledger into a store that was emptied for a restore."""
+    log.warning("The store has been emptied or restored. This server starts afresh once that store holds a ledger.")
+    while True:
+        with suppress(StoreUnavailable, UserError):
+            store = await Store.connect(wiring.store, keys)
+            try:
+                if await store.log.last_sequence():
+                    return await check_is_whole(store)
+            finally:
+                await store.close()
+        await asyncio.sleep(BEAT_S)
 
 
 def _coordinators_duties(context: Context, deployment: Deployment) -> list[Coroutine[Any, Any, object]]:

@@ -13,6 +13,7 @@ from fleettune.ledger.recovery import lost_updates, needed_blobs
 from fleettune.ledger.state import State
 from fleettune.ledger.versioning import RULES, version_of
 from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.operator.backing_up import copy_ledger
 from fleettune.ops.operator.fleet import ever_revoked
 from fleettune.store import backup, snapshots
 from fleettune.store.client import Store
@@ -37,7 +38,7 @@ class Contents:
 
 async def back_up(store: Store, folder: Path) -> Contents:
     try:
-        taken = await backup.back_up(store, folder)
+        taken = await backup.back_up(store, folder, copy_ledger)
     except OSError as error:
         raise UserError(f"Cannot write {folder} ({error.strerror}): make room, or name another folder.") from None
     return _contents(_replay(folder, taken), taken)
@@ -47,14 +48,10 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
     """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
-    state = _replay(folder, backup.verified(folder))
-    taken = await backup.restore(store, folder)
-    for snapshot in _snapshots_in(taken):
-        if snapshot.sequence > taken.last_sequence:
-            await store.blobs.delete(snapshot.key)  # made while the backup ran, of records that it does not have
+    state = _replay(folder, taken := backup.verified(folder))
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(deployment, state)
-    restored = records.Restored(epoch, missing, ever_revoked(deployment))
-    await store.log.append(records.encode(records.Envelope(restored, secrets.randbits(63), None)))
+    restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store)
+    await backup.restore(store, folder, records.encode(records.Envelope(restored, secrets.randbits(63), None)))
     return _contents(state, taken), epoch
 
 

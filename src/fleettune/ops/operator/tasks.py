@@ -52,9 +52,10 @@ async def declare(
         raise UserError(f"{label} has an adapter already: `fleettune retire {label}`, and choose another name.")
     if not cluster and len(state.centres) >= MOST_CENTRES:
         raise UserError(f"There are {MOST_CENTRES} clusters already: `fleettune retire` one first.")
+    grouping = state.grouping  # of the same moment as the name under which the weights are stored
     start, dropped = await _upload(deployment, store, base, adapter, next_name(state)) if adapter else (None, 0.0)
     replaced, cluster = (cluster, None) if start else (None, cluster)
-    await session.enact(ledger, Declare(state.grouping, label, wire.encode_centre(mean_D), cluster, start), _ADVICE)
+    await session.enact(ledger, Declare(grouping, label, wire.encode_centre(mean_D), cluster, start), _ADVICE)
     name = versions.resolve(state, label)
     if replaced:
         await session.enact(ledger, Retire(replaced, f"{label} has taken its place", name), "retire it yourself")

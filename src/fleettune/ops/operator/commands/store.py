@@ -75,11 +75,13 @@ def rebase(folder: Path, deployment_file: Path) -> None:
 @deployment_option
 def scrub(deployment_file: Path) -> None:
     """Read every copy in full, and name those that are damaged."""
-    from fleettune.ops.operator import session
+    from fleettune.ops.operator import scrubbing, session
 
-    if findings := session.on_store(deployment_file, lambda _, store: store.scrub()):
+    if findings := session.on_store(deployment_file, scrubbing.scrub):
         click.echo("\n".join(findings))
-        raise UserError("Stop a damaged node, remove its folder and start it again: one at a time.")
+        raise UserError(
+            "If one node is named, stop it, move its folder aside and start it again. If more are, see docs/store.md."
+        )
     click.echo("Every copy is sound.")
 
 

@@ -1,0 +1,11 @@
+# 19. A half-finished restore was served
+
+**Showed.** `restore` was killed before its last write. The servers started on the old log, and a revoked device trained.
+
+**Cause.** Nothing told a half-restored store from a whole one.
+
+**Fix.** A restore first writes a mark that names its backup, and removes it last. Every reader of the ledger stops at the mark and says how to finish. A restore goes on only in a store that has its own mark, or no entry and no blob in any group.
+
+**Test.** `tests/ops/operator/test_backups.py` kills it after each write.
+
+**Cost.** One more request as a reader starts.

@@ -1,0 +1,194 @@
+"""Backups, restores, scrubs and archives against what the ledger needs, on a store with no other server."""
+
+import asyncio
+import os
+import stat
+import time
+from itertools import count
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from fleettune.aggregator import server as aggregator
+from fleettune.errors import UserError
+from fleettune.ledger import records as r
+from fleettune.ops.console.archive import archive
+from fleettune.ops.operator import recovery, trimming
+from fleettune.store import backup
+from fleettune.store.blobs import Blobs
+from fleettune.store.client import Store
+from fleettune.store.follower import Ledger
+from fleettune.store.positions import messages_folder
+from fleettune.store.stream import Stream
+from tests.support.states import Script
+from tests.support.store import NODES, running_trio
+
+
+class Night(Script):
+    """A script whose records and versions are also put in a store."""
+
+    def __init__(self, store: Store) -> None:
+        self.store, self.unsent, self.weights = store, [], ""
+        super().__init__("a")
+        self.report_backlog("a", 10**6)
+
+    def write(self, record, at=0.0):
+        self.unsent.append(record := replace(record, weights=self.weights) if isinstance(record, r.Publish) else record)
+        return super().write(record, at)
+
+    async def new_version(self) -> str:
+        leg = self.state.legs.get(self.state.devices["a"].leg) or self.assign("a")
+        label = f"version-c1.{self.state.clusters['c1'].head.generation + 1}"
+        self.weights = await self.store.blobs.put(label, os.urandom(30_000))
+        self.write(self.replica_update(leg, examples=1))
+        while self.unsent:
+            await self.store.log.append(r.encode(r.Envelope(self.unsent.pop(0), 0, 0.0)))
+        return self.weights
+
+
+@pytest.fixture
+def deployment(tmp_path, monkeypatch):
+    monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
+    return SimpleNamespace(authority=tmp_path)
+
+
+async def test_a_backup_that_is_slower_than_the_sweep_has_the_head(tmp_path, monkeypatch):
+    """While each blob is read, another version is published and the aggregator sweeps twice."""
+    async with running_trio(tmp_path) as trio:
+        night, sweeps, get, sweep = Night(await trio.connect()), asyncio.Queue(), Blobs.get, aggregator.sweep
+        await night.new_version()
+
+        async def sweep_and_tell(*arguments):
+            await sweep(*arguments)
+            sweeps.put_nowait(time.monotonic())
+
+        async def get_slowly(*arguments, **options):
+            await night.new_version()
+            published_at = time.monotonic()
+            for _ in range(2):
+                while await sweeps.get() < published_at:
+                    pass
+            return await get(*arguments, **options)
+
+        monkeypatch.setattr(aggregator, "SWEEP_EVERY_S", 0.1)
+        monkeypatch.setattr(aggregator, "sweep", sweep_and_tell)
+        monkeypatch.setattr(aggregator, "_is_first", lambda *_: True)
+        monkeypatch.setattr(Blobs, "get", get_slowly)
+        sweeping = asyncio.create_task(aggregator._sweep_if_first(SimpleNamespace(store=night.store), night, None))
+        try:
+            await sweeps.get()
+            contents = await recovery.back_up(await trio.connect(), tmp_path / "backup")
+        finally:
+            sweeping.cancel()
+        assert contents.lost_versions == [] and backup.verified(tmp_path / "backup").blobs
+
+
+async def test_a_head_that_no_node_has_fails_the_backup_and_the_scrub(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store, folder = await trio.connect(), tmp_path / "backup"
+        await store.blobs.delete(head := await Night(store).new_version())
+        with pytest.raises(UserError, match="No backup was made"):
+            await recovery.back_up(store, folder)
+        assert list(folder.iterdir()) == []
+
+        from fleettune.ops.operator.scrubbing import scrub
+
+        await trio.wait_until_level()
+        assert await scrub(None, store) == [f"{address} cannot supply the blob {head}" for address in trio.addresses]
+
+
+async def test_a_leader_that_has_lost_blobs_hides_them_from_neither_scrub_nor_backup(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        head = await (night := Night(store)).new_version()
+        for _ in range(3):
+            head = await night.new_version()
+        await trio.wait_until_level()
+        trio.processes[0].terminate()
+        trio.processes[0].wait()
+        trio.kill(0)
+        (block,) = messages_folder(trio.nodes[0].data_folder, "BLOBS").glob("*.blk")
+        os.truncate(block, block.stat().st_size // 2)
+        trio.start(0)
+        async with asyncio.timeout(120):
+            while await trio.leader("BLOBS") != 0:
+                await trio.call("BLOBS", "LEADER.STEPDOWN", {"placement": {"preferred": "store-0-0"}})
+                await asyncio.sleep(1)
+        assert head not in await store.blobs.keys()
+
+        assert f"{trio.addresses[0]} cannot supply the blob {head}" in await store.scrub()
+        await recovery.back_up(store, tmp_path / "backup")
+        assert head in backup.verified(tmp_path / "backup").blobs
+
+
+async def test_a_backup_is_private_dated_and_overwrites_nothing_but_a_killed_backup(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store, folder = await trio.connect(), tmp_path / "backup"
+        await Night(store).new_version()
+        await trimming.free_store(None, store)
+        folder.mkdir()
+        (folder / "log.bin").write_text("the operator's")
+        with pytest.raises(UserError, match="holds other files"):
+            await recovery.back_up(store, folder)
+        assert (folder / "log.bin").read_text() == "the operator's"
+
+        (folder / "unfinished-backup").touch()
+        await recovery.back_up(store, folder)
+        assert time.time() - backup.verified(folder).last_time < 3600
+        assert {stat.S_IMODE(path.stat().st_mode) for path in folder.rglob("*") if path.is_file()} == {0o600}
+
+
+class Killed(BaseException):
+    pass
+
+
+async def test_a_restore_that_is_killed_at_each_write_is_never_served_and_can_be_finished(
+    tmp_path, monkeypatch, deployment
+):
+    async with running_trio(tmp_path) as trio:
+        store, folder = await trio.connect(), tmp_path / "backup"
+        head = await Night(store).new_version()
+        await recovery.back_up(store, folder)
+        await archive(store, tmp_path / "archive")
+        trio.kill(*NODES)
+        for index in NODES:
+            trio.swap_disk(index, None)
+        trio.start(*NODES)
+        store, write, seen = await trio.connect(), Stream.write, set()
+
+        async def write_and_die_if_new(stream, subject, data, headers=None, *rest):
+            answer = await write(stream, subject, data, headers, *rest)
+            what = subject, (headers or {}).get("Nats-Expected-Last-Sequence")
+            if not subject.startswith("$JS") and what not in seen:
+                seen.add(what)
+                raise Killed
+            return answer
+
+        monkeypatch.setattr(Stream, "write", write_and_die_if_new)
+        monkeypatch.setattr(backup, "_ENTRIES_IN_FLIGHT", 1)
+        for kills in count():  # noqa: B007
+            try:
+                _, epoch = await recovery.restore(deployment, store, folder)
+                break
+            except Killed:
+                with pytest.raises(UserError, match="has not finished"):
+                    async with Ledger.following(await trio.connect()):
+                        pass
+        async with Ledger.following(store) as ledger:
+            assert kills > 6 and (ledger.state.epoch, ledger.state.clusters["c1"].head.weights) == (epoch, head)
+        assert (await archive(store, tmp_path / "archive")).records
+
+
+async def test_an_archive_takes_no_other_ledgers_records(tmp_path):
+    for name, versions in ("first", 2), ("shorter", 1), ("longer", 3):
+        async with running_trio(tmp_path / name) as trio:
+            night = Night(await trio.connect())
+            for _ in range(versions):
+                await night.new_version()
+            if name == "first":
+                await archive(night.store, tmp_path / "archive")
+            else:
+                with pytest.raises(UserError, match="another ledger"):
+                    await archive(night.store, tmp_path / "archive")
+    assert len(list((tmp_path / "archive").iterdir())) == 1
