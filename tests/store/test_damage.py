@@ -8,6 +8,7 @@ import pytest
 
 from fleettune.store.client import Store
 from fleettune.store.gate import vouch_for_disk
+from fleettune.store.positions import raft_path
 from tests.support.store import running_trio
 from tests.support.store_traffic import read_log
 
@@ -115,6 +116,25 @@ async def test_a_disk_lost_while_no_other_is_whole_loses_nothing(tmp_path):
         trio.start(0, 1, 2)
         await asyncio.wait_for(trio.connect(), 90)
         assert [entry.data for entry in await read_log(store)] == writes
+
+
+@pytest.mark.parametrize("group", ["S-*", "_meta_"], ids=["a stream's", "the servers'"])
+async def test_two_sound_disks_start_without_one_whose_raft_snapshot_is_damaged(tmp_path, group):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        await store.log.append(b"kept")
+        await trio.wait_until_level()
+        for index in (2, 1, 0):  # a clean stop leaves snapshots, and the last to stop is among the first to start
+            trio.processes[index].terminate()
+            trio.processes[index].wait()
+        trio.kill(0, 1, 2)
+        snapshots = list(trio.nodes[0].data_folder.glob(f"{raft_path(group)}/snapshots/snap.*"))
+        assert snapshots
+        for path in snapshots:
+            path.write_bytes((data := path.read_bytes())[:-1] + bytes([data[-1] ^ 4]))
+        trio.start(0, 1, 2)
+        await trio.wait_until_level()
+        assert [entry.data for entry in await read_log(await trio.connect(only=0))] == [b"kept"]
 
 
 async def scrub_until(store: Store, findings: list[str]) -> None:

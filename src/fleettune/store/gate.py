@@ -81,7 +81,7 @@ class Gate:
             may_start = decision.step is Step.START or (
                 decision.step is Step.START_AFTER_BARRIER and await self._barrier(self._node.peers, self._patience_s)
             )
-            if may_start and self._join(decision.identity):
+            if may_start and (me.identity == decision.identity or self._join(decision.identity)):
                 self._report = replace(me, is_running=True, invited=decision.invited, identity=decision.identity)
                 self._vouched.unlink(missing_ok=True)
                 return
@@ -107,18 +107,16 @@ class Gate:
 
     def _read_disk(self) -> Report:
         positions, holdings = read_positions(self._node.data_folder), read_holdings(self._node.data_folder)
-        identity = identity_of(self._node.data_folder)
+        identity = "" if self._node.damage_mark.exists() else identity_of(self._node.data_folder)
         return Report(self._node.index, new_stamp(), positions=positions, holdings=holdings, identity=identity)
 
     def _join(self, identity: str) -> bool:
-        """Makes this a disk of that store, and returns whether it could. What it holds of another is kept aside."""
+        """Makes this a disk of that store, and returns whether it could. What it holds now is kept aside."""
         data_folder = self._node.data_folder
-        if identity_of(data_folder) == identity:
-            return True
         try:
             if data_folder.exists():
                 aside = data_folder.rename(data_folder.with_name(f"aside-{new_stamp()}"))
-                logger.warning("%s: this disk was another store's; its data is now in %s", self._node.name, aside)
+                logger.warning("%s: its data was damaged, or another store's, and is now in %s", self._node.name, aside)
             mark_disk(data_folder, identity)
         except OSError as error:
             logger.error("%s: the disk takes no writes (%s); mend %s", self._node.name, error.strerror, data_folder)

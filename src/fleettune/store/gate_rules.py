@@ -29,7 +29,7 @@ class Report:
     positions: dict[str, Position] = field(default_factory=dict)  # while it waits
     holdings: dict[str, Holding] = field(default_factory=dict)  # likewise
     invited: tuple[str, ...] = ()  # while it runs: the spells that were chosen to start with it
-    identity: str = ""  # of the store that its disk belongs to
+    identity: str = ""  # of the store that its disk belongs to; none if it is empty or damaged
 
     def position(self, group: str) -> Position:
         return self.positions.get(group, NOTHING)
@@ -78,7 +78,7 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
         return Decision(Step.WAIT, "one peer is running and the other is not yet")
     reports = sorted([me, *heard], key=lambda report: report.index)
     if (identity := _agreed_identity(reports)) is None:
-        whose = ", ".join(f"node {each.index} to {each.identity or 'none'}" for each in reports)
+        whose = "; ".join(f"node {each.index} to {each.identity or 'none, being empty or damaged'}" for each in reports)
         return Decision(Step.WAIT, _TWO_STORES.format(whose))
     if all(peer.is_running for peer in heard):
         return Decision(Step.START_AFTER_BARRIER, "both peers are running", identity=identity)
@@ -89,7 +89,8 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
 def _agreed_identity(reports: Sequence[Report]) -> str | None:
     """The store to go on with, or None if only the operator can tell.
 
-    One disk of an earlier store counts as empty. One of a later store does not: the two others may be the old ones.
+    One disk that is damaged, or of an earlier store, counts as empty. One of a later store does not, since the two
+    others may be the old ones.
     """
     identities = sorted(each.identity for each in reports if each.positions or each.is_running)
     if not identities:

@@ -25,6 +25,7 @@ DATA_FOLDER = "data"
 _STOP_S = 5.0
 _WATCH_S = 0.1
 _GIVING_UP = (b"Critical write error", b"JetStream out of resources")
+_DAMAGE = b"raft: snapshot corrupt"
 _LOG_BYTES = 16 << 20
 
 
@@ -59,6 +60,11 @@ class StoreNode:
     @property
     def data_folder(self) -> Path:
         return self.folder / DATA_FOLDER
+
+    @property
+    def damage_mark(self) -> Path:
+        """Exists once NATS has found a file that it cannot start from. Only NATS can check that file's hash."""
+        return self.data_folder / "damaged"
 
     @property
     def server_settings(self) -> Path:
@@ -116,7 +122,7 @@ async def running_server(node: StoreNode, lock: IO[bytes]) -> AsyncIterator[subp
     """The server inherits `lock`, so the folder stays locked until the server is really gone."""
     command, die_with_parent = [_binary(), "-c", str(node.server_settings)], partial(die_with, os.getpid())
     server = subprocess.Popen(command, stderr=subprocess.PIPE, preexec_fn=die_with_parent, pass_fds=[lock.fileno()])
-    threading.Thread(target=_watch_output, args=(server, node.server_log), daemon=True).start()
+    threading.Thread(target=_watch_output, args=(server, node), daemon=True).start()
     try:
         yield server
     finally:
@@ -134,12 +140,16 @@ async def wait_for_exit(server: subprocess.Popen[bytes]) -> None:
         await asyncio.sleep(_WATCH_S)
 
 
-def _watch_output(server: subprocess.Popen[bytes], log: Path) -> None:
-    """Ends NATS after a failed write, since it would stay up and store nothing. The node can then recover."""
+def _watch_output(server: subprocess.Popen[bytes], node: StoreNode) -> None:
+    """Ends NATS after a failed write or at a damaged file, since it would stay up and store nothing."""
     assert server.stderr is not None
+    log = node.server_log
     with server.stderr:
         for line in server.stderr:
-            if any(sign in line for sign in _GIVING_UP):
+            if _DAMAGE in line:
+                with suppress(OSError):
+                    node.damage_mark.touch()
+            if any(sign in line for sign in (*_GIVING_UP, _DAMAGE)):
                 server.kill()
             with suppress(OSError), log.open("ab") as file:
                 file.write(line)
