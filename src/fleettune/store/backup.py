@@ -18,7 +18,7 @@ from fleettune.store.blobs import key_of
 from fleettune.store.client import Store
 from fleettune.store.errors import BlobMissing
 from fleettune.store.labels import RESTORING
-from fleettune.store.log import Entry
+from fleettune.store.log import Entry, Extent
 from fleettune.wire.files import replace_file
 
 _MANIFEST, _LOG, _BLOBS, _UNFINISHED = "manifest.json", "log.bin", "blobs", "unfinished-backup"
@@ -132,7 +132,7 @@ async def restore(store: Store, folder: Path, closing_entry: bytes | None = None
     backup = await asyncio.to_thread(verified, folder)
     label, content = f"{RESTORING}.0", json.dumps(asdict(backup)).encode()
     mark, present, keys = await key_of(label, content), await store.log.extent(), await store.blobs.keys()
-    if mark not in keys and (present.last or keys):
+    if mark not in keys and not (set(keys) <= set(backup.blobs) and await _is_start_of(store, present, folder)):
         raise UserError(
             "The store already holds another log, or this backup in full: restore into nodes with empty folders."
         )
@@ -147,6 +147,16 @@ async def restore(store: Store, folder: Path, closing_entry: bytes | None = None
         await store.log.append(closing_entry)
     await store.blobs.delete(mark)
     return backup
+
+
+async def _is_start_of(store: Store, present: Extent, folder: Path) -> bool:
+    """Whether the store's log is empty, or holds only the backup's first entries."""
+    entries = entries_in(folder)
+    async with aclosing(store.log.follow(present.first - 1)) as stored:
+        for _ in range(present.first, present.last + 1):
+            if await anext(stored) != next(entries, None):
+                return False
+    return present.first <= present.last or not present.last
 
 
 def blob_in(folder: Path, key: str) -> bytes:
