@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 
 import numpy as np
 import pytest
@@ -49,7 +48,8 @@ TOOLS = [{"type": "function", "function": {"name": "weigh", "description": "<é>
 def model(folder, template: str | None):
     """The small model's tokenizer, with a start token."""
     folder.mkdir()
-    shutil.copy(SMALL_MODEL / "config.json", folder)
+    config = json.loads((SMALL_MODEL / "config.json").read_text())
+    (folder / "config.json").write_text(json.dumps(config | {"vocab_size": config["vocab_size"] + 1}))
     tokenizer = Tokenizer.from_file(str(SMALL_MODEL / "tokenizer.json"))
     tokenizer.add_special_tokens(["<s>"])
     tokenizer.post_processor = TemplateProcessing("<s> $A", special_tokens=[("<s>", tokenizer.token_to_id("<s>"))])

@@ -4,7 +4,8 @@ import gguf
 import numpy as np
 import pytest
 import torch
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig
+from transformers.models.llama.modeling_llama import LlamaRotaryEmbedding
 
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -16,7 +17,7 @@ TEXT = "In 1851 the whale's 3 sisters swam north, naïvely."
 TEMPLATE = "{{ bos_token }}{% for message in messages %}{{ message.role }} {{ message.content }}{% endfor %}"
 
 
-def write_gguf(path, kind=gguf.GGMLQuantizationType.F16, pre="smollm"):
+def write_gguf(path, kind=gguf.GGMLQuantizationType.F16, pre="smollm", more=lambda writer: None):
     """The small model, laid out as llama.cpp does it."""
     base = BaseModel(SMALL_MODEL)
     config, bpe = base.config, json.loads((SMALL_MODEL / "tokenizer.json").read_bytes())["model"]
@@ -33,6 +34,8 @@ def write_gguf(path, kind=gguf.GGMLQuantizationType.F16, pre="smollm"):
     writer.add_token_types([gguf.TokenType.CONTROL] + [gguf.TokenType.NORMAL] * (config.vocab - 1))
     writer.add_token_merges([" ".join(merge) for merge in bpe["merges"]])
     writer.add_eos_token_id(config.eos_id)
+    writer.add_bos_token_id(config.eos_id)
+    more(writer)
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config.layers)
     for name, weight in base.tensors.items():
         values = weight.values
@@ -134,3 +137,40 @@ def test_a_cut_file_is_refused_and_leaves_nothing(tmp_path, kept_bytes):
 def test_an_unknown_tokenizer_is_refused_by_name(tmp_path):
     with pytest.raises(UserError, match="tekken"):
         as_folder(write_gguf(tmp_path / "small.gguf", pre="tekken"), tmp_path / "cache")
+
+
+def test_llama_3_keeps_its_scaling_its_start_token_and_its_way_of_cutting_text(tmp_path):
+    scaling = {"rope_type": "llama3", "factor": 32.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
+    scaling |= {"original_max_position_embeddings": 8192, "rope_theta": 10_000.0}
+    plain, scaled = (
+        LlamaRotaryEmbedding(LlamaConfig(head_dim=32, max_position_embeddings=1 << 17, **rope)).inv_freq
+        for rope in ({}, {"rope_parameters": scaling})
+    )
+
+    def converted(slowdowns):
+        path = write_gguf(
+            tmp_path / "3.gguf", pre="llama-bpe", more=lambda w: w.add_tensor("rope_freqs.weight", slowdowns)
+        )
+        return as_folder(path, tmp_path / "cache")
+
+    folder = converted((plain / scaled).numpy())
+    np.testing.assert_allclose(BaseModel(folder).config.attention[0].rope.frequencies(32), scaled, rtol=1e-5)
+    tokenizer = AutoTokenizer.from_pretrained(folder)
+    words = tokenizer.backend_tokenizer.pre_tokenizer.pre_tokenize_str("HE'S (in 18510")
+    assert [word for word, _ in words] == ["HE", "'S", "Ġ(", "in", "Ġ", "185", "10"]
+    assert tokenizer("a").input_ids[0] == 0
+    with pytest.raises(UserError, match="rope_freqs"):
+        converted(np.linspace(1, 8, 16, dtype=np.float32))
+
+
+@pytest.mark.parametrize("key", ["llama.rope.scale_linear", "llama.rope.scaling.factor"])
+def test_a_scaling_without_a_type_is_linear(tmp_path, key):
+    path = write_gguf(tmp_path / "scaled.gguf", more=lambda writer: writer.add_float32(key, 4.0))
+    assert BaseModel(as_folder(path, tmp_path / "cache")).config.attention[0].rope.slowdown == 4
+
+
+@pytest.mark.parametrize("key", ["rope.dimension_count", "rope.scaling.attn_factor", "expert_count"])
+def test_a_setting_that_is_not_followed_is_refused_by_name(tmp_path, key):
+    path = write_gguf(tmp_path / "odd.gguf", more=lambda writer: writer.add_uint32(f"llama.{key}", 8))
+    with pytest.raises(UserError, match=key):
+        as_folder(path, tmp_path / "cache")

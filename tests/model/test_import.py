@@ -59,3 +59,17 @@ def test_what_a_version_cannot_hold_is_refused(tmp_path, settings, words):
     (tmp_path / "adapter_config.json").write_text(json.dumps([]))
     with pytest.raises(UserError, match="no sound adapter_config"):
         import_peft(tmp_path, CONFIG)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"init_lora_weights": start} for start in ("lora_ga", "OLoRA", "astra", "pissa_niter_4")] + [{"use_new_idea": 1}],
+    ids=str,
+)
+def test_what_is_not_known_to_be_plain_is_refused(tmp_path, change):
+    saved(tmp_path, init_lora_weights="gaussian")
+    import_peft(tmp_path, CONFIG)
+    path = tmp_path / "adapter_config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | change))
+    with pytest.raises(UserError, match="name a plain LoRA"):
+        import_peft(tmp_path, CONFIG)

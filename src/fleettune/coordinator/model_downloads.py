@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from fleettune.model.base import BaseModel
-from fleettune.model.chat import chat_settings
 from fleettune.model.parts import parts_of
+from fleettune.model.tokenizer_settings import open_tokenizer
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import PIECE_BYTES
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -17,7 +17,7 @@ MAX_WAITING = 1024
 class ModelDownloads:
     def __init__(self, base: BaseModel, check_enrolled: Callable[[str], Awaitable[object]]) -> None:
         self._parts = parts_of(base.folder)
-        self._chat = chat_settings(base.folder)
+        self._chat = open_tokenizer(base.folder)[1]
         self._check_enrolled = check_enrolled
         self._readers = asyncio.Semaphore(READERS)
         self._waiting = 0

@@ -8,8 +8,8 @@ from pathlib import Path
 
 from fleettune.device.servers import Servers
 from fleettune.model.base import BaseModel
-from fleettune.model.chat import SETTINGS_FILE
 from fleettune.model.parts import COMMON_PARTS, part_name
+from fleettune.model.tokenizer_settings import SETTINGS_FILE
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 from fleettune.wire.refusals import TryAgain

@@ -6,13 +6,10 @@ A function takes the settings of a config.json, and returns the fields of `Model
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from fleettune.model.known_settings import ROPE, Unsupported, check_known
 from fleettune.model.rope import Llama3Scaling, Rope
 
 Settings = dict[str, Any]
-
-
-class Unsupported(Exception):
-    """Names a feature that the layers here do not compute."""
 
 
 class Attention(NamedTuple):
@@ -32,7 +29,9 @@ def llama(settings: Settings) -> Settings:
 
 
 def mistral(settings: Settings) -> Settings:
-    return llama(settings) | {"attention": (Attention(_rope(settings), settings.get("sliding_window", 4096)),)}
+    rope, window = _rope(settings), settings.get("sliding_window", 4096)
+    attention = tuple(Attention(rope, window if slides else None) for slides in _sliding(settings, lambda _: True))
+    return llama(settings) | {"attention": attention, "biased": ()}
 
 
 def qwen2(settings: Settings) -> Settings:
@@ -43,7 +42,7 @@ def qwen2(settings: Settings) -> Settings:
 
 
 def qwen3(settings: Settings) -> Settings:
-    return qwen2(settings) | {"biased": llama(settings)["biased"], "head_norms": True}
+    return qwen2(settings) | {"biased": llama(settings | {"mlp_bias": False})["biased"], "head_norms": True}
 
 
 def smollm3(settings: Settings) -> Settings:
@@ -58,15 +57,14 @@ def smollm3(settings: Settings) -> Settings:
 
 
 def gemma3_text(settings: Settings) -> Settings:
-    for name in "final_logit_softcapping", "attn_logit_softcapping", "use_bidirectional_attention":
-        if settings.get(name):
-            raise Unsupported(name)
     ropes = settings.get("rope_parameters") or {}
     near_rope = _rope({"rope_parameters": ropes.get("sliding_attention")}, settings.get("rope_local_base_freq", 10_000))
     near = Attention(near_rope, settings.get("sliding_window", 4096))
-    far = Attention(_rope(settings | {"rope_parameters": ropes.get("full_attention")}, 1_000_000))
+    far_rope = (ropes.get("full_attention") or {}) | (settings.get("rope_scaling") or {})
+    far = Attention(_rope({"rope_parameters": far_rope}, settings.get("rope_theta", 1_000_000)))
     sliding = _sliding(settings, lambda layer: (layer + 1) % settings.get("sliding_window_pattern", 6) > 0)
-    return llama(settings) | {
+    return {
+        "biased": ("q", "k", "v", "o") if settings.get("attention_bias") else (),
         "attention": tuple(near if slides else far for slides in sliding),
         "activation": _activation(settings.get("hidden_activation", "gelu_pytorch_tanh")),
         "tied_head": settings.get("tie_word_embeddings", True),
@@ -80,6 +78,8 @@ def gemma3_text(settings: Settings) -> Settings:
 
 def _sliding(settings: Settings, by_default: Callable[[int], bool]) -> list[bool]:
     layers, kinds = range(settings["num_hidden_layers"]), settings.get("layer_types")
+    if others := set(kinds or ()) - {"full_attention", "sliding_attention"}:
+        raise Unsupported(f"layers of the type {min(others)!r}")
     return [kinds[layer] == "sliding_attention" if kinds else by_default(layer) for layer in layers]
 
 
@@ -91,6 +91,7 @@ def _activation(name: str) -> str:
 
 def _rope(settings: Settings, usual_theta: float = 10_000) -> Rope:
     rope = settings.get("rope_scaling") or settings.get("rope_parameters") or {}
+    check_known(rope, ROPE)
     theta = float(rope.get("rope_theta") or settings.get("rope_theta") or usual_theta)
     match rope.get("rope_type") or rope.get("type") or "default":
         case "default":

@@ -1,7 +1,10 @@
 """The frozen model in a Hugging Face folder. Only what is asked for is read, so the folder may hold just a part."""
 
+import json
 from functools import cached_property
 from pathlib import Path
+
+import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.model.arrays import Floats, Indices
@@ -19,21 +22,32 @@ class BaseModel:
 
     @cached_property
     def tensors(self) -> dict[str, Weight]:
-        """Everything in the folder, by its Hugging Face name."""
-        paths = sorted(self.folder.glob("*.safetensors"))
-        if not paths:
+        """What transformers would load from the folder, by its Hugging Face name."""
+        if (self.folder / "adapter_config.json").exists():
+            raise UserError(f"{self.folder} has an adapter, which transformers would add: merge it, or move it away.")
+        if not (paths := _weight_files(self.folder)):
             raise UserError(f"{self.folder} has no .safetensors file: download the model's weights in that format.")
-        return {name: weight for path in paths for name, weight in read_index(path).items()}
+        tensors = dict[str, Weight]()
+        for name, weight in (each for path in paths for each in read_index(path).items()):
+            if (first := tensors.setdefault(name, weight)) is not weight:
+                raise UserError(f"{first.path} and {weight.path.name} both hold {name}: remove one.")
+        return tensors
 
     @property
     def embedding(self) -> Weight:
         return self._tensor("model.embed_tokens.weight", self.config.vocab, self.config.width)
 
-    @property
+    @cached_property
     def head(self) -> Weight:
-        if self.config.tied_head:
+        if self.config.tied_head and "lm_head.weight" not in self.tensors:
             return self.embedding
-        return self._tensor("lm_head.weight", self.config.vocab, self.config.width)
+        head = self._tensor("lm_head.weight", self.config.vocab, self.config.width)
+        if not self.config.tied_head:
+            return head
+        tiles = zip(head.tiles(), self.embedding.tiles(), strict=True)
+        if not all(np.array_equal(ours, tied) for (_, ours), (_, tied) in tiles):
+            raise UserError(f"{self.folder} has a head of its own: set tie_word_embeddings to false in config.json.")
+        return self.embedding
 
     @property
     def final_norm(self) -> Floats:
@@ -71,6 +85,19 @@ class BaseModel:
         if weight is None or weight.shape != shape:
             raise UserError(f"{self.folder} has no tensor {name} of shape {shape}: download the whole model again.")
         return weight
+
+
+def _weight_files(folder: Path) -> list[Path]:
+    """One file, or those that an index lists, as transformers looks for them. A device's parts have no index."""
+    whole, index = folder / "model.safetensors", folder / "model.safetensors.index.json"
+    paths = sorted(folder.glob("*.safetensors"))
+    if whole in paths or not index.exists():
+        return [whole] if whole in paths else paths
+    try:
+        listed = set(json.loads(index.read_bytes())["weight_map"].values())
+    except (OSError, ValueError, LookupError, TypeError, AttributeError):
+        raise UserError(f"{index} cannot be read: download it again.") from None
+    return [path for path in paths if path.name in listed]
 
 
 def check_whole(folder: Path) -> None:

@@ -6,36 +6,20 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
-from pathlib import Path
 from typing import Any, NoReturn
 
 from jinja2 import TemplateError, nodes
 from jinja2.ext import Extension, loopcontrols
+from jinja2.meta import find_undeclared_variables
 from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from fleettune.errors import UserError
 from fleettune.model.shapes import Message
 
-SETTINGS_FILE = "tokenizer_config.json"
 _OPEN, _CLOSE, _STAND_IN = "\ufdd0", "\ufdd1", "\ufdd2"  # Unicode keeps these for a program's internal use
 
 Span = tuple[int, int]
-
-
-def chat_settings(folder: Path) -> dict[str, str]:
-    """The `chat_template`, if the model has one, and the special tokens that a template may name."""
-    try:
-        stored = json.loads(path.read_bytes()) if (path := folder / SETTINGS_FILE).exists() else {}
-        if (path := folder / "chat_template.jinja").exists():
-            stored["chat_template"] = path.read_text()
-        elif isinstance(several := stored.get("chat_template"), list):
-            stored["chat_template"] = {each["name"]: each["template"] for each in several}.get("default")
-        named = {name: value for name, value in stored.items() if name.endswith(("_token", "chat_template"))}
-        named = {name: value["content"] if isinstance(value, dict) else value for name, value in named.items()}
-    except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
-        raise UserError(f"Cannot read {path} ({error}): download the whole model again.") from None
-    return {name: value for name, value in named.items() if isinstance(value, str)}
 
 
 class LostTurn(Exception):
@@ -49,8 +33,13 @@ class ChatTemplate:
         )
         environment.filters["tojson"] = partial(json.dumps, ensure_ascii=False)
         environment.globals |= {"raise_exception": _raise, "strftime_now": lambda form: datetime.now().strftime(form)}
+        names = {"documents": None} | {name: token for name, token in settings.items() if name.endswith("_token")}
+        sources = settings["chat_template"], settings.get("tool_use_template", settings["chat_template"])
         try:
-            self._template = environment.from_string(settings["chat_template"], {"documents": None, **settings})
+            if "eos_token" not in names and "eos_token" in find_undeclared_variables(environment.parse(sources[0])):
+                raise UserError("The model's chat template writes an eos_token: name one in tokenizer_config.json.")
+            templates = {source: environment.from_string(source, names) for source in set(sources)}
+            self._template, self._template_with_tools = (templates[source] for source in sources)
         except TemplateError as error:
             raise UserError(f"The model's chat template is not valid ({error}): mend it, or remove it.") from None
 
@@ -103,7 +92,8 @@ class ChatTemplate:
         return len(before) if text.startswith(before) else start, end + _shared(text[end:], closing)
 
     def _render(self, messages: Sequence[Message], options: Mapping[str, Any], **more: bool) -> str:
-        return self._template.render({"add_generation_prompt": False, **options, **more}, messages=messages)
+        template = self._template if options.get("tools") is None else self._template_with_tools
+        return template.render({"add_generation_prompt": False, **options, **more}, messages=messages)
 
 
 class _GenerationMarks(Extension):

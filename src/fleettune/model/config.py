@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import Any
 
 from fleettune.errors import UserError
-from fleettune.model.architectures import ARCHITECTURES, Attention, Unsupported
+from fleettune.model.architectures import ARCHITECTURES, Attention
+from fleettune.model.known_settings import MODEL, Unsupported, check_known
 
 PROJECTIONS = ("q", "k", "v", "o", "gate", "up", "down")
 
@@ -76,7 +77,8 @@ class ModelConfig:
         except KeyError as error:
             raise UserError(f"{path} has no {error}: add it, or download the model again.") from error
         except Unsupported as error:
-            raise UserError(f"{path} asks for {error}: use a plain {', '.join(ARCHITECTURES)} model.") from error
+            families = ", ".join(ARCHITECTURES)
+            raise UserError(f"{path} asks for {error}: use a plain {families} model.") from error
         except (ValueError, TypeError, AttributeError, IndexError, ZeroDivisionError) as error:
             raise UserError(f"{path} is not a valid model configuration ({error}): download it again.") from error
 
@@ -86,6 +88,7 @@ def _parse(settings: dict[str, Any]) -> ModelConfig:
         raise Unsupported(f"the architecture {settings['model_type']!r}")
     if settings.get("quantization_config"):
         raise Unsupported("quantized weights")
+    check_known(settings, MODEL)
     width, heads = int(settings["hidden_size"]), int(settings["num_attention_heads"])
     eos = settings["eos_token_id"]
     if eos is None:

@@ -13,7 +13,15 @@ from fleettune.model.adapter import Adapter, Factors
 from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
 from fleettune.model.weights import read_index
 
-_UNSUPPORTED = ("use_dora", "alpha_pattern", "layer_replication", "alora_invocation_tokens")
+_PLAIN_SETTINGS = {
+    "peft_type", "peft_version", "task_type", "auto_mapping", "base_model_name_or_path", "revision", "inference_mode",
+    "r", "rank_pattern", "lora_alpha", "use_rslora", "lora_dropout", "init_lora_weights", "eva_config", "bias",
+    "target_modules", "exclude_modules", "layers_to_transform", "layers_pattern", "modules_to_save", "fan_in_fan_out",
+    "ensure_weight_tying", "megatron_core", "qalora_group_size", "runtime_config",
+}  # fmt: skip
+"""Those that are followed, change nothing, or show in the tensors if they do. Any other must be off."""
+_PLAIN_STARTS = ("true", "false", "gaussian", "eva", "orthogonal")
+"""The ways to start an adapter that are known to leave the base model as it is."""
 
 
 def export_peft(
@@ -71,9 +79,11 @@ def _read_scale(folder: Path) -> Callable[[int], float]:
         kind, alpha = settings["peft_type"], float(settings.get("lora_alpha", 8))
     except (OSError, ValueError, KeyError, TypeError):
         raise UserError(f"{folder} has no sound adapter_config.json: name a folder that PEFT has saved.") from None
-    unusual = [name for name in _UNSUPPORTED if settings.get(name)] if kind == "LORA" else [kind]
-    if str(settings.get("init_lora_weights")).startswith(("pissa", "olora", "corda", "loftq")):  # these change the base
-        unusual.append(settings["init_lora_weights"])
+    unusual = (
+        [name for name in settings if settings[name] and name not in _PLAIN_SETTINGS] if kind == "LORA" else [kind]
+    )
+    if str(start := settings.get("init_lora_weights", True)).lower() not in _PLAIN_STARTS:
+        unusual.insert(0, f"init_lora_weights {start!r}")
     if unusual:
         raise UserError(f"{folder} uses {unusual[0]}: name a plain LoRA adapter.")
     return lambda rank: alpha / (rank**0.5 if settings.get("use_rslora") else rank)

@@ -12,6 +12,7 @@ from safetensors.numpy import save_file
 
 from fleettune.errors import UserError
 from fleettune.model import gguf_tokenizer
+from fleettune.model.rope import Llama3Scaling, Rope
 
 _MODULES = {
     "token_embd": "model.embed_tokens",
@@ -34,7 +35,17 @@ _GEMMA_MODULES = _MODULES | {
     "ffn_norm": "pre_feedforward_layernorm",
     "post_ffw_norm": "post_feedforward_layernorm",
 }
-_FORMAT = 2
+_KNOWN = {
+    "block_count", "context_length", "embedding_length", "feed_forward_length", "vocab_size", "attention.head_count",
+    "attention.head_count_kv", "attention.key_length", "attention.value_length", "attention.layer_norm_rms_epsilon",
+    "rope.dimension_count", "rope.freq_base", "rope.scale_linear", "rope.scaling.type", "rope.scaling.factor",
+    "rope.scaling.original_context_length", "rope.scaling.finetuned", "tensor_data_layout",
+}  # fmt: skip
+_FAMILIES = {"llama": _KNOWN, "gemma3": _KNOWN | {"attention.sliding_window", "rope.freq_base_swa"}}
+"""Each architecture's fields that are followed, or change nothing."""
+_ROPE_FACTORS = "rope_freqs.weight"
+_GEMMA_27B_LAYERS = 62
+_FORMAT = 3
 """The conversion's version. It is in a converted folder's name, so that an older one is not reused."""
 
 
@@ -66,23 +77,42 @@ def _convert(path: Path, folder: Path) -> None:
     family = fields["general.architecture"]
     own = {name.removeprefix(f"{family}."): value for name, value in fields.items()}
     for what, found, known in (
-        ("architecture", family, ("llama", "gemma3")),
-        ("RoPE scaling", own.get("rope.scaling.type", "none"), ("none",)),
+        ("architecture", family, _FAMILIES),
+        ("RoPE scaling", own.get("rope.scaling.type", "none"), ("none", "linear")),
         ("tokenizer", (own["tokenizer.ggml.model"], own.get("tokenizer.ggml.pre", "default")), gguf_tokenizer.KINDS),
     ):
         if found not in known:
             raise UserError(f"{path} has the {what} {found!r}: use its Hugging Face folder instead.")
-    config = _config(own)
+    config, stored = _config(own), {each.name: each for each in reader.tensors}
+    unknown = [name for name in own if fields.get(f"{family}.{name}") and name not in _FAMILIES[family]]
+    sizes = ("rope.dimension_count", "attention.value_length")
+    if unknown := unknown + [name for name in sizes if own.get(name, config["head_dim"]) != config["head_dim"]]:
+        raise UserError(f"{path} has the setting {unknown[0]!r}: use its Hugging Face folder instead.")
+    slowdown = own.get("rope.scaling.factor") or own.get("rope.scale_linear") or 1.0
+    if slowdown != 1 and own.get("rope.scaling.type") != "none":
+        config["rope_scaling"] = {"rope_type": "linear", "factor": slowdown}
+    elif family == "llama" and _ROPE_FACTORS in stored:
+        config["rope_scaling"] = _llama_3_scaling(stored.pop(_ROPE_FACTORS).data, config)
     if family == "gemma3":
         config |= _gemma_config(own)
-        tensors = {_hub_name(each.name, _GEMMA_MODULES): _gemma_values(each) for each in reader.tensors}
+        tensors = {_hub_name(each.name, _GEMMA_MODULES): _gemma_values(each) for each in stored.values()}
     else:
-        tensors = {_hub_name(each.name, _MODULES): _llama_values(each, config["head_dim"]) for each in reader.tensors}
+        tensors = {_hub_name(each.name, _MODULES): _llama_values(each, config["head_dim"]) for each in stored.values()}
     save_file(tensors, folder / "model.safetensors", metadata={"format": "pt"})
     (folder / "model.safetensors").chmod(0o644)
     config["tie_word_embeddings"] = "lm_head.weight" not in tensors
     (folder / "config.json").write_text(json.dumps(config, indent=2))
     gguf_tokenizer.save_tokenizer(fields, folder)
+
+
+def _llama_3_scaling(slowdowns: np.ndarray, config: dict[str, Any]) -> dict[str, Any]:
+    """The file has only what the settings do to each frequency. Llama 3.1 and later differ in the factor alone."""
+    plain, scaling = Rope(config["rope_theta"]), Llama3Scaling(8192, 1.0, 4.0)
+    scaled, size = Rope(plain.theta, float(slowdowns.max()), scaling), config["head_dim"]
+    if not np.allclose(plain.frequencies(size) / scaled.frequencies(size), slowdowns, rtol=1e-4):
+        raise ValueError(f"its {_ROPE_FACTORS} is not Llama 3's")
+    names = "original_max_position_embeddings", "low_freq_factor", "high_freq_factor"
+    return {"rope_type": "llama3", "factor": scaled.slowdown, **dict(zip(names, scaling, strict=True))}
 
 
 def _hub_name(name: str, modules: dict[str, str]) -> str:
@@ -130,10 +160,13 @@ def _config(own: dict[str, Any]) -> dict[str, Any]:
 
 
 def _gemma_config(own: dict[str, Any]) -> dict[str, Any]:
-    """The file does not state the queries' scale. It is the usual one in every size that has no RoPE scaling."""
+    """The file does not state the queries' scale. It is the usual one in every size but the largest."""
+    is_largest = own["block_count"] == _GEMMA_27B_LAYERS
+    scalar = own["embedding_length"] // own["attention.head_count"] if is_largest else own["attention.key_length"]
     return {
         "architectures": ["Gemma3ForCausalLM"],
         "model_type": "gemma3_text",
-        "query_pre_attn_scalar": own["attention.key_length"],
+        "query_pre_attn_scalar": scalar,
+        "rope_local_base_freq": own.get("rope.freq_base_swa", 10_000.0),
         "sliding_window": own["attention.sliding_window"],
     }

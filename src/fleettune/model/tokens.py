@@ -3,10 +3,11 @@
 from pathlib import Path
 from typing import NamedTuple
 
-from fleettune.model.chat import ChatTemplate, LostTurn, chat_settings
+from fleettune.errors import UserError
+from fleettune.model.chat import ChatTemplate, LostTurn
 from fleettune.model.config import ModelConfig
 from fleettune.model.shapes import Example
-from fleettune.model.tokenizer_file import load_tokenizer
+from fleettune.model.tokenizer_settings import open_tokenizer
 
 DEFAULT_LIMIT = 192
 MAX_TOKEN_CHARACTERS = 32
@@ -35,13 +36,14 @@ class Encoder:
     def __init__(self, folder: Path | str, limit: int = DEFAULT_LIMIT) -> None:
         self.limit = limit
         self._longest = MAX_TOKEN_CHARACTERS * limit
-        self._eos_id = ModelConfig.load(folder).eos_id
-        self._tokenizer = load_tokenizer(Path(folder) / "tokenizer.json")
-        self._tokenizer.no_padding()
-        self._tokenizer.no_truncation()
-        settings = chat_settings(Path(folder))
+        config = ModelConfig.load(folder)
+        self._eos_id, self._vocab = config.eos_id, config.vocab
+        self._tokenizer, settings = open_tokenizer(Path(folder))
         self._eos = settings.get("eos_token") or self._tokenizer.id_to_token(self._eos_id) or ""
         self._start_id = self._tokenizer.token_to_id(settings.get("bos_token", ""))
+        for index, token in self._tokenizer.get_added_tokens_decoder().items():
+            if index >= config.vocab and (not token.special or token.content == self._eos):
+                raise UserError(f"{folder} has no embedding for its token {token.content!r}: remove it, or add one.")
         self.chat = ChatTemplate(settings) if "chat_template" in settings else None
 
     def encode(self, prompt: str, completion: str) -> Encoded | None:
@@ -56,10 +58,14 @@ class Encoder:
     def encode_or_explain(self, example: Example) -> Encoded:
         try:
             if "messages" in example:
-                return self._conversation(example)
-            return self._text(example["text"]) if "text" in example else self._pair(example)
+                encoded = self._conversation(example)
+            else:
+                encoded = self._text(example["text"]) if "text" in example else self._pair(example)
         except (TypeError, UnicodeError):  # JSON can spell half a surrogate pair
             raise Unusable("the text is not valid Unicode") from None
+        if max(encoded.ids) >= self._vocab:
+            raise Unusable("it has a special token that the model lacks")
+        return encoded
 
     def _pair(self, example: Example) -> Encoded:
         prompt, completion = example["prompt"], example["completion"]

@@ -1,0 +1,13 @@
+# 68. A Llama GGUF file was refused or misread
+
+**Showed.** Llama 3's tokenizer was refused, and a RoPE scaling without a type was dropped.
+
+**Cause.** Only the scaling's type was looked at, and `llama-bpe` was not known.
+
+**Fix.** Linear scaling and Llama 3's tokenizer are converted. Llama 3.1's frequencies are turned back into their
+settings, and checked. Any other field of the architecture is refused by name.
+
+**Test.** `tests/model/test_gguf.py`, on files that the test writes. No real Llama 3 file was at hand; real SmolLM2 and
+Gemma 3 files convert as before.
+
+**Cost.** Converted folders are made again once.

@@ -1,0 +1,55 @@
+"""The settings of a model that are computed here, or are known to change nothing. Any other is refused by name."""
+
+from collections.abc import Collection, Mapping
+from typing import Any
+
+MODEL = {
+    # Computed, in the families in which transformers reads them.
+    "model_type", "num_hidden_layers", "hidden_size", "intermediate_size", "num_attention_heads", "head_dim",
+    "num_key_value_heads", "vocab_size", "tie_word_embeddings", "rms_norm_eps", "hidden_act", "hidden_activation",
+    "attention_bias", "mlp_bias", "rope_theta", "rope_scaling", "rope_parameters", "rope_local_base_freq",
+    "sliding_window", "use_sliding_window", "max_window_layers", "sliding_window_pattern", "layer_types",
+    "no_rope_layers", "no_rope_layer_interval", "query_pre_attn_scalar", "tokenizer_class",
+    # How it was made and stored, and how transformers runs it.
+    "architectures", "dtype", "torch_dtype", "transformers_version", "transformers.js_config", "unsloth_version",
+    "unsloth_fixed", "is_llama_config", "name_or_path", "initializer_range", "attention_dropout", "pretraining_tp",
+    "max_position_embeddings", "max_sequence_length", "use_cache", "cache_implementation", "attn_implementation",
+    "gradient_checkpointing", "chunk_size_feed_forward", "return_dict", "output_attentions", "output_hidden_states",
+    "id2label", "label2id", "problem_type", "is_decoder", "tie_encoder_decoder", "torchscript", "use_bfloat16",
+    "tf_legacy_loss",
+    # How it generates.
+    "max_length", "min_length", "do_sample", "early_stopping", "num_beams", "num_beam_groups", "diversity_penalty",
+    "temperature", "top_k", "top_p", "typical_p", "repetition_penalty", "length_penalty", "no_repeat_ngram_size",
+    "encoder_no_repeat_ngram_size", "num_return_sequences", "output_scores", "return_dict_in_generate",
+    "remove_invalid_values",
+}  # fmt: skip
+ROPE = {"rope_type", "type", "rope_theta", "factor", "low_freq_factor", "high_freq_factor"}
+ROPE |= {"original_max_position_embeddings"}
+TOKENIZER = {
+    # Followed.
+    "tokenizer_class", "chat_template", "added_tokens_decoder", "additional_special_tokens", "extra_special_tokens",
+    "model_specific_special_tokens", "add_prefix_space", "legacy",
+    # Without effect on one text's tokens.
+    "backend", "model_max_length", "max_length", "max_len", "stride", "truncation_side", "truncation_strategy",
+    "padding_side", "pad_to_multiple_of", "pad_token_type_id", "model_input_names", "clean_up_tokenization_spaces",
+    "spaces_between_special_tokens", "errors", "sp_model_kwargs", "use_default_system_prompt", "processor_class",
+    "name_or_path", "special_tokens_map_file", "tokenizer_file", "vocab_file", "merges_file", "vocab_size",
+    "is_local", "local_files_only", "from_slow", "use_fast", "fast", "trust_remote_code", "response_schema",
+    "response_template",
+}  # fmt: skip
+_USUAL_VALUES = {
+    "is_causal": True, "partial_rotary_factor": 1, "use_bidirectional_attention": False, "rope_interleaved": False,
+    "use_mrope": False, "is_encoder_decoder": False, "add_cross_attention": False, "pruned_heads": {}, "bias": False,
+    "split_special_tokens": False, "fix_mistral_regex": False, "do_lower_case": False,
+}  # fmt: skip
+
+
+class Unsupported(Exception):
+    """Names a feature that is not computed here."""
+
+
+def check_known(settings: Mapping[str, Any], known: Collection[str]) -> None:
+    for name, value in settings.items():
+        is_harmless = value is None or name.startswith("_") or name.endswith(("_token", "_token_id"))
+        if not (is_harmless or name in known or value == _USUAL_VALUES.get(name)):
+            raise Unsupported(f"the setting {name!r}")
