@@ -1,6 +1,7 @@
 from fleettune.ledger import records as r
 from fleettune.ledger.rebasing import rebase
 from fleettune.ledger.state import Cluster, Device, Round, State, Version
+from tests.support.states import Script
 
 
 def test_the_model_changes_only_between_rounds_and_lets_nobody_back_in():
@@ -13,3 +14,11 @@ def test_the_model_changes_only_between_rounds_and_lets_nobody_back_in():
     assert rebase(state, record) is None
     assert (state.terms, state.clusters, state.round.number) == (record.terms, {}, 3)
     assert state.devices == {"van": Device(highest_version=7), "thief": Device(revoked=True)}
+
+
+def test_the_model_does_not_change_while_an_acknowledged_update_is_in_no_version():
+    script = Script("van")
+    script.write(script.replica_update(leg := script.assign("van")))
+    script.write(r.CloseRound(1, ""))
+    assert script.write(script.update(leg)).carried
+    assert "carried into round 2" in (rebase(script.state, r.Rebase(r.Terms("new", 8))) or "")

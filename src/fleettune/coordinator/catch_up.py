@@ -1,8 +1,9 @@
 """Brings a coordinator's copy of the ledger up to date when a device knows something that it does not."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from typing import TypeVar
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.ledger.records import Tick
@@ -13,6 +14,9 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 TICK_GATHER_S = 0.05
+
+Request = TypeVar("Request", pb.CheckInRequest, pb.MeasureRequest)
+Reply = TypeVar("Reply")
 
 
 class LedgerCatchUp:
@@ -33,6 +37,18 @@ class LedgerCatchUp:
 
     async def to_device(self, name: str, device: Device, request: pb.CheckInRequest) -> None:
         await self._catch_up_if(name, lambda: self._is_ahead(device, request))
+
+    def in_this_era(
+        self, answer: Callable[[str, Request], Awaitable[Reply]]
+    ) -> Callable[[str, Request], Awaitable[Reply]]:
+        """The same handler, which refuses a device whose night began before a restore or a rebase."""
+
+        async def checked(name: str, request: Request) -> Reply:
+            if request.HasField("era") and request.era < self._ledger.state.era:
+                raise Refused(Reason.NEW_ERA, "a backup was restored or the base model was changed")
+            return await answer(name, request)
+
+        return checked
 
     def _is_ahead(self, device: Device, request: pb.CheckInRequest) -> bool:
         state, backlog = self._ledger.state, request.backlog

@@ -65,10 +65,10 @@ async def run(context: Context, settings: Settings) -> None:
 
         handlers: Handlers = {
             calls.HELLO: hello,
-            calls.CHECK_IN: check_ins.check_in,
+            calls.CHECK_IN: catch_up.in_this_era(check_ins.check_in),
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: downloads.fetch,
-            calls.MEASURE: MeasurementService(context, view, catch_up.enrolled).measure,
+            calls.MEASURE: catch_up.in_this_era(MeasurementService(context, view, catch_up.enrolled).measure),
             calls.ADAPTER: adapters.fetch,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}

@@ -1,22 +1,17 @@
-"""A device's copies of released adapters: fetched in pieces, checked by hash, and never older than one it has had.
+"""Fetches released adapters: in pieces, checked by hash, and never older than one that the device has had."""
 
-In the state folder, `adapters/<cluster>` links to each cluster's latest, and `adapter` to that of the cluster which the
-device is in. A link changes in one step, so a reader never sees half of an adapter.
-"""
-
-import fcntl
 import hashlib
 import json
 import os
-import shutil
-from collections.abc import Callable, Collection, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
+from fleettune.device.adapter_folder import AdapterFolder, Facts, remove
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
+from fleettune.device.state_folder import require_room
 from fleettune.errors import UserError
 from fleettune.model.adapter import VERSION_CODEC, packed_size, unpack
 from fleettune.model.arrays import Adapter, Factors
@@ -27,8 +22,6 @@ from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Refused
-
-FACTS_FILE = "release.json"
 
 
 class Released(NamedTuple):
@@ -55,7 +48,7 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
     try:
         disk = Disk(state)
         servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
-        adapters = Adapters(servers, ModelConfig.load(state / "model"), state, Limits())
+        adapters = Adapters(servers, ModelConfig.load(state / "model"), state, Limits(), disk.notes.model)
         with disk.erasing_if_revoked():
             released = adapters.update(task, lambda offer: disk.record_fetch(disk.notes.spending[0], offer))
         if base:
@@ -74,87 +67,80 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
 
 
 class Adapters:
-    """The adapters in one state folder. Another process may be using it too."""
-
-    def __init__(self, servers: Servers, config: ModelConfig, state: Path, limits: Limits) -> None:
-        self._servers, self._config, self._limits = servers, config, limits
-        self._link, self._copies = state / "adapter", state / "adapters"
-        self._copies.mkdir(exist_ok=True)
-
-    def version_of(self, cluster: str) -> int:
-        return have.version if (have := _read(self._copies / cluster)) else 0
+    def __init__(self, servers: Servers, config: ModelConfig, state: Path, limits: Limits, model: str = "") -> None:
+        """`model` is the identity of the model that `config` describes."""
+        self._servers, self._config, self._limits, self._model = servers, config, limits, model
+        self._folder = AdapterFolder(state)
 
     def update(self, task: str, on_offer: Callable[[pb.AdapterReply], None]) -> Released:
         """Fetches the release of `task`, or of the device's cluster. Raises `Refused` if the cap does not allow it."""
         while True:
-            offer = self._servers.adapter(pb.AdapterRequest(cluster=task))
-            if not offer.cluster:
-                raise UserError(
-                    f"There is no task {task!r}: see `fleettune status`."
-                    if task
-                    else "This device is in no cluster yet: let it train for a night first."
-                )
-            have = _read(self._copies / offer.cluster)
+            offer = self._offer(task)
+            have = Facts.read(link := self._folder.link_of(offer.cluster))
             if not offer.version or (have and offer.version < have.version):
                 break
-            if (have and have[1:] == (offer.label or offer.cluster, offer.version)) or self._install(offer, on_offer):
+            if have == Facts.of(offer) or self._install(offer, on_offer):
                 break
-        if have := _read(self._copies / offer.cluster):
-            if task:
-                return have
-            self.prefer(offer.cluster)
-        if not task and (have := _read(self._link)):
-            return have
+        if not task:
+            self._folder.prefer(offer.cluster)
+            link = self._folder.in_use
+        if have := Facts.read(link):
+            return Released(link, have.cluster, have.version)
         raise UserError(f"No version of {offer.cluster} has been released for this device: try after the next round.")
 
-    def prefer(self, cluster: str) -> None:
-        """Points `adapter` at this cluster's, if there is one."""
-        target = Path(self._copies.name, cluster)
-        if self.version_of(cluster) and not (self._link.is_symlink() and self._link.readlink() == target):
-            with self._alone():
-                _point(self._link, target)
-
-    def keep_only(self, clusters: Collection[str]) -> None:
-        """Deletes other clusters' adapters, except the one that `adapter` points at."""
-        kept = {*clusters, "lock", self._link.readlink().name if self._link.is_symlink() else ""}
-        with self._alone():
-            for path in self._copies.iterdir():
-                if path.name.partition(".")[0] not in kept:
-                    _remove(path)
+    def _offer(self, task: str) -> pb.AdapterReply:
+        offer = self._servers.adapter(pb.AdapterRequest(cluster=task))
+        self._folder.drop_undone(self._servers, offer.era)
+        if self._model not in ("", offer.model):
+            raise UserError("The deployment has another base model now: let the device run until it has that one.")
+        if not offer.cluster:
+            raise UserError(
+                f"There is no task {task!r}: see `fleettune status`."
+                if task
+                else "This device is in no cluster yet: let it train for a night first."
+            )
+        return offer
 
     def _install(self, offer: pb.AdapterReply, on_offer: Callable[[pb.AdapterReply], None]) -> bool:
         """False if another version is released meanwhile. Weights that it has under another number are not fetched."""
-        link, folder = self._copies / offer.cluster, self._copies / f"{offer.cluster}.{offer.sha256.hex()[:16]}"
-        draft, layers = folder.with_name(f"{folder.name}.draft"), range(self._config.layers)
-        if not _read(folder):
-            so_far = draft.stat().st_size if draft.exists() else 0
-            self._limits.require(packed_size(self._config, layers, offer.rank, VERSION_CODEC) - so_far)
-        on_offer(offer)
-        while not _read(folder) and (reply := self._fetch_piece(offer, draft)):
-            if reply.sha256 != offer.sha256:
-                return False
-        with self._alone():
-            if not _read(folder):
-                self._convert(offer, draft, folder)
-            if offer.version >= self.version_of(offer.cluster):
-                facts = {"cluster": offer.label or offer.cluster, "version": offer.version}
-                replace_file(folder / FACTS_FILE, json.dumps(facts).encode())
-                if (before := link.resolve()) != folder.resolve():
-                    _point(link, Path(folder.name))
-                    for path in self._copies.glob(f"{offer.cluster}.*"):
-                        if path.name not in (folder.name, before.name):  # an application may be reading the one before
-                            _remove(path)
+        folder = self._folder.place_for(offer)
+        draft = folder.with_name(f"{folder.name}.draft")
+        try:
+            if not Facts.read(folder):
+                self._limits.require(self._bytes_to_come(offer, draft))
+            on_offer(offer)
+            while not Facts.read(folder) and (reply := self._fetch_piece(offer, draft)):
+                if reply.sha256 != offer.sha256:
+                    return False
+            with self._folder.alone():
+                if not Facts.read(folder):
+                    self._convert(offer, draft, folder)
+                if offer.version >= self._folder.version_of(offer.cluster):
+                    self._folder.put_in_use(offer)
+        except OSError:
+            with self._folder.alone():
+                remove(draft)
+                if not Facts.read(folder):
+                    remove(folder)
+            raise
         return True
+
+    def _bytes_to_come(self, offer: pb.AdapterReply, draft: Path) -> int:
+        """The disk must have room for them, and for the converted copy beside the draft."""
+        size = packed_size(self._config, range(self._config.layers), offer.rank, VERSION_CODEC)
+        left = max(0, size - (draft.stat().st_size if draft.exists() else 0))
+        require_room(draft.parent, left + size)
+        return left
 
     def _fetch_piece(self, offer: pb.AdapterReply, draft: Path) -> pb.AdapterReply | None:
         """Goes on from where any earlier try stopped. None once the draft is whole."""
-        size = packed_size(self._config, range(self._config.layers), offer.rank, VERSION_CODEC)
-        if (offset := draft.stat().st_size if draft.exists() else 0) >= size:
+        if not self._bytes_to_come(offer, draft):
             return None
+        offset = draft.stat().st_size if draft.exists() else 0
         reply = self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, sha256=offer.sha256, offset=offset))
         if reply.sha256 == offer.sha256 and not reply.data:
             raise UserError(f"Version {offer.version} is not for the model that this device has.")
-        with self._alone(), draft.open("ab") as file:
+        with self._folder.alone(), draft.open("ab") as file:
             if file.tell() == offset:
                 file.write(reply.data)
         return reply
@@ -175,32 +161,3 @@ class Adapters:
             with path.open("rb") as file:
                 os.fsync(file.fileno())
         draft.unlink()
-
-    @contextmanager
-    def _alone(self) -> Iterator[None]:
-        """A lock on the folder. It is never held over a call, which may wait while the device is told "not now"."""
-        with (self._copies / "lock").open("a") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            yield
-
-
-def _read(folder: Path) -> Released | None:
-    try:
-        return Released(folder, **json.loads((folder / FACTS_FILE).read_bytes()))
-    except (FileNotFoundError, ValueError, TypeError):
-        return None
-
-
-def _point(link: Path, target: Path) -> None:
-    (draft := link.with_name(f"{link.name}.link")).unlink(missing_ok=True)
-    draft.symlink_to(target)
-    if link.is_dir() and not link.is_symlink():  # the state folder was copied by a tool that follows links
-        shutil.rmtree(link)
-    draft.replace(link)
-
-
-def _remove(path: Path) -> None:
-    if path.is_dir() and not path.is_symlink():
-        shutil.rmtree(path)
-    else:
-        path.unlink()

@@ -4,7 +4,6 @@ import hashlib
 import json
 import os
 import re
-import shutil
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -14,6 +13,8 @@ from typing import Any
 
 from google.protobuf.message import DecodeError
 
+from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.download import remove_parts
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.training.recent import RecentSketches
@@ -98,13 +99,20 @@ class Disk:
     def use_model(self, identity: str) -> None:
         """Drops all that was made with another base model: its layers, sketches, and tokens held back."""
         if self.notes.model not in ("", identity):
-            shutil.rmtree(self.model, ignore_errors=True)
+            remove_parts(self.model)
+            self.notes.clusters = {}
             self.fingerprint.unlink(missing_ok=True)
             self.sketches.erase()
             self.held_back.drop_unconfirmed(position=0)
         if self.notes.model != identity:
             self.notes.model = identity
             self.save_notes()
+
+    def distrust_servers(self) -> None:
+        """Drops what servers have said, once their keys are replaced: a thief may have spoken with them."""
+        AdapterFolder(self.model.parent).clear()
+        self.notes.highest_version = self.notes.epoch = 0
+        self.save_notes()
 
     @contextmanager
     def erasing_if_revoked(self) -> Iterator[None]:

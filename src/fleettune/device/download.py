@@ -7,6 +7,7 @@ import os
 from pathlib import Path
 
 from fleettune.device.servers import Servers
+from fleettune.device.state_folder import require_room
 from fleettune.model.base import BaseModel
 from fleettune.model.parts import COMMON_PARTS, part_name
 from fleettune.model.tokenizer_settings import SETTINGS_FILE
@@ -46,6 +47,7 @@ class Download:
         log.info("Downloading %s (%.1f MB).", part_name(index), size / 1e6)
         with draft.open("ab") as file:
             while (offset := file.tell()) < size:
+                require_room(self._folder, size - offset)
                 if not file.write(self._servers.fetch(pb.FetchRequest(part=index, offset=offset)).data):
                     raise TryAgain(f"a coordinator's copy of {part_name(index)} is cut short")
             file.flush()
@@ -54,6 +56,13 @@ class Download:
             draft.unlink()
             raise TryAgain(f"{part_name(index)} did not arrive as the catalogue describes it")
         draft.replace(self._folder / part_name(index))
+
+
+def remove_parts(folder: Path) -> None:
+    """Leaves whatever else has been put in the folder."""
+    for pattern in (*COMMON_PARTS, SETTINGS_FILE, "layer-[0-9]*.safetensors"):
+        for path in [*folder.glob(pattern), *folder.glob(f"{pattern}.draft")]:
+            path.unlink()
 
 
 def _sha256(path: Path) -> bytes:

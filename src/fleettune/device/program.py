@@ -89,18 +89,28 @@ class Device:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
         try:
             with self._disk.erasing_if_revoked():
-                return self._take_part(after)
+                return self._take_part_through_restores(after)
         except Stopped:
             self._save_notes()
             raise
 
+    def _take_part_through_restores(self, after: int) -> int:
+        while True:
+            try:
+                return self._take_part(after)
+            except Refused as refusal:
+                if refusal.reason != Reason.NEW_ERA:
+                    raise
+                log.warning("Round %d: beginning again, since %s.", self._night, refusal.why)
+
     def _take_part(self, after: int) -> int:
         self._disk.trim_history()
         self._deliver()
-        self._night = after + 1
+        self._night, epoch = after + 1, self._notes.epoch
         try:
             hello = self._wait_for_round(after)
-            self._night, self._token_limit = hello.round, hello.token_limit
+            self._night, self._token_limit, self._servers.era = hello.round, hello.token_limit, hello.era
+            epoch = max(epoch, hello.epoch)
             self._most_held_back = hello.held_back if self._measures else 0
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
@@ -108,7 +118,7 @@ class Device:
             why = self._train() if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
-            if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL):
+            if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL, Reason.NEW_ERA):
                 raise
             if refusal.reason == Reason.BYTE_CAP:
                 self._servers.say_stopped(pb.CheckInRequest(round=self._night, kind=self._kind, at_byte_cap=True))
@@ -125,6 +135,9 @@ class Device:
                 self._link.hang_up()
                 self._save_notes()
             self._disk.record(self._night, "rested", **self._limits.traffic.report())
+        if epoch > self._notes.epoch:  # only now, so that a night which fails is tried again in the restored round
+            self._notes.epoch = epoch
+            self._disk.save_notes()
         return self._night
 
     def morning(self, in_turn: bool = True) -> None:
@@ -158,18 +171,18 @@ class Device:
         if (hello := self._hello()).round <= after and hello.epoch <= self._notes.epoch:
             self._prepare(hello)
         while hello.round <= after and hello.epoch <= self._notes.epoch:
+            if hello.model != self._notes.model:
+                self._prepare(hello)
             self._fetch_if_due(hello)
             self._servers.rest(hello.call_again_s)
             hello = self._hello()
-        if hello.epoch > self._notes.epoch:
-            self._notes.epoch = hello.epoch
-            self._disk.save_notes()
         return hello
 
     def _hello(self) -> pb.HelloReply:
         hello = self._servers.hello()
         if hello.round != self._limits.spending[0]:
             self._limits.count_from(hello.round)
+        self._subscription.drop_undone(hello)
         return hello
 
     def _prepare(self, hello: pb.HelloReply) -> None:
@@ -188,6 +201,8 @@ class Device:
     def _check_model(self, hello: pb.HelloReply) -> None:
         if self._given_base and (own := identity_of(self._given_base)) != hello.model:
             raise Refused(Reason.WRONG_MODEL, f"this device has the model {own} and the cluster {hello.model}")
+        if hello.model != self._notes.model and hasattr(self, "_base"):
+            del self._base
         self._disk.use_model(hello.model)
         self._base = self._given_base or self._download.complete(layers=1)
         if not self._base.config.is_small:

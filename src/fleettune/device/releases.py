@@ -2,9 +2,11 @@
 
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from fleettune.device.adapter import Adapters
+from fleettune.device.adapter_folder import CLUSTER_NAME, AdapterFolder
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
@@ -23,6 +25,7 @@ FOLLOWED_NIGHTS = 7
 class Subscription:
     def __init__(self, servers: Servers, disk: Disk, folder: Path, limits: Limits) -> None:
         self._servers, self._disk, self._folder, self._limits = servers, disk, folder, limits
+        self._adapters = AdapterFolder(folder)
         self._given_up: set[tuple[int, str, int]] = set()
 
     def follow(self, cluster: str, night: int) -> None:
@@ -34,8 +37,7 @@ class Subscription:
 
     def stay_for(self, night: int, say_hello: Callable[[], pb.HelloReply], config: ModelConfig, in_turn: bool) -> None:
         """Fetches once that round has been reviewed. Where nobody measures, no device is kept until the close."""
-        while self._disk.notes.clusters:
-            hello = say_hello()
+        while self._followed(hello := say_hello()):
             if (hello.reviewed or hello.round != night) and not (in_turn and hello.fetch_in_s):
                 return self.fetch(hello, config)
             if not hello.held_back:
@@ -45,24 +47,21 @@ class Subscription:
     def fetch(self, hello: pb.HelloReply, config: ModelConfig) -> None:
         """Oldest first, so that versions only move forward. What the cap does not allow waits for the next round's."""
         notes = self._disk.notes
-        if not (notes.clusters and hello.released):
+        if not ((followed := self._followed(hello)) and hello.released):
             return
-        adapters, followed = (
-            Adapters(self._servers, config, self._folder, self._limits),
-            {*notes.clusters, hello.cluster},
-        )
+        adapters = Adapters(self._servers, config, self._folder, self._limits, notes.model)
 
         def note(offer: pb.AdapterReply) -> None:
             self._disk.record_fetch(hello.round, offer)
             notes.highest_version = max(notes.highest_version, offer.version)
 
         for version, cluster in sorted((hello.released.get(name, 0), name) for name in followed):
-            is_new = version > adapters.version_of(cluster) and version >= notes.highest_version
+            is_new = version > self._adapters.version_of(cluster) and version >= notes.highest_version
             if is_new and (attempt := (hello.round, cluster, version)) not in self._given_up:
                 try:
                     released = adapters.update(cluster, note)
                     log.info("Version %d of %s is in %s.", released.version, released.cluster, released.folder)
-                    adapters.keep_only(followed)
+                    self._adapters.keep_only(followed)
                 except (Refused, UserError, OSError) as error:
                     if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                         raise
@@ -72,5 +71,13 @@ class Subscription:
                     notes.spending = self._limits.spending
                     self._disk.save_notes()
                     self._disk.record(hello.round, "rested", **self._limits.traffic.report())
-        if hello.cluster:
-            adapters.prefer(hello.cluster)
+        if hello.cluster in followed:
+            with suppress(UserError):  # the application has put something of its own in the link's place
+                self._adapters.prefer(hello.cluster)
+
+    def drop_undone(self, hello: pb.HelloReply) -> None:
+        self._adapters.drop_undone(self._servers, hello.era)
+
+    def _followed(self, hello: pb.HelloReply) -> set[str]:
+        """The ledger remembers its cluster even if its own notes are lost."""
+        return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, hello.cluster]))

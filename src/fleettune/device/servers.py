@@ -31,11 +31,14 @@ class Servers:
         self._has_blamed_clock = False
         self._coordinators = coordinators
         self._turn = zlib.crc32(device.encode())
+        self.era: int | None = None
+        """That in which the device's night began. A coordinator refuses to go on with it in a later one."""
 
     def hello(self) -> pb.HelloReply:
         return self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)
 
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
+        request.MergeFrom(pb.CheckInRequest(era=self.era))
         return self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
 
     def say_stopped(self, request: pb.CheckInRequest) -> None:
@@ -51,6 +54,7 @@ class Servers:
         return self._ask_coordinator(calls.FETCH, request, TIMEOUT_S)
 
     def measure(self, request: pb.MeasureRequest) -> pb.MeasureReply:
+        request.MergeFrom(pb.MeasureRequest(era=self.era))
         return self._ask_coordinator(calls.MEASURE, request, 0.0)
 
     def adapter(self, request: pb.AdapterRequest) -> pb.AdapterReply:

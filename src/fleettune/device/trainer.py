@@ -4,7 +4,6 @@ with Trainer("/var/lib/fleettune", token) as trainer:
     trainer.train("monday", [("Box crushed at one corner.", "crushed"), ...])
 """
 
-import fcntl
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
@@ -19,10 +18,11 @@ from fleettune.device.joining import join
 from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
+from fleettune.device.state_folder import claim
 from fleettune.errors import UserError
 from fleettune.wire.enrollment import read_token, servers_ca_pem
 from fleettune.wire.files import replace_file
-from fleettune.wire.identity import CERTIFICATE_FILE, Credentials
+from fleettune.wire.identity import CERTIFICATE_FILE, SERVERS_CA_FILE, Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
@@ -65,12 +65,9 @@ class Trainer:
         self._token = read_token(token) if token else None
         with ExitStack() as stack:
             try:
-                self._folder.mkdir(parents=True, exist_ok=True)
-                fcntl.flock(stack.enter_context((self._folder / "lock").open("a")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                stack.enter_context(claim(self._folder))
                 self._credentials = self._identify()
                 self._coordinators = (self._folder / "coordinators").read_text().split()
-            except BlockingIOError:
-                raise UserError(f"Another process is using {folder}: give each device a folder of its own.") from None
             except OSError as error:
                 raise UserError(self._disk_trouble(error)) from None
             self.close = stack.pop_all().close
@@ -197,6 +194,8 @@ class Trainer:
                 f"{self._folder} belongs to another deployment: choose another folder, "
                 f"or remove {keys / CERTIFICATE_FILE} if this one has been given new keys."
             )
+        if (trusted := keys / SERVERS_CA_FILE).exists() and trusted.read_bytes() != servers_ca_pem(token):
+            Disk(self._folder).distrust_servers()
         addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"
         if not path.exists() or path.read_text() != addresses:
             replace_file(path, addresses.encode())

@@ -32,8 +32,13 @@ def resume_from_backup(state: State) -> None:
     def is_revoked(saved: Saved) -> bool:
         return state.devices[saved.device].revoked
 
+    state.era, state.released_at = state.number, state.time
     for name, cluster in state.clusters.items():
         begin(state, name, cluster.head, "a backup was restored", is_revoked)
+        # Devices have seen higher numbers than the release's. No record had the one before this in the new epoch.
+        if cluster.released.number:
+            is_head = cluster.released.weights == cluster.head.weights
+            cluster.released = cluster.head if is_head else replace(cluster.released, number=state.number - 1)
 
 
 def begin(

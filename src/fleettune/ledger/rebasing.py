@@ -10,8 +10,10 @@ def rebase(state: State, record: Rebase) -> str | None:
         return "the deployment has this model already"
     if not state.settled:
         return f"round {state.round.number} is {'open' if state.round.open else 'still being merged'}"
+    if carried := sum(len(cluster.pending) for cluster in state.clusters.values()):
+        return f"acknowledged updates ({carried}) are carried into round {state.round.merging_in}"
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
-    state.grouping += 1
+    state.grouping, state.era = state.grouping + 1, state.number
     state.devices = {
         name: Device(revoked=device.revoked, highest_version=device.highest_version)
         for name, device in state.devices.items()

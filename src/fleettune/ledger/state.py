@@ -252,6 +252,8 @@ class State(Struct):
     answers: Answers = field(default_factory=Answers)
     origin: str = ""
     """The identity of the store in which this ledger began, once a restore has moved it to another."""
+    era: int = 0
+    """The number of the latest restore or rebase. What devices were told before it may no longer hold."""
 
     @property
     def number(self) -> int:

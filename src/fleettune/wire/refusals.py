@@ -23,6 +23,7 @@ class Reason(StrEnum):
     CLUSTER_ENDED = "cluster_ended"
     OLDER_VERSION = "older_version"
     TOO_FEW_EXAMPLES = "too_few_examples"
+    NEW_ERA = "new_era"
 
 
 OWN_LIMITS = (Reason.TOO_SMALL, Reason.BYTE_CAP, Reason.TOO_FEW_EXAMPLES)

@@ -138,7 +138,8 @@ def test_status_names_the_devices_that_found_nothing_and_subfolders_are_trained(
 
 def test_a_download_resumes_and_a_damaged_part_is_fetched_again(site):
     folder, parts = site.folder / "resumer", parts_of(SMALL_MODEL)
-    (folder / "model").mkdir(parents=True)
+    Trainer(folder, site.run("enroll", "resumer")).close()
+    (folder / "model").mkdir()
     for part in parts[:2]:
         (folder / "model" / part.name).write_bytes(part.read(0, part.size))
     ends, layer = parts[2:4]
@@ -150,7 +151,7 @@ def test_a_download_resumes_and_a_damaged_part_is_fetched_again(site):
         return site.metric("coordinator-1", "fleettune_call_bytes_total", call="Fetch", direction="out")
 
     before = sent()
-    with Trainer(folder, site.run("enroll", "resumer")) as trainer:
+    with Trainer(folder) as trainer:
         trainer.train("nothing", [])
     assert sent() - before == pytest.approx(1000 + layer.size, abs=50)
     assert all((folder / "model" / part.name).read_bytes() == part.read(0, part.size) for part in (ends, layer))

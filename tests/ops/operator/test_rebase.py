@@ -4,6 +4,7 @@ import shutil
 
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
+from fleettune.ops.operator import session
 from fleettune.ops.operator.recovery import _replay
 from fleettune.store import backup
 from tests.support.models import random_model
@@ -37,14 +38,18 @@ def test_devices_stay_enrolled_and_train_their_examples_again_on_the_new_model(t
         site.device("van")
         van = site.processes["van"]
         assert night(1) == (0, EXAMPLES - 3)
+        until((link := tmp_path / "van/.fleettune/adapter").exists)
         assert "is running" in site.run("rebase", "before", code=1)
         site.stop("up")
         site.up("--only", "store")
         assert "has this model already" in site.run("rebase", "before", code=1)
         site.edit("# model =", f'model = "{model}"')
         assert "1 devices stay enrolled" in site.run("rebase", "before")
+        keys = session.on_store(tmp_path / "cluster.toml", lambda _, store: store.blobs.keys())
+        assert not [key for key in keys if key.startswith("version-")]
         site.stop("up")
         site.up()
+        until(lambda: not link.exists(), 60)
         position, examples = night(2)
         assert position == 0 and examples >= EXAMPLES - 6
         assert not site.history("van", "refused", "abandoned") and "damaged" not in site.log("van")

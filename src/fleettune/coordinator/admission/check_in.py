@@ -60,6 +60,7 @@ class CheckInService:
             call_again_s=again_s + random.uniform(0, spread_s),
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
+            era=state.era,
             replace=self._replace,
             held_back=self._settings.held_back,
         )

@@ -38,13 +38,18 @@ class AdapterDownloads:
         return hello
 
     async def fetch(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
+        reply, state = await self._offer(device, request), self._state
+        reply.model, reply.era = state.terms.model if state.terms else "", state.era
+        return reply
+
+    async def _offer(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
         asker, clusters = await self._enrolled(device), self._state.clusters
         wanted = request.cluster or asker.cluster
         if not (name := next((name for name, each in clusters.items() if wanted in (name, each.label or name)), "")):
             return pb.AdapterReply()
         cluster = clusters[name]
         if not (version := cluster.released).weights or version.number < asker.highest_version:  # promise 2
-            return pb.AdapterReply(cluster=name)
+            return pb.AdapterReply(cluster=name, label=cluster.label, sha256=bytes.fromhex(version.weights[-64:]))
         reply = pb.AdapterReply(
             cluster=name,
             label=cluster.label,

@@ -12,6 +12,7 @@ from fleettune.store.client import Store
 from fleettune.store.context import check_terms
 from fleettune.store.follower import Ledger
 from fleettune.store.node import check_place
+from fleettune.store.server import DATA_FOLDER
 
 _PATIENCE_S = 30.0
 
@@ -26,6 +27,18 @@ async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> No
             check_place(store_node_of(deployment, server, Wiring(server.port, deployment.store_addresses)))
     if others := [server for server in servers if server.role != "store"]:
         await _check_against_ledger(deployment, others)
+
+
+def check_no_disk_is_left_out(deployment: Deployment, servers: Sequence[Server]) -> None:
+    """A node's folder is named after its host, so under a corrected name it would begin a second, empty ledger."""
+    named = set(map(deployment.folder, deployment.of_role("store")))
+    disks = {path.parent for path in deployment.data.glob(f"*/{DATA_FOLDER}")}
+    empty = [each for each in servers if each.role == "store" and deployment.folder(each) not in disks]
+    if empty and (left_out := sorted(disks - named)):
+        raise UserError(
+            f"{empty[0].name} would start empty, and no node would have the store's disk {left_out[0]}. If a host was "
+            "renamed, rename each such folder after its node too. If those are not wanted, move them away."
+        )
 
 
 async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server]) -> None:

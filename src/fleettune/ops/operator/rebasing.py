@@ -13,8 +13,9 @@ from fleettune.ops.operator.recovery import back_up, running_servers
 from fleettune.ops.operator.session import enact
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
+from fleettune.store.labels import SNAPSHOT, Label
 
-_ADVICE = "close the round and let it finish on the old model, and then set `model` in the deployment file"
+_ADVICE = "let a round finish on the old model, as with `fleettune open --wait`, and then set `model` in the file"
 
 
 async def change_model(deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path) -> int:
@@ -24,8 +25,18 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
     record = records.Rebase(records.Terms(identity_of(BaseModel(deployment.model)), recipe.version_rank, recipe.cut))
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
+    if record.terms == ledger.state.terms and not ledger.state.clusters:
+        await _delete_old_blobs(store)  # which an interrupted rebase has left
     if why := rebase(copy(ledger.state), record):
         raise UserError(f"Nothing was done, since {why}: {_ADVICE}.")
     await back_up(store, backup_folder)
     await enact(ledger, record, _ADVICE)
+    await _delete_old_blobs(store)
     return sum(not device.revoked for device in ledger.state.devices.values())
+
+
+async def _delete_old_blobs(store: Store) -> None:
+    """No sweep can tell them from the new clusters' next versions, since names and generations begin again."""
+    for key in await store.blobs.keys():
+        if Label.of(key).kind != SNAPSHOT:
+            await store.blobs.delete(key)

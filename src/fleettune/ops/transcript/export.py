@@ -4,6 +4,7 @@ import logging
 import secrets
 from collections.abc import Iterator
 from contextlib import aclosing
+from itertools import chain
 from pathlib import Path
 from typing import TypedDict
 
@@ -91,8 +92,17 @@ def judge(
             [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
         )
     versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
+    if isinstance(record, records.Restored):
+        versions = chain(_renumbered_releases(state, released, place), versions)
     releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
     return verdict, [*_happenings(state, heads, record, place), *versions, *releases]
+
+
+def _renumbered_releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Version]:
+    for name, cluster in state.clusters.items():
+        if (release := cluster.released).number not in (0, cluster.head.number):
+            cause, origin = _CAUSES[records.Restored], (name, before[name].number)
+            yield lines.Version(name, release.number, release.rank, [], cause, origin, release.weights, **place)
 
 
 def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Released]:

@@ -1,0 +1,13 @@
+# 15. A corrected host name began an empty deployment
+
+**Showed.** After `hosts` was corrected, `up` started three empty store nodes beside the old folders and said that all
+was up. Devices were told that they were not enrolled, and erased their held-back examples.
+
+**Cause.** A node's folder is named after its host, and nothing looked at the folders that no node claimed.
+
+**Fix.** `up` refuses to start a store node empty beside a store's disk that the file gives to no node, and says to
+rename the folders or to move them away.
+
+**Test.** `tests/ops/operator/test_devices_after_a_restore.py`, which also follows that advice.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# 17. Devices kept what a restore had undone
+
+**Showed.** After a restore, devices kept an adapter that was released after the backup, even a thief's or another
+model's, and `fetch` called it current. One forged `Restored` record locked a device out even after a rekey.
+
+**Cause.** A restore renumbered each head and not the release, so the device's copy looked newer. And a device kept the
+highest number that it had seen, whoever had said it.
+
+**Fix.** A restore renumbers the release too, and begins a new era, in which a device deletes any adapter whose weights
+are not the release's. A device that joins under a new authority drops its adapters and its highest version. The ledger
+still keeps promise 2 for it.
+
+**Test.** `tests/device/test_state_folder.py` and `tests/ops/operator/test_devices_after_a_restore.py`.
+
+**Cost.** A device whose adapter is withdrawn has none until its turn to download, or until the morning if it trains
+first. After a rekey every device downloads its adapter again.

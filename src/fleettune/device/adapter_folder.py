@@ -1,0 +1,160 @@
+"""The released adapters in a state folder. Another process may be using it too.
+
+`adapters/<cluster>` links to each cluster's latest, and `adapter` to that of the cluster which the device is in. A link
+changes in one step, so a reader never sees half of an adapter. Nothing that a device did not put there is deleted.
+"""
+
+import fcntl
+import json
+import logging
+import re
+import shutil
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+from fleettune.device.servers import Servers
+from fleettune.errors import UserError
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.files import replace_file
+
+log = logging.getLogger(__name__)
+
+FACTS_FILE = "release.json"
+CLUSTER_NAME = re.compile("c[0-9]{1,9}")
+_FILES = {FACTS_FILE, "adapter_config.json", "adapter_model.safetensors"}
+_DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link)")
+
+
+class Facts(NamedTuple):
+    cluster: str
+    """Its name, if the operator has given it one."""
+    version: int
+    model: str
+    sha256: str
+    era: int
+    """The latest in which these weights are known to have been released."""
+
+    @classmethod
+    def of(cls, offer: pb.AdapterReply) -> "Facts":
+        return cls(offer.label or offer.cluster, offer.version, offer.model, offer.sha256.hex(), offer.era)
+
+    @classmethod
+    def read(cls, folder: Path) -> "Facts | None":
+        try:
+            return cls(**json.loads((folder / FACTS_FILE).read_bytes()))
+        except (FileNotFoundError, NotADirectoryError, ValueError, TypeError):
+            return None
+
+    def write(self, folder: Path) -> None:
+        replace_file(folder / FACTS_FILE, json.dumps(self._asdict()).encode())
+
+
+class AdapterFolder:
+    def __init__(self, state: Path) -> None:
+        self.in_use, self._copies = state / "adapter", state / "adapters"
+
+    def link_of(self, cluster: str) -> Path:
+        """The name is a server's word, so it is checked before it becomes a path."""
+        if not CLUSTER_NAME.fullmatch(cluster):
+            raise UserError(f"A server named the cluster {cluster[:64]!r}, which no real one does: tell the operator.")
+        return self._copies / cluster
+
+    def place_for(self, offer: pb.AdapterReply) -> Path:
+        place = self.link_of(offer.cluster).with_suffix(f".{offer.sha256.hex()[:16]:0<16}")
+        self._copies.mkdir(exist_ok=True)
+        return place
+
+    def version_of(self, cluster: str) -> int:
+        return facts.version if (facts := Facts.read(self.link_of(cluster))) else 0
+
+    def put_in_use(self, offer: pb.AdapterReply) -> None:
+        """Call `alone`, once the weights are in their place."""
+        link, place = self.link_of(offer.cluster), self.place_for(offer)
+        Facts.of(offer).write(place)
+        if (before := link.resolve()) != place.resolve():
+            _point(link, Path(place.name))
+            for path in self._own().get(offer.cluster, []):
+                if path.name not in (link.name, place.name, before.name):  # an application may be reading the last one
+                    remove(path)
+
+    def prefer(self, cluster: str) -> None:
+        """Points `adapter` at this cluster's, if there is one."""
+        if self.version_of(cluster) and self._preferred() != cluster:
+            with self.alone():
+                _point(self.in_use, Path(self._copies.name, cluster))
+
+    def keep_only(self, clusters: Collection[str]) -> None:
+        """Deletes other clusters' adapters, except the one that `adapter` points at."""
+        for cluster in self._own().keys() - {*clusters, self._preferred()}:
+            self._drop(cluster)
+
+    def clear(self) -> None:
+        for cluster in self._own():
+            self._drop(cluster)
+
+    def drop_undone(self, servers: Servers, era: int) -> None:
+        """After a restore or a rebase, keeps only the weights that are still their cluster's release."""
+        for cluster in self._own():
+            if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
+                offer = servers.adapter(pb.AdapterRequest(cluster=cluster))
+                if (offer.model, offer.sha256.hex()) != (facts.model, facts.sha256):
+                    self._drop(cluster)
+                    log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
+                    continue
+                with self.alone():
+                    if Facts.read(link) == facts:
+                        facts._replace(cluster=offer.label or cluster, era=offer.era).write(link)
+
+    @contextmanager
+    def alone(self) -> Iterator[None]:
+        """A lock on the folder. It is never held over a call, which may wait while the device is told "not now"."""
+        with (self._copies / "lock").open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
+
+    def _drop(self, cluster: str) -> None:
+        """The links go first, so that none leads to half of an adapter."""
+        with self.alone():
+            is_copy = not self.in_use.is_symlink() and _is_own(self.in_use)
+            if is_copy or self._preferred() == cluster:
+                remove(self.in_use)
+            for path in self._own().get(cluster, []):
+                remove(path)
+
+    def _preferred(self) -> str:
+        target = self.in_use.readlink() if self.in_use.is_symlink() else Path()
+        return target.name if target.parent == Path(self._copies.name) else ""
+
+    def _own(self) -> dict[str, list[Path]]:
+        own: dict[str, list[Path]] = {}
+        for path in sorted(self._copies.glob("c*")):
+            if _DOWNLOAD.fullmatch(path.name) or (CLUSTER_NAME.fullmatch(path.name) and _is_own(path)):
+                own.setdefault(path.name.partition(".")[0], []).append(path)
+        return own
+
+
+def _is_own(link: Path) -> bool:
+    """A link is a real folder if the state folder was copied by a tool that follows links."""
+    if link.is_symlink():
+        target = link.readlink()
+        return not target.is_absolute() and bool(CLUSTER_NAME.match(target.name))
+    return link.is_dir() and {path.name for path in link.iterdir()} == _FILES
+
+
+def _point(link: Path, target: Path) -> None:
+    if link.exists() and not _is_own(link):
+        raise UserError(f"{link} is not this device's, and it needs that name: move it away.")
+    (draft := link.with_name(f"{link.name}.link")).unlink(missing_ok=True)
+    draft.symlink_to(target)
+    if not link.is_symlink():
+        remove(link)
+    draft.replace(link)
+
+
+def remove(path: Path) -> None:
+    if path.is_dir() and not path.is_symlink():
+        shutil.rmtree(path)
+    else:
+        path.unlink(missing_ok=True)

@@ -1,0 +1,44 @@
+"""A device's state folder is on its application's disk: it takes over no file there, and leaves room."""
+
+import errno
+import fcntl
+import os
+import shutil
+from pathlib import Path
+from typing import IO
+
+from fleettune.errors import UserError
+from fleettune.wire.identity import DEVICES_CA_FILE
+
+LOCK_FILE = "fleettune.lock"
+"""It also marks the folder as a device's."""
+OWN_NAMES = {
+    "adapter", "adapters", "coordinators", "fingerprint", "held-back", "history", "inventory", "keys", "model", "notes",
+    "outbox",
+}  # fmt: skip
+"""All that a device writes there, with any suffix."""
+SPARE_BYTES = 64 << 20
+"""What a download leaves free, or a tenth of a smaller disk."""
+
+
+def claim(folder: Path) -> IO[str]:
+    """The folder is this process's until the returned file is closed."""
+    folder.mkdir(parents=True, exist_ok=True)
+    if not ((folder / LOCK_FILE).exists() or (folder / "keys" / DEVICES_CA_FILE).exists()):
+        for path in sorted(folder.iterdir()):
+            if path.stem in OWN_NAMES:
+                raise UserError(f"{path} is not this device's, and it needs that name: give it a folder of its own.")
+    lock = (folder / LOCK_FILE).open("a")
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        lock.close()
+        raise UserError(f"Another process is using {folder}: give each device a folder of its own.") from None
+    return lock
+
+
+def require_room(folder: Path, size: int) -> None:
+    """Fails as a full disk does, while the application can still write."""
+    total, _, free = shutil.disk_usage(folder)
+    if free < size + min(SPARE_BYTES, total // 10):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(folder))

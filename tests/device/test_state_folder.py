@@ -1,0 +1,119 @@
+"""A device deletes only what it made, leaves its application room, and holds no adapter that has been withdrawn."""
+
+import errno
+import shutil
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from fleettune.device import adapter
+from fleettune.device.adapter import Adapters
+from fleettune.device.disk import Disk
+from fleettune.device.limits import Limits
+from fleettune.device.trainer import Trainer
+from fleettune.errors import UserError
+from fleettune.ledger import records as r
+from fleettune.ledger import rules
+from fleettune.ledger.state import Cluster, Version
+from tests.device.test_adapter import CONFIG, Coordinator, in_use, subscribed
+
+
+@pytest.fixture
+def coordinator(tmp_path):
+    (tmp_path / "state").mkdir()
+    return Coordinator(tmp_path / "state")
+
+
+def plant(path):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("the only copy")
+    return path
+
+
+def enact(coordinator, record) -> None:
+    state = coordinator.state
+    assert rules.apply(state, state.sequence + 10, 0.0, r.Envelope(record, 0, 0.0)) is None
+
+
+@pytest.mark.parametrize("name", ["model/config.json", "adapter/notes.txt", "adapters/own/notes.txt", "notes.json"])
+def test_a_folder_with_the_applications_files_under_its_names_is_refused(tmp_path, name):
+    plant(tmp_path / name)
+    with pytest.raises(UserError, match="is not this device's"):
+        Trainer(tmp_path)
+    assert [path.name for path in tmp_path.iterdir()] == [name.partition("/")[0]]
+
+
+def test_what_the_application_puts_there_later_is_left_alone(coordinator):
+    names = "adapters/hand-tuned/notes.txt", "adapters/c7/notes.txt", "adapter/notes.txt", "model/model.safetensors"
+    planted = [plant(coordinator.folder / name) for name in names]
+    coordinator.release("c1", 5), subscribed(coordinator, Limits(), "c1")()
+    disk = Disk(coordinator.folder)
+    disk.use_model("old"), disk.use_model("new")
+    assert in_use(coordinator, "adapters/c1") == 5 and all(path.exists() for path in planted)
+
+
+@pytest.mark.parametrize("name", ["../../data", "c1/../../../data", "{tmp}/data"])
+def test_a_servers_name_for_a_cluster_is_never_a_path(coordinator, tmp_path, name):
+    examples = plant(tmp_path / "data/monday.jsonl")
+    coordinator.release("c1", 5)
+    clusters, name = coordinator.state.clusters, name.format(tmp=tmp_path)
+    clusters[name], coordinator.state.devices["a"].cluster = clusters["c1"], name
+    with pytest.raises(UserError, match="no real one"):
+        coordinator.fetch()
+    assert examples.exists() and sorted(path.name for path in tmp_path.iterdir()) == ["data", "state"]
+
+
+def test_an_adapter_that_would_take_the_disks_last_room_is_not_begun(coordinator, monkeypatch):
+    coordinator.release("c1", 5)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (1 << 30, 0, 10 << 20))
+    with pytest.raises(OSError, match="No space"):
+        coordinator.fetch()
+    assert not coordinator.offsets
+
+
+def test_a_download_that_fills_the_disk_all_the_same_gives_the_room_back(coordinator, monkeypatch):
+    def half_export(_adapter, _config, folder, **_):
+        plant(folder / "adapter_model.safetensors")
+        raise OSError(errno.ENOSPC, "No space")
+
+    coordinator.release("c1", 5), coordinator.fetch(), coordinator.release("c1", 6)
+    before = sorted(coordinator.folder.rglob("*"))
+    monkeypatch.setattr(adapter, "export_peft", half_export)
+    with pytest.raises(OSError, match="No space"):
+        coordinator.fetch()
+    assert sorted(coordinator.folder.rglob("*")) == before and in_use(coordinator) == 5
+
+
+def test_a_device_that_has_lost_its_notes_fetches_its_clusters_release(coordinator):
+    coordinator.release("c1", 5), subscribed(coordinator, Limits())()
+    assert in_use(coordinator) == 5
+
+
+def test_a_restore_takes_a_later_release_away_and_gives_the_backups_again(coordinator):
+    coordinator.release("c1", 5)
+    backed_up = coordinator.state.clusters["c1"].released
+    coordinator.release("c1", 6), coordinator.fetch()
+    coordinator.state.clusters["c1"].released = backed_up
+    enact(coordinator, r.Restored(1))
+    folder, _, version = Adapters(coordinator, CONFIG, coordinator.folder, Limits()).update("", Mock())
+    assert version > 6 and folder.resolve().suffix[1:] == backed_up.weights[-64:-48]
+
+
+def test_weights_that_a_restore_leaves_released_are_kept_even_while_their_number_is_withheld(coordinator):
+    coordinator.release("c1", 5), coordinator.fetch()
+    enact(coordinator, r.Restored(1))
+    coordinator.state.devices["a"].highest_version, coordinator.offsets = coordinator.state.number + 1, []
+    assert coordinator.fetch() == 5 and not coordinator.offsets
+
+
+@pytest.mark.parametrize("terms", [r.Terms("new", 4), r.Terms("old", 8)])
+def test_after_a_rebase_an_old_adapter_is_not_given_for_a_new_cluster_of_its_name(coordinator, terms):
+    state = coordinator.state
+    state.terms, state.round = r.Terms("old", 4), replace(state.round, open=False)
+    coordinator.release("c1", 5), coordinator.fetch()
+    enact(coordinator, r.Rebase(terms))
+    state.clusters["c1"] = Cluster(Version(state.number, 0), label="chat")
+    with pytest.raises(UserError):
+        Adapters(coordinator, CONFIG, coordinator.folder, Limits()).update("chat", Mock())
+    assert [path.name for path in coordinator.folder.rglob("*")] == ["adapters", "lock"]

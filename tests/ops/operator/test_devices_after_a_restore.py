@@ -1,0 +1,60 @@
+"""What running devices make of a restore, and what `up` makes of a store's disks under other names."""
+
+import json
+
+from fleettune.device.trainer import Trainer
+from fleettune.ledger import records
+from fleettune.ops.operator import session
+from tests.support.site import restore, running_site, until
+
+
+def test_a_device_that_waits_to_measure_trains_again_what_a_restore_lost(tmp_path):
+    with running_site(tmp_path, "coordinator.held_back=8") as site:
+        Trainer(tmp_path / "absent", site.run("enroll", "absent")).close()  # it keeps the round open
+        site.write("van/day.jsonl", 1500)
+        site.device("van", "--not-now", "off")
+        site.run("open")
+        until(lambda: site.history("van", "acked"))
+        (tmp_path / "off").touch()
+        until(lambda: site.json("status", "--device", "van")["stage"] == "paused")
+        site.run("backup", "backup")
+        (tmp_path / "off").unlink()
+        until(lambda: site.history("van", "finished"))
+        saved = site.json("status", "--device", "van")["examples_saved"]
+        restore(site, "backup")
+        until(lambda: site.json("status", "--device", "van")["examples_saved"] == saved, 120)
+
+
+def test_after_a_rekey_a_device_forgets_the_numbers_and_the_adapter_that_a_thief_gave_it(tmp_path):
+    facts = tmp_path / "a/.fleettune/adapter/release.json"
+    with running_site(tmp_path) as site:
+        site.write("a/1.jsonl", 40)
+        site.device("a")
+        site.run("backup", "monday")
+        session.on_ledger(tmp_path / "cluster.toml", lambda _, __, ledger: ledger.propose(records.Restored(10**6)))
+        site.run("open", "--wait")
+        until(facts.exists)
+        forged = json.loads(facts.read_text())["version"]
+        site.stop("a")
+
+        restore(site, "monday", rekey=True)
+        (tmp_path / "a/.fleettune/keys/certificate.pem").unlink()
+        site.device("a")
+        assert not facts.exists()
+        assert site.json("open", "--wait")["examples"] == 40
+        until(facts.exists)
+        assert json.loads(facts.read_text())["version"] < forged
+
+
+def test_a_corrected_host_name_is_refused_until_the_stores_folders_are_renamed_too(tmp_path):
+    with running_site(tmp_path) as site:
+        Trainer(tmp_path / "anna", site.run("enroll", "anna")).close()
+        site.stop("up")
+        site.edit('hosts = ["127.0.0.1"]', 'hosts = ["localhost"]')
+        up = site.start("up", "up")
+        until(lambda: "are up" in site.log("up") or up.poll() is not None)
+        assert "localhost-store-1 would start empty" in site.log("up")
+        for folder in list(tmp_path.glob("servers/store-*")):
+            folder.rename(folder.with_name(f"localhost-{folder.name}"))
+        site.up()
+        assert site.json("status", "--device", "anna")["device"] == "anna"
