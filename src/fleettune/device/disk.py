@@ -17,6 +17,7 @@ from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.inventory import Inventory
+from fleettune.device.state_folder import require_room
 from fleettune.device.training.recent import RecentSketches
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
@@ -41,6 +42,8 @@ class Notes:
     """Those whose releases it fetches, each with the last round in which it trained there."""
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
+    began: tuple[int, int] = (0, 0)
+    """A round, and the position from which the device has saved examples in it."""
     replacing: list[str] = field(default_factory=list)
     """The kinds of secret that are replaced in all of the held-back examples."""
 
@@ -127,6 +130,10 @@ class Disk:
 
     def save_notes(self) -> None:
         replace_file(self._notes, json.dumps(asdict(self.notes)).encode())
+
+    def require_room(self, update_bytes: int) -> None:
+        """An update that cannot be written cannot be handed in, and its leg would be trained again and again."""
+        require_room(self._outbox.parent, update_bytes, spare=0)
 
     def put_pending(self, pending: PendingUpdate) -> None:
         heading = {name: value for name, value in vars(pending).items() if name != "request"}

@@ -27,6 +27,8 @@ _FRAMING = 1.1
 """What HTTP/2, TLS and the packets' headers make of a byte, at most."""
 _SMALL_CALLS_BYTES = 40_000
 """Three handshakes and two check-ins."""
+_BOOKED_AHEAD = 0.02
+"""Of the cap, so that the count is written some fifty times in a night at most, and not at every step."""
 
 NotNow = Callable[[], str | bool | None]
 
@@ -47,8 +49,11 @@ class Limits:
     """The application's reason why the device should not work just now, if it has one."""
     stopping: Event = field(default_factory=Event)
     """Once it is set, the device hands in what it has, and its next wait raises `Stopped`."""
-    _round: int = 0
+    save_count: Callable[[], None] = lambda: None
+    """Called when `booked` has risen, before those bytes are spent."""
+    _round: int | None = None
     _uncounted: int = 0
+    _booked: int = 0
 
     def memory_for_training(self, most: int) -> int:
         """Call when all else that the night needs is in memory."""
@@ -78,15 +83,38 @@ class Limits:
     @property
     def spending(self) -> tuple[int, int]:
         """The latest round, and the bytes since it opened."""
-        return self._round, self.traffic.up + self.traffic.down - self._uncounted
+        return self._round or 0, self.traffic.up + self.traffic.down - self._uncounted
+
+    @property
+    def booked(self) -> tuple[int, int]:
+        """The count to keep on disk. It runs ahead of the spending, so that a kill forgets none."""
+        round, spent = self.spending
+        return round, max(spent, self._booked)
 
     def count_from(self, round: int, spent: int = 0) -> None:
-        self._round, self._uncounted = round, self.traffic.up + self.traffic.down - spent
+        self._round, self._uncounted, self._booked = round, self.traffic.up + self.traffic.down - spent, 0
+
+    def resume(self, round: int, spent: int) -> None:
+        """Takes the disk's count, unless this process has been counting, and so knows better."""
+        if self._round is None:
+            self.count_from(round, spent)
+
+    def settle(self) -> None:
+        """Gives back what was booked and not spent. Call it when nothing is under way."""
+        self._booked = 0
 
     def affords(self, size: int) -> bool:
-        """Whether the cap allows these bytes, with enough left to tell a coordinator that the device has stopped."""
+        """Whether the cap allows these bytes, with enough left to tell a coordinator that the device has stopped.
+
+        If so, they are booked.
+        """
         needed = self.spending[1] + _FRAMING * size + _SMALL_CALLS_BYTES
-        return self.bytes_a_night is None or needed <= self.bytes_a_night
+        if self.bytes_a_night is None or needed > self.bytes_a_night:
+            return self.bytes_a_night is None
+        if needed > self._booked:
+            self._booked = int(needed + _BOOKED_AHEAD * self.bytes_a_night)
+            self.save_count()
+        return True
 
     def require(self, size: int) -> None:
         if not self.affords(size):

@@ -70,7 +70,8 @@ class Device:
         self._given_base, self._download = base, Download(self._servers, self._disk.model)
         self._sources = sources
         self._most_memory = self._memory_bytes = memory_bytes
-        self._limits.count_from(*self._notes.spending)
+        self._limits.resume(*self._notes.spending)
+        self._limits.save_count = self._save_notes
         self._least_leg_bytes = 0
         self._kind = kind
         self._link = link
@@ -79,7 +80,7 @@ class Device:
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._most_held_back = 0
-        self._failed_legs = self._void_updates = self._saved = self._missing = 0
+        self._failed_legs = self._void_updates = self._missing = 0
         self._failed_server = ""
         self._centres = pb.Centres()
         self.progress: dict[str, Progress] | None = None
@@ -91,7 +92,7 @@ class Device:
             with self._disk.erasing_if_revoked():
                 return self._take_part_through_restores(after)
         except Stopped:
-            self._save_notes()
+            self._settle()
             raise
 
     def _take_part_through_restores(self, after: int) -> int:
@@ -104,6 +105,7 @@ class Device:
                 log.warning("Round %d: beginning again, since %s.", self._night, refusal.why)
 
     def _take_part(self, after: int) -> int:
+        self._settle()  # a disk that is still full fails here, at no cost to the link
         self._disk.trim_history()
         self._deliver()
         self._night, epoch = after + 1, self._notes.epoch
@@ -126,14 +128,14 @@ class Device:
             why = refusal.reason
         finally:
             self._link.hang_up()
-        self._save_notes()
+        self._settle()
         self._disk.record(self._night, "finished", why=why, **self._limits.traffic.report())
         if self._will_measure and why != Reason.BYTE_CAP:
             try:
                 measure(self._servers, self._link, self._base, self._disk, self._night, self._token_limit, self._limits)
             finally:
                 self._link.hang_up()
-                self._save_notes()
+                self._settle()
             self._disk.record(self._night, "rested", **self._limits.traffic.report())
         if epoch > self._notes.epoch:  # only now, so that a night which fails is tried again in the restored round
             self._notes.epoch = epoch
@@ -192,11 +194,21 @@ class Device:
         except Refused as refusal:
             if refusal.reason != Reason.BYTE_CAP:
                 raise
-            self._save_notes()
+        self._settle()
 
     def _save_notes(self) -> None:
-        self._notes.spending = self._limits.spending
+        self._notes.spending = self._limits.booked
         self._disk.save_notes()
+
+    def _settle(self) -> None:
+        self._limits.settle()
+        self._save_notes()
+
+    @property
+    def _saved(self) -> int:
+        """In this round, over all of its tries."""
+        night, position = self._notes.began
+        return max(0, self._inventory.position - position) if night == self._night else 0
 
     def _check_model(self, hello: pb.HelloReply) -> None:
         if self._given_base and (own := identity_of(self._given_base)) != hello.model:
@@ -240,7 +252,8 @@ class Device:
 
     def _train(self) -> str:
         """Returns why there is no more to do."""
-        self.progress, self._saved, self._missing, self._centres = {}, 0, 0, pb.Centres()
+        self.progress, self._missing, self._centres = {}, 0, pb.Centres()
+        self._notes.began = self._night, self._inventory.position - self._saved
         backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
             if self.progress != (progress := backlog.progress()):
@@ -261,6 +274,8 @@ class Device:
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
                 bookmark = Bookmark.decrypt(reply.bookmark, self._bookmark_key)
+                undone = max(0, self._inventory.position - reply.position)
+                self._notes.began = self._night, reply.position - max(0, self._saved - undone)
                 self._missing += self._inventory.catch_up(reply.position, bookmark)
             elif reply.HasField("token_limit"):
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
@@ -347,6 +362,7 @@ class Device:
         closing = closing_bytes(config, ticket)
         self._least_leg_bytes = opening_bytes(config, ticket) + step_bytes(config, ticket, first.layout) + closing
         limits.require(self._least_leg_bytes)
+        self._disk.require_room(closing)
 
         def is_allowed(batch: Batch) -> bool:
             return limits.affords(step_bytes(config, ticket, batch.layout) + closing) and not limits.why_not_now()
@@ -409,5 +425,5 @@ class Device:
             self._disk.held_back.note_leg(pending.night, trained, pending.cluster)
             if self._inventory.is_next(pending.position, receipt.examples):
                 self._disk.advance(pending.position + receipt.examples)
-            self._saved, self._void_updates = self._saved + receipt.examples, 0
+            self._void_updates = 0
         self._disk.clear_pending()

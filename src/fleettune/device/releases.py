@@ -68,7 +68,8 @@ class Subscription:
                     self._given_up.add(attempt)
                     log.warning("Version %d of %s is not fetched yet: %s", version, cluster, error)
                 finally:
-                    notes.spending = self._limits.spending
+                    self._limits.settle()
+                    notes.spending = self._limits.booked
                     self._disk.save_notes()
                     self._disk.record(hello.round, "rested", **self._limits.traffic.report())
         if hello.cluster in followed:

@@ -14,7 +14,7 @@ LOCK_FILE = "fleettune.lock"
 """It also marks the folder as a device's."""
 OWN_NAMES = {
     "adapter", "adapters", "coordinators", "fingerprint", "held-back", "history", "inventory", "keys", "model", "notes",
-    "outbox",
+    "outbox", "sketches",
 }  # fmt: skip
 """All that a device writes there, with any suffix."""
 SPARE_BYTES = 64 << 20
@@ -37,8 +37,8 @@ def claim(folder: Path) -> IO[str]:
     return lock
 
 
-def require_room(folder: Path, size: int) -> None:
+def require_room(folder: Path, size: int, spare: int = SPARE_BYTES) -> None:
     """Fails as a full disk does, while the application can still write."""
     total, _, free = shutil.disk_usage(folder)
-    if free < size + min(SPARE_BYTES, total // 10):
+    if free < size + min(spare, total // 10):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(folder))

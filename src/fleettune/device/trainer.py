@@ -28,7 +28,7 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
-RETRY_S = 60
+FIRST_RETRY_S, LONGEST_RETRY_S = 2.0, 20.0
 
 
 class Trainer:
@@ -136,7 +136,7 @@ class Trainer:
         if Path(data).resolve() == self._folder.resolve():
             raise UserError(f"{data} cannot hold both the examples and the device's state: give each its own folder.")
         log.info("This is device %s, with %d MB of memory. Waiting for a round.", self.name, self._memory_bytes >> 20)
-        night, said = 0, ""
+        night, said, retry_s = 0, "", FIRST_RETRY_S
         while nights != 0 and not (said and self._limits.stopping.is_set()):
             try:
                 night, device = self._take_part(
@@ -147,9 +147,10 @@ class Trainer:
             except _Setback as setback:
                 if str(setback) != said:
                     log.error("%s", said := str(setback))
-                self._limits.stopping.wait(RETRY_S)
+                self._limits.stopping.wait(retry_s)
+                retry_s = min(2 * retry_s, LONGEST_RETRY_S)
                 continue
-            said = ""
+            said, retry_s = "", FIRST_RETRY_S
             if nights is not None and device.progress is not None:
                 nights -= 1
                 if not nights:

@@ -8,7 +8,7 @@ import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.model.arrays import Floats, Indices
-from fleettune.model.config import ModelConfig, module_name
+from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
 from fleettune.model.tokens import Encoder
 from fleettune.model.weights import Weight, read_index
 
@@ -103,5 +103,10 @@ def _weight_files(folder: Path) -> list[Path]:
 def check_whole(folder: Path) -> None:
     """Checks at start-up that the model is complete, so that a server does not fail in the middle of a night."""
     base = BaseModel(folder)
-    base.matrix(base.config.layers - 1, "down")
+    _ = base.embedding, base.head, base.final_norm
+    for layer in range(base.config.layers):
+        base.gains(layer)
+        for projection in PROJECTIONS:
+            base.matrix(layer, projection)
+            base.bias(layer, projection)
     Encoder(folder)

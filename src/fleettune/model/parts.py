@@ -18,6 +18,7 @@ from fleettune.model.weights import Weight
 COMMON_PARTS = ("config.json", "tokenizer.json", "ends.safetensors")
 """The parts come in this order, and then the layers' from the first up."""
 
+_ENDS = ("model.embed_tokens.weight", "model.norm.weight", "lm_head.weight")
 _BLOCK_BYTES = 1 << 20
 
 
@@ -62,7 +63,7 @@ def parts_of(folder: Path) -> list[Part]:
         {name: weight for name, weight in base.tensors.items() if name.startswith(f"model.layers.{layer}.")}
         for layer in range(base.config.layers)
     ]
-    ends = {name: weight for name, weight in base.tensors.items() if not name.startswith("model.layers.")}
+    ends = {name: weight for name, weight in base.tensors.items() if name in _ENDS}
     if base.config.tied_head:
         ends.pop("lm_head.weight", None)
     parts = [_copied(folder / name) for name in COMMON_PARTS[:2]]

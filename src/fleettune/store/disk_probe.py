@@ -1,12 +1,14 @@
 """Times a small synced write on a node's disk about once a second."""
 
 import os
+import shutil
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
+LEAST_ROOM = 64 << 20
 _PROBE_FILE = "probe"
 _PAUSE_S = 1.0
 _WINDOW_S = 4.0
@@ -17,6 +19,8 @@ class DiskProbe:
         self._path = folder / _PROBE_FILE
         self._finished = [(time.monotonic(), 0.0)]  # when each ended, and how long it took
         self._began: float | None = None
+        self.trouble = ""
+        """Why the disk takes no writes, if it took none at the last probe."""
 
     @property
     def quickest_s(self) -> float:
@@ -39,11 +43,19 @@ class DiskProbe:
     def _repeat(self, stopped: threading.Event) -> None:
         while not stopped.wait(_PAUSE_S):
             self._began = began = time.monotonic()
-            with suppress(OSError), self._path.open("r+b" if self._path.exists() else "wb", buffering=0) as file:
-                file.write(os.urandom(512))
-                os.fsync(file.fileno())
+            self.trouble = self._probe()
             ended = time.monotonic()
             self._finished, self._began = [*self._finished[-int(_WINDOW_S / _PAUSE_S) :], (ended, ended - began)], None
+
+    def _probe(self) -> str:
+        try:
+            with self._path.open("r+b" if self._path.exists() else "wb", buffering=0) as file:
+                file.write(os.urandom(512))
+                os.fsync(file.fileno())
+            is_full = shutil.disk_usage(self._path).free < LEAST_ROOM  # a write in place needs no room
+        except OSError as error:
+            return f"its disk takes no writes ({error.strerror})"
+        return f"its disk is full: free {LEAST_ROOM >> 20} MB on it" if is_full else ""
 
     def _recent(self) -> list[float]:
         return [took_s for ended, took_s in self._finished if ended > time.monotonic() - _WINDOW_S]

@@ -9,7 +9,7 @@ from contextlib import closing
 from typing import IO
 
 from fleettune.errors import UserError
-from fleettune.store.disk_probe import DiskProbe
+from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
 from fleettune.store.gate import Gate
 from fleettune.store.provision import provision
 from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
@@ -20,7 +20,6 @@ __all__ = ["StoreNode", "check_place", "run_store_node"]
 logger = logging.getLogger(__name__)
 
 _LOCK_WAIT_S = 10.0
-_LEAST_ROOM = 64 << 20
 _PLACE_FILE = "place"
 
 
@@ -62,8 +61,8 @@ async def _wait_for_room(node: StoreNode) -> None:
 
 def _prepare_disk(node: StoreNode) -> str | None:
     """Writes the server's settings, or says why not. A quota or a failing disk refuses writes with space to spare."""
-    if shutil.disk_usage(node.folder).free < _LEAST_ROOM:
-        return f"the disk is full; free {_LEAST_ROOM >> 20} MB under {node.folder}"
+    if shutil.disk_usage(node.folder).free < LEAST_ROOM:
+        return f"the disk is full; free {LEAST_ROOM >> 20} MB under {node.folder}"
     try:
         write_configuration(node)
         replace_file(node.folder / _PLACE_FILE, _place(node).encode())

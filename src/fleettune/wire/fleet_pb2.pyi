@@ -260,10 +260,13 @@ class MeasureRequest(_message.Message):
     SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    ERA_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
     cluster: _builtins.str
     """whose version it has measured"""
+    era: _builtins.int
+    """as in a CheckInRequest"""
     @_builtins.property
     def nights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     @_builtins.property
@@ -294,12 +297,15 @@ class MeasureRequest(_message.Message):
         swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
         held: _abc.Iterable[Global___HeldBack] | None = ...,
         cluster: _builtins.str = ...,
+        era: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "era", b"era"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_losses", b"base_losses", "cluster", b"cluster", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "cluster", b"cluster", "era", b"era", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
+    _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__era) -> _WhichOneofReturnType__era | None: ...
 
 Global___MeasureRequest: _TypeAlias = MeasureRequest  # noqa: Y015
 
@@ -558,6 +564,8 @@ class AdapterReply(_message.Message):
     SHA256_FIELD_NUMBER: _builtins.int
     SIZE_FIELD_NUMBER: _builtins.int
     DATA_FIELD_NUMBER: _builtins.int
+    MODEL_FIELD_NUMBER: _builtins.int
+    ERA_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
     label: _builtins.str
     """the operator's name for the cluster"""
@@ -565,9 +573,13 @@ class AdapterReply(_message.Message):
     """0 if none has been released, or the device has trained on a later one"""
     rank: _builtins.int
     sha256: _builtins.bytes
+    """even if the version is withheld"""
     size: _builtins.int
     """with a piece"""
     data: _builtins.bytes
+    model: _builtins.str
+    """with the next, as in a HelloReply"""
+    era: _builtins.int
     def __init__(
         self,
         *,
@@ -578,10 +590,12 @@ class AdapterReply(_message.Message):
         sha256: _builtins.bytes = ...,
         size: _builtins.int = ...,
         data: _builtins.bytes = ...,
+        model: _builtins.str = ...,
+        era: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "data", b"data", "label", b"label", "rank", b"rank", "sha256", b"sha256", "size", b"size", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "data", b"data", "era", b"era", "label", b"label", "model", b"model", "rank", b"rank", "sha256", b"sha256", "size", b"size", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -633,6 +647,7 @@ class HelloReply(_message.Message):
     CALL_AGAIN_S_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
+    ERA_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     REVIEWED_FIELD_NUMBER: _builtins.int
@@ -649,6 +664,8 @@ class HelloReply(_message.Message):
     """the base model's identity"""
     epoch: _builtins.int
     """rises when a backup is restored, after which rounds and positions may have gone back"""
+    era: _builtins.int
+    """rises with a restore or a rebase, after which a cluster's name or release may be another"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
     cluster: _builtins.str
@@ -677,6 +694,7 @@ class HelloReply(_message.Message):
         call_again_s: _builtins.float = ...,
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
+        era: _builtins.int = ...,
         held_back: _builtins.int = ...,
         cluster: _builtins.str = ...,
         reviewed: _builtins.bool = ...,
@@ -686,7 +704,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -703,6 +721,7 @@ class CheckInRequest(_message.Message):
     MEMORY_BYTES_FIELD_NUMBER: _builtins.int
     HIGHEST_VERSION_FIELD_NUMBER: _builtins.int
     AVOID_FIELD_NUMBER: _builtins.int
+    ERA_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
     MEASURES_FIELD_NUMBER: _builtins.int
     LINES_FIELD_NUMBER: _builtins.int
@@ -723,6 +742,8 @@ class CheckInRequest(_message.Message):
     highest_version: _builtins.int
     avoid: _builtins.str
     """the split server that failed its last leg"""
+    era: _builtins.int
+    """the one in which its night began"""
     layers: _builtins.int
     """how many of the model's layers it holds; 0 if all"""
     measures: _builtins.bool
@@ -758,6 +779,7 @@ class CheckInRequest(_message.Message):
         memory_bytes: _builtins.int = ...,
         highest_version: _builtins.int = ...,
         avoid: _builtins.str = ...,
+        era: _builtins.int | None = ...,
         layers: _builtins.int = ...,
         measures: _builtins.bool = ...,
         lines: Global___LineCounts | None = ...,
@@ -769,12 +791,17 @@ class CheckInRequest(_message.Message):
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "backlog", b"backlog", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
+    _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
     _WhichOneofReturnType__grouping: _TypeAlias = _typing.Literal["grouping"]  # noqa: Y015
     _WhichOneofArgType__grouping: _TypeAlias = _typing.Literal["_grouping", b"_grouping"]  # noqa: Y015
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__era) -> _WhichOneofReturnType__era | None: ...
+    @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__grouping) -> _WhichOneofReturnType__grouping | None: ...
 
 Global___CheckInRequest: _TypeAlias = CheckInRequest  # noqa: Y015

@@ -1,11 +1,15 @@
 """A store node's health does not flap with every write, and still shows a follower that stays behind."""
 
+import shutil
 from itertools import chain, repeat
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
-from fleettune.ops.launch.vitals import _level_followers
+from fleettune.ops.launch.vitals import _level_followers, examine_store_node
+from fleettune.store.disk_probe import DiskProbe
+from tests.support.site import until
 
 LEVEL, BEHIND = {"current": True, "active": 1e6}, {"current": False, "active": 1e6}
 JUST_OR_NEVER_HEARD, SILENT = {"current": True, "active": 0}, {"current": True, "active": 1e10}
@@ -29,3 +33,13 @@ async def test_a_follower_is_level_if_it_soon_is(first, then, is_level):
 
     _, level = await _level_followers(SimpleNamespace(call=call))
     assert level == ({"b"} if is_level else set())
+
+
+@pytest.mark.parametrize(("free", "said"), [(0, "its disk is full"), (1 << 30, "its disk takes no writes")])
+async def test_a_node_names_its_own_disk(tmp_path, monkeypatch, free, said):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: Mock(free=free))
+    if free:
+        (tmp_path / "probe").symlink_to("/dev/full")
+    with (disk := DiskProbe(tmp_path)).running():
+        until(lambda: len(disk._finished) > 1)
+        assert said in ((await examine_store_node(Mock(streams=[]), Mock(), disk)).trouble or "")

@@ -89,7 +89,7 @@ class Inventory:
         missing = max(0, gap - (self.count(Status.FOUND) - found))
         for lines in (*self.files, *self.gone):
             is_undone = lines["position"] >= position
-            lines["status"][is_undone & (lines["status"] == Status.SAVED)] = Status.NEW
+            lines["status"][is_undone & np.isin(lines["status"], (Status.SAVED, Status.HELD_BACK))] = Status.NEW
             is_undone &= np.isin(lines["status"], (Status.FOUND, Status.UNSURE))
             lines["status"][is_undone] = Status.UNSURE if position else Status.NEW
             lines["position"][is_undone] = max(0, position - 1)

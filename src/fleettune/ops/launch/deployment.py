@@ -1,5 +1,6 @@
 """The deployment file: which machines there are, what runs on each, and every setting."""
 
+import hashlib
 import ipaddress
 import re
 import socket
@@ -32,6 +33,8 @@ _FIRST_PORT = {"store": 0, "coordinator": 30, "aggregator": 40, "split": 60}
 _PORTS_EACH = {"store": 3}
 _JOIN_PORTS_ABOVE, _MONITORS_ABOVE, PEER_PORTS_ABOVE = 160, 200, 400
 """Above a server's own port."""
+_LONGEST_HOST_IN_NAME = 37
+"""A server's name, with its role, must fit a certificate's subject and a DNS label."""
 
 SERVER_ROLES = tuple(_FIRST_PORT)
 
@@ -88,6 +91,12 @@ class Server:
             return LOOPBACK if self.host == "localhost" else "0.0.0.0"
 
 
+def _shortened(host: str) -> str:
+    if len(host) <= _LONGEST_HOST_IN_NAME:
+        return host
+    return f"{host[: _LONGEST_HOST_IN_NAME - 9]}-{hashlib.sha256(host.encode()).hexdigest()[:8]}"
+
+
 class _Section(BaseModel):
     model_config = ConfigDict(extra="forbid", frozen=True, use_attribute_docstrings=True, allow_inf_nan=False)
 
@@ -113,7 +122,7 @@ class Machines(_Section):
         return [
             Server(
                 role,
-                f"{role}-{index + 1}" if host == LOOPBACK else f"{host}-{role}-{index + 1}",
+                f"{role}-{index + 1}" if host == LOOPBACK else f"{_shortened(host)}-{role}-{index + 1}",
                 host,
                 self.port + _FIRST_PORT[role] + index * _PORTS_EACH.get(role, 1),
             )
@@ -256,6 +265,8 @@ class Deployment(_Section):
             raise ValueError(f"proxy is {self.proxy!r}: write a name and a port, as in fleet.example.com:443")
         if twice := [host for host, times in Counter(self.hosts).items() if times > 1]:
             raise ValueError(f"the host {twice[0]!r} is listed twice: give it one [[machines]] table")
+        if odd := [host for host in self.hosts if not re.fullmatch(r"[\w.:\[\]-]{1,253}", host, re.ASCII)]:
+            raise ValueError(f"{odd[0]!r} is not a host: write an address, or a DNS name in ASCII")
         for role in SERVER_ROLES:
             if role != "split" and not self.of_role(role):  # the pool may bring all of those
                 raise ValueError(f"no machine runs the role {role}: set {role} to 1 or more under [[machines]]")

@@ -2,11 +2,17 @@
 
 from collections.abc import Iterable
 
+from fleettune.errors import UserError
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.wire.identity import CERTIFICATE_FILE, Authority
 
+REKEYING_FILE = "rekeying"
+
 
 def lacking_keys(deployment: Deployment, servers: Iterable[Server]) -> list[Server]:
+    """Refuses to tell in the middle of a rekey, when those that are there may be the stolen ones."""
+    if (deployment.authority / REKEYING_FILE).exists():
+        raise UserError("`fleettune rekey` did not finish, so the old keys may still be in place: run it again.")
     return [server for server in servers if not (deployment.keys_of(server) / CERTIFICATE_FILE).exists()]
 
 

@@ -73,6 +73,7 @@ async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Re
         reading.trouble = "it is waiting for its peers, or for a leader"
     if sync_s > _UNWELL_SYNC_S:
         reading.trouble = f"its disk is slow, at {sync_s:.1f} s for a sync"
+    reading.trouble = disk.trouble or reading.trouble
     reading.gauge("store_sync_seconds", "The quickest sync on this node's disk in the last few seconds.", sync_s)
     reading.gauges("store_bytes", "Held in each stream.", "stream", used)
     reading.gauges("store_quota_bytes", "A stream refuses writes beyond this.", "stream", quota)

@@ -1,6 +1,7 @@
 """A new deployment's folder: its file, its authorities, and the keys of its servers and its operator."""
 
 import os
+import shutil
 import socket
 from collections.abc import Sequence
 from itertools import groupby
@@ -11,13 +12,14 @@ from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, check_whole
 from fleettune.model.gguf import as_folder
 from fleettune.ops.launch.deployment import LOOPBACK, Deployment
-from fleettune.ops.launch.keys import issue_keys
+from fleettune.ops.launch.keys import REKEYING_FILE, issue_keys
 from fleettune.ops.launch.pool import issue_secret
 from fleettune.ops.launch.proxy import write_proxy_file
 from fleettune.ops.launch.reading import override
 from fleettune.ops.launch.writing import as_toml
 from fleettune.ops.operator.options import DEPLOYMENT_FILE
 from fleettune.store.layout import NODES_PER_GROUP
+from fleettune.wire.files import erase_file, replace_file
 from fleettune.wire.identity import Authority
 
 
@@ -38,19 +40,25 @@ def found(
     override(settings, assignments)
     deployment = Deployment.of(settings, folder, "The options")
     check_whole(deployment.model)
+    new = [path for path in (deployment.authority, deployment.keys) if not path.exists()]
     try:
         _equip(deployment, Authority.create(deployment.authority))
         write_proxy_file(deployment, folder)
-        file.write_text(as_toml(_portable(deployment, folder.resolve())))
+        replace_file(file, as_toml(_portable(deployment, folder.resolve())).encode())
     except OSError as error:
         raise UserError(f"Cannot write in {folder} ({error.strerror}): name a folder that you may write to.") from None
+    finally:
+        for path in () if file.exists() else new:  # or the half-made authority would bar the next try
+            shutil.rmtree(path, ignore_errors=True)
     return deployment
 
 
 def rekey(deployment: Deployment) -> None:
     if not deployment.authority.is_dir():
         raise UserError(f"There is no {deployment.authority}: run this where you ran `fleettune init`.")
+    replace_file(mark := deployment.authority / REKEYING_FILE, b"")
     _equip(deployment, Authority.replace(deployment.authority))
+    erase_file(mark)
 
 
 def machines(hosts: Sequence[str], port: int, cores: int | None) -> list[dict[str, Any]]:

@@ -13,7 +13,7 @@ from fleettune.ops.operator.recovery import back_up, running_servers
 from fleettune.ops.operator.session import enact
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
-from fleettune.store.labels import SNAPSHOT, Label
+from fleettune.store.labels import RESTORING, SNAPSHOT, Label
 
 _ADVICE = "let a round finish on the old model, as with `fleettune open --wait`, and then set `model` in the file"
 
@@ -38,5 +38,5 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
 async def _delete_old_blobs(store: Store) -> None:
     """No sweep can tell them from the new clusters' next versions, since names and generations begin again."""
     for key in await store.blobs.keys():
-        if Label.of(key).kind != SNAPSHOT:
+        if Label.of(key).kind not in (RESTORING, SNAPSHOT):
             await store.blobs.delete(key)

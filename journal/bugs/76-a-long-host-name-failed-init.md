@@ -1,0 +1,14 @@
+# 76. A cloud host's name failed `init`, and barred every retry
+
+**Showed.** A host of over 38 characters failed `init` after `authority/` was written, and each later `init` in that
+folder was refused.
+
+**Cause.** A server's name holds its host's, and must fit a certificate's 64 bytes. Nothing removed a half-made
+authority.
+
+**Fix.** A long host is cut in a server's name, and ends in a part of its hash. A host that no certificate can name is
+refused first. An `init` that fails removes the authority and the keys that it made.
+
+**Test.** `tests/ops/operator/test_founding.py`.
+
+**Cost.** None.

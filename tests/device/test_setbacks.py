@@ -1,0 +1,98 @@
+"""A full disk or a kill costs a device little time, and neither its count of bytes nor its count of examples."""
+
+import errno
+import logging
+import resource
+import shutil
+import subprocess
+import sys
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fleettune.device.disk import Disk
+from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.lines import LINE, Status
+from fleettune.device.trainer import Trainer
+from fleettune.wire import calls
+from tests.device.test_limits import limited
+from tests.device.test_night import history, night
+from tests.support.servers import running_servers
+
+CAP = 2 << 20
+FULL = OSError(errno.ENOSPC, "No space left on device")
+
+
+class Killed(BaseException):
+    pass
+
+
+async def test_a_kill_in_mid_leg_forgets_no_bytes(tmp_path):
+    def kill_at_the_second_step(call, reply):
+        steps.extend([reply] * (call is calls.BACKWARD))
+        if len(steps) == 2:
+            raise Killed
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        steps = []
+        device, traffic = limited(servers, "a", 400, kill_at_the_second_step, bytes_a_night=CAP)
+        with pytest.raises(Killed):
+            await night(device)
+        [notes] = tmp_path.rglob("notes.json")
+        assert traffic.up + traffic.down <= Disk(notes.parent).notes.spending[1] < CAP
+
+
+async def test_a_night_that_is_tried_again_reports_all_that_it_saved(tmp_path, monkeypatch, caplog):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+            patch.setattr(Disk, "clear_pending", Mock(side_effect=FULL))
+            await night(limited(servers, "a", 40)[0])
+        with caplog.at_level(logging.INFO):
+            await night(limited(servers, "a", 40)[0])
+        assert "40 examples saved" in caplog.text
+
+
+async def test_no_leg_is_trained_whose_update_the_disk_has_no_room_for(tmp_path, monkeypatch):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: (1 << 30, 0, 100 if path.name == "a" else 1 << 30))
+        with pytest.raises(OSError, match="No space"):
+            await night(limited(servers, "a", 40)[0])
+        assert not history(servers, "a", "trained")
+
+
+def test_a_device_looks_at_its_full_disk_again_within_seconds(tmp_path, monkeypatch):
+    (tmp_path / "coordinators").touch(), (tmp_path / "fleettune.lock").touch()
+    monkeypatch.setattr(Trainer, "_identify", Mock())
+    monkeypatch.setattr("fleettune.device.trainer.GrpcLink", Mock(side_effect=FULL))
+    with Trainer(tmp_path) as trainer:
+        trainer._limits.stopping = Mock(is_set=Mock(side_effect=[False] * 9 + [True]))
+        trainer.train_nightly(tmp_path / "data")
+        waits = [call.args[0] for call in trainer._limits.stopping.wait.call_args_list]
+    assert waits[0] <= 5 and max(waits) < 30
+
+
+def test_a_write_that_fails_gives_its_room_back(tmp_path):
+    write = "import pathlib, fleettune.wire.files as f; f.replace_file(pathlib.Path('outbox'), bytes(9000))"
+    done = subprocess.run(
+        [sys.executable, "-B", "-c", write],
+        cwd=tmp_path,
+        capture_output=True,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096)),
+    )
+    assert b"File too large" in done.stderr and not any(path.stat().st_size for path in tmp_path.iterdir())
+
+
+def test_a_held_back_line_that_was_away_while_the_position_went_back_is_new_again():
+    lines = np.zeros(2, LINE)
+    lines["status"], lines["position"] = (Status.SAVED, Status.HELD_BACK), 0
+    inventory = Inventory(position=1, gone=[lines])
+    inventory.catch_up(0, None)
+    assert (lines["status"] == Status.NEW).all()
