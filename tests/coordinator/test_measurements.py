@@ -7,7 +7,7 @@ import pytest
 
 from fleettune.coordinator.releases.measurements import HIGHEST_LOSS, MeasurementService
 from fleettune.coordinator.rounds.census import FleetCensus
-from fleettune.ledger.releases import PANEL_SIZE
+from fleettune.ledger.witnesses import PANEL_SIZE
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from fleettune.wire.seal import Seal

@@ -1,5 +1,7 @@
 """Night after night through the real rules and the real verdict, with made-up losses."""
 
+from collections.abc import Collection
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -7,24 +9,27 @@ from msgspec.structs import replace
 from fleettune.aggregator.sweep import garbage
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import Marks
-from fleettune.coordinator.releases.votes import is_higher
+from fleettune.coordinator.releases.measurements import counts
+from fleettune.coordinator.releases.votes import Rise, rise
 from fleettune.coordinator.settings import Settings
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
-from fleettune.ledger.releases import is_drawn
 from fleettune.ledger.review import Loss, Review, Score
 from fleettune.ledger.state import Measuring, Version
+from fleettune.ledger.witnesses import is_drawn
+from fleettune.ops.operator.heldout import is_worse
 from fleettune.ops.transcript import lines
-from fleettune.wire.fingerprint import decode_centres, encode_centre
+from fleettune.wire import fleet_pb2 as pb
 from tests.support.scripted import Script
 
-GOOD, GUESS, BAD, UNTRAINED = 0.1, 0.6, 2.0, 6.0
+GOOD, GUESS, SWAPPED, BAD, UNTRAINED = 0.1, 0.6, 1.5, 2.0, 6.0
 
 
 class Fleet(Script):
     """A version knows the labels of the last night that went into it, and is confidently wrong about any others.
 
-    One that was trained on `shuffled` labels guesses. `other` labels are those of an unrelated task.
+    One that was trained on `shuffled` labels guesses, and one that saw a `constant` label gives it for any prompt.
+    `other` labels are those of an unrelated task. A device measures what the coordinator counts of what it holds back.
     """
 
     def __init__(self, devices: int = 3) -> None:
@@ -32,38 +37,55 @@ class Fleet(Script):
         self.labels: dict[int, str] = {}
         self.home = "c1"
         self.knows: dict[str, str] = {}
+        self.held: dict[str, list[pb.HeldBack]] = {name: [] for name in self.kinds}
 
     @property
     def cluster(self):
         return self.state.clusters[self.home]
 
-    def work(self, labels: str, left: int = 0) -> None:
+    def join(self, name: str) -> None:
+        self.kinds[name], self.held[name] = "box", []
+        self.propose(r.Enroll([name]))
+
+    def work(self, labels: str, left: int = 0, idle: Collection[str] = (), off: Collection[str] = ()) -> None:
         self.open()
         self.labels[self.state.round.number] = labels
         if not self.state.clusters:
             self.found()
         self.started_from = self.cluster.head.weights
         for name in self.kinds:
-            self.report_backlog(name, 8 + left * (name == "d0"), self.home, measures=True)
-            self.leg(name, self.home, 8)
+            if name in idle:
+                self.report_backlog(name, 0, self.home, measures=True)
+            elif name not in off:
+                self.report_backlog(name, 8 + left * (name == "d0"), self.home, measures=True)
+                self.leg(name, self.home, 8)
+                self.held[name].append(pb.HeldBack(night=self.state.round.number, cluster=self.home))
         self.publish(self.home), self.close()
-        self.knows[self.cluster.head.weights] = labels
+        self.knows.setdefault(self.cluster.head.weights, labels)
 
     def loss(self, weights: str, labels: str) -> float:
         if not weights or (self.knows[weights] == "other") != (labels == "other"):
             return UNTRAINED
-        return GUESS if self.knows[weights] == "shuffled" else GOOD if self.knows[weights] == labels else BAD
+        if "shuffled" in (self.knows[weights], labels):
+            return GUESS if self.knows[weights] == "shuffled" else SWAPPED
+        return GOOD if self.knows[weights] == labels else BAD
+
+    def swapped_loss(self, weights: str, labels: str) -> float:
+        return self.loss(weights, labels if self.knows[weights] == "constant" else "shuffled")
 
     def measure(self, name: str, is_new: bool = False, **lies: list) -> list:
-        night, head = self.state.round.number, self.cluster.head.weights
-        earlier = [] if is_new else [*judging.trusted_nights(judging.history(self.state, self.home))]
-        nights = [night, *earlier][:4] * 8
+        night, head, measuring = self.state.round.number, self.cluster.head.weights, self.cluster.measuring
+        labels, counted = self.labels[night], [each for each in self.held[name] if counts(self.state, each, self.home)]
+        is_new = is_new or (labels == "other" and not self.cluster.has_own_release)
+        nights = [each.night for each in counted[-4:] if each.night == night or not is_new] * 8
         new, released = (
-            [self.loss(weights, self.labels[each]) for each in nights]
-            for weights in (head, self.cluster.measuring.released.weights)
+            [self.loss(weights, self.labels[each]) for each in nights] for weights in (head, measuring.released.weights)
         )
+        tonights = [UNTRAINED, self.swapped_loss(head, labels)]
+        if candidate := measuring.candidate:
+            tonights += [self.loss(candidate.weights, labels), self.swapped_loss(candidate.weights, labels)]
         about = (self.home, night, head, name, self.kinds[name], name == "d1")
-        truth = r.Measurement(*about, nights, new, released, [UNTRAINED] * 8, [self.loss(head, "shuffled")] * 8)
+        truth = r.Measurement(*about, nights, new, released, *([each] * nights.count(night) for each in tonights))
         return self.propose(replace(truth, **lies))
 
     def review(self, held_back: int = 8, evaluated: judging.Evaluated | None = None) -> Review:
@@ -71,9 +93,9 @@ class Fleet(Script):
         assert isinstance(self.propose(r.Reviewed(review))[0], lines.Review)
         return self.cluster.reviews[-1]
 
-    def night(self, labels: str, evaluated: judging.Evaluated | None = None) -> str:
-        self.work(labels)
-        for name in self.kinds:
+    def night(self, labels: str, evaluated: judging.Evaluated | None = None, **absent: Collection[str]) -> str:
+        self.work(labels, **absent)
+        for name in [*self.cluster.measuring.awaited]:
             self.measure(name)
         return self.review(evaluated=evaluated).outcome
 
@@ -105,7 +127,10 @@ def test_a_night_of_wrong_labels_is_held_and_the_next_builds_on_the_released_ver
     [
         "old:released old:released new:held new:changed new:released old:held",
         "old:released shuffled:held shuffled:held shuffled:held old:released",
-        "old:released new:held shuffled:held new:changed",
+        "old:released new:held shuffled:held new:held new:changed",
+        "old:released shuffled:held new:held old:released",
+        "old:released new:held newer:held old:released",
+        "old:released constant:held constant:held constant:held",
         "old:released new:held old:released new:held",
     ],
 )
@@ -117,24 +142,17 @@ def test_a_change_is_released_on_its_second_night_and_noise_never(nights, tmp_pa
 
 
 @pytest.mark.parametrize(
-    ("is_twin", "labels", "outcomes"),
-    [
-        (True, "new", ["held", "changed"]),
-        (True, "shuffled", ["held", "held"]),
-        (False, "other", ["changed", "released"]),
-        (False, "shuffled", ["held", "changed"]),
-    ],
+    ("labels", "outcomes"),
+    [("new", ["held", "changed"]), ("shuffled", ["held", "held"]), ("other", ["released", "released"])],
 )
-def test_a_new_cluster_is_released_at_once_only_for_a_new_kind_of_work(is_twin, labels, outcomes, tmp_path):
+def test_a_new_cluster_is_released_at_once_only_for_a_new_kind_of_work(labels, outcomes, tmp_path):
     fleet = Fleet()
     fleet.night("old")
     good, fleet.home = fleet.cluster.released, fleet.found("c1")
-    centre_D = decode_centres(fleet.state.clusters["c1"].centres)[0]
-    fleet.cluster.centres = [encode_centre(centre_D if is_twin else -centre_D)]
     assert fleet.night(labels) == outcomes[0]
-    assert fleet.cluster.reviews[-1].is_noise == (is_twin and labels == "shuffled")
+    assert fleet.cluster.reviews[-1].is_noise == (labels == "shuffled")
     if outcomes[0] == "held":
-        assert not fleet.cluster.released.number and fleet.cluster.head.weights == good.weights
+        assert not fleet.cluster.has_own_release and fleet.cluster.head.weights == good.weights
     assert fleet.night(labels) == outcomes[1]
     assert not fleet.breaches(tmp_path)
 
@@ -157,11 +175,14 @@ def test_a_cluster_does_not_keep_what_its_devices_taught_it_on_their_way_out():
 
 
 def test_a_few_old_examples_do_not_outvote_many_new_ones():
-    fleet = Fleet(devices=30)
-    fleet.night("old"), fleet.work("new")
-    for name in fleet.kinds:
-        fleet.measure(name, is_new=name != "d0")
-    assert fleet.review().outcome == "changed"
+    fleet, outcomes = Fleet(devices=30), []
+    fleet.night("old")
+    for _ in range(2):
+        fleet.work("new")
+        for name in fleet.kinds:
+            fleet.measure(name, is_new=name != "d0")
+        outcomes.append(fleet.review().outcome)
+    assert outcomes == ["unmeasured", "changed"]
 
 
 def test_a_version_that_beats_the_released_one_but_not_the_base_model_is_held():
@@ -239,12 +260,12 @@ def test_a_rollback_releases_its_version_under_a_higher_number_and_stops_the_cou
     assert fleet.night("wrong") == "held"
 
 
-def test_a_version_that_nobody_measured_is_built_on_but_not_released_unless_it_is_the_first_and_nobody_could():
+def test_a_version_that_nobody_measured_is_built_on_but_not_released_even_if_it_is_the_first():
     fleet = Fleet()
     fleet.work("right")
-    assert judging.review(fleet.state, "c1", Settings()).outcome == "unmeasured"
     fleet.cluster.measuring.awaited.clear()
-    assert fleet.review().outcome == "released"
+    assert fleet.review().outcome == "unmeasured"
+    assert fleet.night("right", idle=fleet.kinds) == "released"  # on the examples of the night that made it
     first = fleet.cluster.released
     fleet.work("right")
     assert fleet.review().outcome == "unmeasured" and fleet.cluster.released == first
@@ -289,7 +310,7 @@ def test_one_report_in_an_outage_decides_nothing():
     assert fleet.review().outcome == "unmeasured"
 
 
-def test_only_a_device_that_trained_is_asked_and_its_name_does_not_decide_the_lot():
+def test_only_a_device_that_trained_is_asked_about_a_first_version_and_its_name_does_not_decide_the_lot():
     fleet = Fleet()
     fleet.close, close = lambda: None, fleet.close
     fleet.work("right")
@@ -314,10 +335,11 @@ def test_a_cluster_does_not_wait_for_a_lone_device_that_left_it_and_fell_silent(
 def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
     rng = np.random.default_rng(0)
     for devices in (1, 3, 30, 256):
-        assert sum(is_higher(rng.normal(0, 0.3, (devices, 8)), 0.05) for _ in range(200)) < 16
-    assert is_higher(rng.normal(0.1, 0.3, (256, 8)), 0.05)
-    assert judging.is_worse(rng.normal(judging.LOSS_TOLERANCE + 0.01, 0.2, 8000), np.zeros(8000))
-    assert judging.is_worse(np.array([0, 0, 5, 7.0]), np.zeros(4))
+        assert sum(rise(rng.normal(0, 0.3, (devices, 8)), 0.05) == Rise.CLEAR for _ in range(200)) < 16
+    assert rise(rng.normal(0.1, 0.3, (256, 8)), 0.05) == Rise.CLEAR
+    assert is_worse(rng.exponential(0.06, 8000), np.zeros(8000))
+    assert is_worse(np.array([0, 3, 5, 7.0]), np.zeros(4))
+    assert rise([np.array([0, 0, 5, 7.0])]) != Rise.NONE
 
 
 def test_the_wait_for_measurements_allows_for_slow_devices_and_for_an_outage():

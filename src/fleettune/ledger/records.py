@@ -305,7 +305,10 @@ class Measurement(Record, frozen=True):
     base_losses: list[float]
     """The base model's losses on this round's examples."""
     swapped_losses: list[float]
-    """The last version's losses on this round's answers after one another's prompts. Empty if no different."""
+    """The last version's losses on this round's answers after one another's prompts. Empty if it has none."""
+    candidate_losses: list[float] = []
+    """Those of the last night's unreleased version on this round's examples, if there is one."""
+    candidate_swapped_losses: list[float] = []
 
 
 class Reviewed(Record, frozen=True):

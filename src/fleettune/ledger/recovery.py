@@ -33,6 +33,8 @@ def do_without(state: State, missing: set[str]) -> None:
             cluster.released = Version(0, 0)
         if cluster.measuring and cluster.measuring.released.weights in missing:
             cluster.measuring = None
+        if cluster.measuring and cluster.measuring.candidate and cluster.measuring.candidate.weights in missing:
+            cluster.measuring.candidate = None
         if cluster.head.weights in missing:
             sound = (each for each in (cluster.released, *cluster.kept.values()) if _is_sound(cluster, each))
             older = max(sound, key=lambda each: each.number, default=Version(0, 0))

@@ -4,28 +4,16 @@ The verdict itself is a coordinator's. These rules see that it is about the righ
 device has one vote, and that no night builds on a held version.
 """
 
-import hashlib
 from collections import Counter
-from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from fleettune.ledger import lineage
+from fleettune.ledger import lineage, witnesses
 from fleettune.ledger.records import EvaluationSet, Measurement, NameCluster, Release, Rollback
 from fleettune.ledger.review import Review
-from fleettune.ledger.state import Cluster, Measuring, State, Version
+from fleettune.ledger.state import Cluster, State
 
-PANEL_SIZE = 256
-"""About so many devices of each cluster are drawn. More would cost a large fleet time, and tell it nothing new."""
 KEPT_REVIEWS = 30
-
-
-def is_drawn(secret: int, device: str, trainers: Collection[str]) -> bool:
-    """No device knows the round's secret, so none can pick a name that will be drawn."""
-    if device not in trainers:
-        return False
-    lot = int.from_bytes(hashlib.blake2b(f"{secret} {device}".encode(), digest_size=4).digest()) / 2**32
-    return lot * len(trainers) < PANEL_SIZE
 
 
 def begin_round(state: State, secret: int) -> None:
@@ -43,41 +31,21 @@ def begin_measuring(state: State) -> None:
     highest = max((device.highest_version for device in state.devices.values()), default=0)
     most_are_done = 2 * sum(device.done for device in state.devices.values()) > len(state.devices)
     for name, cluster in state.clusters.items():
+        witnesses.take_attendance(state, name)
         if cluster.unreviewed and not cluster.ended:
-            cluster.measuring = Measuring(_panel(state, name, most_are_done), in_use(state, cluster))
+            cluster.measuring = witnesses.summon(state, name, most_are_done)
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
 
 
-def in_use(state: State, cluster: Cluster) -> Version:
-    """The version that its devices have. Until a new cluster has its own, that is its parent's."""
-    while not cluster.released.number and cluster.parent:
-        cluster = state.clusters[cluster.parent]
-    return cluster.released
-
-
-def _panel(state: State, name: str, most_are_done: bool) -> list[str]:
-    """A draw from the devices that trained it. If most were done at the close, the silent rest are left out.
-
-    Those that have moved to another cluster are compared with the whole fleet, since they may be all that it had.
-    """
-    trainers = state.clusters[name].unreviewed
-    drawn = [
-        each
-        for each in trainers
-        if (report := (device := state.devices[each]).backlog_report) and report.measures
-        if not (device.revoked or device.excuse) and is_drawn(state.round.secret, each, trainers)
-        if device.done or device.cluster == name or not most_are_done
-    ]
-    done = [each for each in drawn if state.devices[each].done]
-    return done if 2 * len(done) >= len(drawn) else drawn
-
-
 def strike_off(state: State, device: str) -> None:
     """A revoked device's vote is not counted, and not waited for."""
-    for measuring in filter(None, (cluster.measuring for cluster in state.clusters.values())):
-        measuring.awaited = [each for each in measuring.awaited if each != device]
-        measuring.reports = [(at, report) for at, report in measuring.reports if report.device != device]
+    for cluster in state.clusters.values():
+        cluster.served.pop(device, None)
+        if measuring := cluster.measuring:
+            measuring.awaited = [each for each in measuring.awaited if each != device]
+            measuring.witnesses = [each for each in measuring.witnesses if each != device]
+            measuring.reports = [(at, report) for at, report in measuring.reports if report.device != device]
 
 
 def measure(state: State, record: Measurement) -> str | None:
@@ -88,6 +56,9 @@ def measure(state: State, record: Measurement) -> str | None:
         return "the device is not awaited"
     cluster.measuring.awaited.remove(record.device)
     cluster.measuring.reports.append((state.time, record))
+    if not (record.nights or cluster.served) and state.devices[record.device].cluster != record.cluster:
+        passed = record.device  # it only passed through, on its way to its own cluster
+        cluster.measuring.witnesses = [each for each in cluster.measuring.witnesses if each != passed]
     return None
 
 
@@ -95,12 +66,16 @@ def review(state: State, record: Review) -> str | None:
     cluster = state.clusters.get(record.cluster)
     if cluster is None or cluster.measuring is None or not _is_last(state, cluster, record):
         return "that version is not being measured"
+    if record.scores and not cluster.has_own_release:  # a task's evaluation set follows its devices
+        cluster.evaluation_set = cluster.evaluation_set or record.scores.evaluation_set
+    if record.is_release:
+        witnesses.serve(state, record.cluster, cluster.unreviewed)
     carried = Counter[str]()
     for saved in cluster.pending.values():
         carried[saved.device] += saved.update.work.examples
     if record.outcome == "held":
         record = replace(record, set_aside=max(0, sum(cluster.unreviewed.values()) - carried.total()))
-        lineage.begin(state, record.cluster, in_use(state, cluster), f"version {record.version} was held")
+        lineage.begin(state, record.cluster, witnesses.in_use(state, cluster), f"version {record.version} was held")
     if record.outcome != "unmeasured":
         cluster.unreviewed = dict(carried)
         if record.outcome != "held" or cluster.released.number:
@@ -120,6 +95,9 @@ def overrule(state: State, record: Release) -> str | None:
         return f"that would throw away what round {state.round.number} has trained, which has had no verdict yet"
     lineage.begin(state, record.cluster, version, f"the operator released version {record.version}")
     cluster.reviews[-1] = replace(latest, outcome="overruled", set_aside=0)
+    witnesses.serve(
+        state, record.cluster, [each for each, one in state.devices.items() if one.cluster == record.cluster]
+    )
     _release_head(state, cluster)
     return None
 
@@ -146,7 +124,9 @@ def roll_back(state: State, record: Rollback) -> str | None:
 def set_evaluation(state: State, record: EvaluationSet) -> str | None:
     if (cluster := state.clusters.get(record.cluster)) is None:
         return "there is no such cluster"
-    cluster.evaluation_set = record.examples
+    heirs = [each for each in state.clusters.values() if each.parent and not each.label and each.evaluation_set]
+    for each in [cluster, *(heir for heir in heirs if heir.evaluation_set == cluster.evaluation_set)]:
+        each.evaluation_set = record.examples
     return None
 
 

@@ -8,6 +8,7 @@ import msgspec
 class Loss(msgspec.Struct, frozen=True):
     examples: int
     loss: float
+    """Of a whole answer."""
     released_loss: float
     """The loss on the same examples of the version that was released then."""
 
@@ -47,6 +48,8 @@ class Review(msgspec.Struct, frozen=True):
     """Whether it is held because the night's answers had no link with their prompts."""
     set_aside: int = 0
     """Acknowledged examples that a hold keeps out of later versions. The rules count them."""
+    drift: float = 0.0
+    """How far releases have slipped from the best of them, which counts against the next one's tolerance."""
 
     @property
     def is_release(self) -> bool:

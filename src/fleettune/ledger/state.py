@@ -4,6 +4,8 @@ Structs that exist once for each device or leg, here and in the records, have `g
 and the garbage collector's walks over them took most of a reader's time.
 """
 
+from itertools import takewhile
+
 from msgspec import Struct, field
 from msgspec.structs import replace
 
@@ -101,6 +103,12 @@ class Measuring(Struct):
     """The version that the night's is compared with."""
     reports: list[tuple[float, Measurement]] = []
     """Each with the time at which it came."""
+    witnesses: list[str] = []
+    """Those that can vouch for it, heard or not: a draw of the devices that the release serves, or else of trainers."""
+    candidate: Version | None = None
+    """The last night's version, if that was not released. Only it can confirm that the answers have changed."""
+    home: str | None = None
+    """Of a new cluster: the one whose release its devices were using."""
 
     @property
     def has_quorum(self) -> bool:
@@ -142,6 +150,23 @@ class Cluster(Struct):
     """Whether it was rolled back since its latest review."""
     evaluation_set: str = ""
     """A blob of the operator's examples, if there is one."""
+    served: dict[str, int] = {}
+    """The devices that rely on its release, each with the last round in which it was seen to."""
+
+    @property
+    def has_own_release(self) -> bool:
+        return bool(self.released.number)
+
+    @property
+    def trusted_reviews(self) -> list[Review]:
+        """Of the nights that were released since the answers last changed, the latest first."""
+        released = [each for each in reversed(self.reviews) if each.is_release]
+        return released[: next((1 + at for at, each in enumerate(released) if each.outcome != "released"), None)]
+
+    def fresh_nights(self, tonight: int) -> list[int]:
+        """Tonight, and before a first release the unmeasured nights that it builds on."""
+        waiting = takewhile(lambda each: each.outcome == "unmeasured", reversed(self.reviews))
+        return [tonight, *(each.round for each in waiting if not self.has_own_release)]
 
     @property
     def versions(self) -> list[Version]:

@@ -9,7 +9,7 @@ def wrong(count: int, seed: int) -> list[tuple[str, str]]:
 
 
 def test_an_imported_adapter_a_hold_a_revocation_a_rollback_a_retirement_and_a_restore(tmp_path):
-    with running_site(tmp_path, "coordinator.discover_tasks=false") as site:
+    with running_site(tmp_path) as site:
 
         def weights(folder: str) -> bytes:
             site.run("export", "scales", folder)

@@ -43,8 +43,7 @@ def test_a_named_clusters_release_answers_on_the_device_and_off_it(tmp_path):
     assert tokenizer.decode(answer, skip_special_tokens=True) == "3 kilos"
 
 
-ONE_CLUSTER = "coordinator.held_back=8", "coordinator.discover_tasks=false"
-"""Shifted answers are of another form, by 0.16. Their fingerprints' noise now and then makes that another task."""
+SHIPPED = "coordinator.held_back=8"
 
 
 def day(site: Site, night: int, shift: int) -> dict:
@@ -61,7 +60,7 @@ def day(site: Site, night: int, shift: int) -> dict:
 
 
 def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
-    with running_site(tmp_path, *ONE_CLUSTER) as site:
+    with running_site(tmp_path, SHIPPED) as site:
         good = day(site, 1, shift=0)
         assert good["outcome"] == "released"
         assert good["losses"]["all"]["loss"] < good["losses"]["all"]["released_loss"] / 4
@@ -97,7 +96,7 @@ def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
 
 
 def test_the_operators_evaluation_set_decides(tmp_path):
-    with running_site(tmp_path, *ONE_CLUSTER) as site:
+    with running_site(tmp_path, SHIPPED) as site:
         task = day(site, 1, shift=0)["cluster"]
         site.write("own/set.jsonl", sums(50, seed=90_000))
         assert "These 50 examples decide" in site.run("evaluation-set", task, "own/set.jsonl")

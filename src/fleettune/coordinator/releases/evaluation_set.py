@@ -19,6 +19,7 @@ KEPT_MARKS = 256
 
 class Marks(NamedTuple):
     losses_E: np.ndarray
+    """Of whole answers."""
     matches_E: np.ndarray
     """One where the likeliest answer is exactly the right one, else zero."""
 
@@ -47,6 +48,7 @@ class Marker:
     def _compute(self, stored: bytes, adapter: Adapter) -> Marks:
         base = self._context.base
         encoder, model = Encoder(base.folder, self._context.token_limit), Inference(base, adapter)
-        usable = filter(None, map(encoder.encode_example, json.loads(stored)))
+        usable = [*filter(None, map(encoder.encode_example, json.loads(stored)))]
         marks = [model.mark((np.array(each.ids), each.answer, each.ignored)) for each in usable]
-        return Marks(*np.nan_to_num(np.array(marks, float).reshape(-1, 2), nan=1e3).T)
+        losses_E, matches_E = np.nan_to_num(np.array(marks, float).reshape(-1, 2), nan=1e3, posinf=1e3).T
+        return Marks(losses_E * [each.answer - len(each.ignored) for each in usable], matches_E)

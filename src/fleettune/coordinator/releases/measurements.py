@@ -5,17 +5,17 @@ from collections.abc import Awaitable, Callable
 
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.releases.evaluation import evaluation_ticket
-from fleettune.coordinator.releases.judging import history, trusted_nights
 from fleettune.ledger.records import Measurement
-from fleettune.ledger.releases import KEPT_REVIEWS, is_drawn
+from fleettune.ledger.releases import KEPT_REVIEWS
 from fleettune.ledger.state import Device, State, Version
+from fleettune.ledger.witnesses import may_be_asked
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import MOST_MEASURED
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
-HIGHEST_LOSS = 30.0
+HIGHEST_LOSS = 100_000.0
 LONGEST_WAIT_S = 20.0
 
 
@@ -33,26 +33,26 @@ class MeasurementService:
         this = state.round
         if request.round != this.number:
             return pb.MeasureReply()
-        reply = pb.MeasureReply(worthless=[each for each in request.held if not _counts(state, each, each.cluster)])
+        reply = pb.MeasureReply(worthless=[each for each in request.held if not _may_count(state, each)])
         wait_s = min(LONGEST_WAIT_S, 0.25 + (self._ledger.now() - this.opened_at) / 50)
         if this.open:  # the chance of being drawn only falls, so one that leaves now will not be missed
-            if any(is_drawn(this.secret, name, each.unreviewed) for each in state.clusters.values()):
+            if any(may_be_asked(this.secret, name, each) for each in state.clusters.values() if not each.ended):
                 reply.call_again_s = wait_s
             return reply
         for title, cluster in list(state.clusters.items()):
             if not (cluster.measuring and name in cluster.measuring.awaited):
                 continue
-            versions = [cluster.head, cluster.measuring.released, Version(0, 0)]
+            versions = [cluster.head, cluster.measuring.released, Version(0, 0), cluster.measuring.candidate]
             if (request.cluster, request.version) == (title, cluster.head.number) and not state.mergeable(cluster):
                 await self._record(name, device, request, title, cluster.head.weights)
             elif reply.WhichOneof("answer"):
                 continue
             elif state.mergeable(cluster):
                 reply.call_again_s = min(wait_s, 1.0)
-            elif ticket := evaluation_ticket(self._context, self._view, name, versions):
+            elif ticket := evaluation_ticket(self._context, self._view, name, [*filter(None, versions)]):
                 reply.ticket.CopyFrom(ticket)
                 reply.cluster = title
-                reply.counted.extend(each for each in request.held if _counts(state, each, title))
+                reply.counted.extend(each for each in request.held if counts(state, each, title))
             else:
                 reply.call_again_s = wait_s
         return reply
@@ -73,25 +73,41 @@ class MeasurementService:
             self._recording.remove(name)
 
 
-def _counts(state: State, held: pb.HeldBack, cluster: str) -> bool:
-    """Whether these examples say anything about that cluster's next version."""
-    if held.night == state.round.number:
-        return held.cluster == cluster
-    is_recent = cluster in state.clusters and held.night > state.round.number - KEPT_REVIEWS
-    return is_recent and trusted_nights(history(state, cluster)).get(held.night) == held.cluster
+def counts(state: State, held: pb.HeldBack, name: str) -> bool:
+    """Whether these examples say anything about that cluster's next version.
+
+    A first version must also be no worse on what its devices did before, or wrong labels could pass as a new task.
+    """
+    cluster = state.clusters[name]
+    if held.night in cluster.fresh_nights(state.round.number):
+        return held.cluster == name
+    if held.cluster not in state.clusters or (held.cluster != name and cluster.has_own_release):
+        return False
+    is_recent = held.night > state.round.number - KEPT_REVIEWS
+    return is_recent and any(each.round == held.night for each in state.clusters[held.cluster].trusted_reviews)
+
+
+def _may_count(state: State, held: pb.HeldBack) -> bool:
+    """Now, or if the operator releases the night that waits."""
+    if (cluster := state.clusters.get(held.cluster)) is None:
+        return held.night == state.round.number
+    return counts(state, held, held.cluster) or (cluster.is_unreleased and cluster.reviews[-1].round == held.night)
 
 
 def _losses(request: pb.MeasureRequest) -> list[list[float]]:
-    return [[*request.losses], [*request.released_losses], [*request.base_losses], [*request.swapped_losses]]
+    tonights = request.base_losses, request.swapped_losses, request.candidate_losses, request.candidate_swapped_losses
+    return [[*each] for each in (request.losses, request.released_losses, *tonights)]
 
 
 def _check(request: pb.MeasureRequest) -> None:
-    new, released, base, swapped = _losses(request)
+    new, released, base, swapped, candidate, candidate_swapped = losses = _losses(request)
     if not len(request.nights) == len(new) == len(released) <= MOST_MEASURED:
         raise Refused(Reason.MALFORMED, f"a measurement has a night and two losses for up to {MOST_MEASURED} examples")
     if len(request.held) > MOST_MEASURED:
         raise Refused(Reason.MALFORMED, "it names too many nights")
-    if len(base) != [*request.nights].count(request.round) or len(swapped) not in (0, len(base)):
+    if len(base) != [*request.nights].count(request.round) or {len(swapped), len(candidate)} - {0, len(base)}:
         raise Refused(Reason.MALFORMED, "each of this round's examples needs its loss under the base model")
-    if not all(map(math.isfinite, new + released + base + swapped)):
+    if len(candidate_swapped) not in (0, len(candidate)):
+        raise Refused(Reason.MALFORMED, "the swapped answers are not this round's")
+    if not all(math.isfinite(loss) for each in losses for loss in each):
         raise Refused(Reason.NOT_FINITE, "a loss is not finite")

@@ -23,6 +23,8 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
 
     async def review(name: str, cluster: Cluster, measuring: Measuring) -> None:
         began_at, head, blob, evaluated = ledger.now(), cluster.head, cluster.evaluation_set, None
+        if measuring.home and not cluster.label:
+            blob = blob or state.clusters[measuring.home].evaluation_set
         try:
             if blob:
                 marks = [await marker.mark(blob, version) for version in (head, measuring.released, Version(0, 0))]
@@ -31,11 +33,12 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
                 if cluster.head.weights != head.weights:
                     break
                 now, ends_at = ledger.now(), state.round.ends_at
-                if judging.has_heard_enough(cluster.measuring, began_at, now, settings.measure_s, ends_at):
+                longest_s = settings.measure_s if settings.held_back else 0.0
+                if judging.has_heard_enough(cluster.measuring, began_at, now, longest_s, ends_at):
                     verdict = judging.review(state, name, settings, evaluated)
                     log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
                     await ledger.propose(Reviewed(verdict))
-                    if verdict.is_noise and cluster.parent and not (cluster.released.number or cluster.label):
+                    if verdict.is_noise and cluster.parent and not (cluster.has_own_release or cluster.label):
                         await ledger.propose(Retire(name, "it was founded by a night of shuffled answers"))
                 await asyncio.sleep(0.1)
         except (StoreUnavailable, BlobMissing) as error:

@@ -50,6 +50,8 @@ def window_to_open(state: State, settings: Settings, now: float, local: datetime
     since_s = since_opening_time(settings, local)
     if since_s is None or since_s >= settings.window_s or state.round.open:
         return None
+    if any(cluster.measuring for cluster in state.clusters.values()):  # opening would cancel the verdict
+        return None
     had_one = state.round.number > 0 and now - state.round.opened_at < since_s + 60
     return None if had_one else settings.window_s - since_s
 

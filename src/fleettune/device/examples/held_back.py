@@ -12,12 +12,14 @@ from fleettune.wire.files import erase_file, replace_file
 
 EARLIER_NIGHTS = 3
 ONE_IN = 20
+FEWEST = 5
+"""From so many new examples one is held back, since nothing is released that no device can measure."""
 MOST_RUNS = 3
 NO_END = 2**32
 
 
 def how_many(new_examples: int, most: int) -> int:
-    return min(most, (new_examples + ONE_IN // 2) // ONE_IN)
+    return min(most, max(new_examples >= FEWEST, (new_examples + ONE_IN // 2) // ONE_IN))
 
 
 def places_in_runs(runs: Sequence[range], most: int) -> dict[range, range]:

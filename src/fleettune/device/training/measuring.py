@@ -1,24 +1,31 @@
 """If a device is chosen to measure, it waits for the night's last version and reports its losses under it."""
 
 import logging
-from collections.abc import Sequence
+import math
+from collections.abc import Iterable, Sequence
+from functools import partial
+from itertools import chain, combinations, pairwise, product
 from statistics import fmean
 from typing import Any
 
 import numpy as np
 
 from fleettune.device.disk import Disk
+from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.training.evaluation import losses_under
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Tokens
+from fleettune.model.batch import Batch, Tokens
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import MOST_MEASURED
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Refused, TryAgain
 
 log = logging.getLogger(__name__)
+
+LEAST_OVERLAP = 0.02
+"""Prompts that share less with one another do not show what a task asks."""
 
 
 def measure(
@@ -34,26 +41,27 @@ def measure(
             continue
         if not reply.HasField("ticket"):
             return
-        held = disk.held_back.within(token_limit, [(each.night, each.cluster) for each in reply.counted])
-        held = sorted(held, key=lambda each: -each[0])[:MOST_MEASURED]
+        held = _evidence(disk.held_back, reply, token_limit)
         tonight = [example for held_on, example in held if held_on == night]
-        examples = [example for _, example in held] + swap_prompts(tonight, token_limit)
-        counts = len(examples), len(held), len(tonight)
+        examples = [example for _, example in held]
+        swapped = swap_prompts(tonight, token_limit, examples[len(tonight) :])
         ticket = pb.EvaluationTicket.FromString(reply.ticket.body)
         request.cluster, request.version = reply.cluster, ticket.versions[0].number
-        if not held or not limits.affords(measuring_bytes(base.config, ticket, examples)):
+        if not held or not limits.affords(measuring_bytes(base.config, ticket, examples + swapped)):
             continue  # to say so, since it is awaited
         try:
-            measured = losses_under(link, base, reply.ticket, examples, token_limit - 1, counts)
+            under = partial(_whole_losses, link, base, reply.ticket, token_limit)
+            new, released, untrained, *candidate = under(examples, len(held), len(held), len(tonight), len(tonight))
+            new_swapped, _, _, *candidate_swapped = under(swapped, len(swapped), 0, 0, len(swapped))
         except (Refused, TryAgain) as failure:
             log.debug("could not measure version %d: %s", request.version, failure)
             servers.back_off(failures)
             request.version, failures = 0, failures + 1
             continue
-        new, released, untrained = (np.nan_to_num(np.array(each, np.float32), nan=1e30).tolist() for each in measured)
-        new, swapped = new[: len(held)], new[len(held) :]
         request.MergeFrom(pb.MeasureRequest(nights=[n for n, _ in held], losses=new, released_losses=released))
-        request.MergeFrom(pb.MeasureRequest(base_losses=untrained, swapped_losses=swapped))
+        request.MergeFrom(pb.MeasureRequest(base_losses=untrained, swapped_losses=new_swapped))
+        request.candidate_losses.extend(chain(*candidate))
+        request.candidate_swapped_losses.extend(chain(*candidate_swapped))
         losses = {"loss": fmean(new), "released_loss": fmean(released)}
         about = {"cluster": reply.cluster, "version": request.version, "examples": len(held)}
         disk.record(night, "measured", **about, **losses, **limits.traffic.report())
@@ -62,13 +70,52 @@ def measure(
         )
 
 
-def swap_prompts(examples: Sequence[Tokens], token_limit: int) -> list[Any]:
+def _whole_losses(
+    link: Link, base: BaseModel, sealed: pb.Sealed, token_limit: int, examples: Sequence[Tokens], *counts: int
+) -> list[list[float]]:
+    """Summed over each answer, since one token of a long answer may be all that matters."""
+    versions = len(pb.EvaluationTicket.FromString(sealed.body).versions)
+    scored_E = np.array([Batch.of([each]).scored_A.sum() for each in examples])
+    measured = losses_under(link, base, sealed, examples, token_limit - 1, counts[:versions])
+    return [np.nan_to_num((scored_E[: len(each)] * each).astype(np.float32), nan=1e30).tolist() for each in measured]
+
+
+def _evidence(held_back: HeldBack, reply: pb.MeasureReply, token_limit: int) -> list[tuple[int, Any]]:
+    """The newest first. Another cluster's examples are left out if the device is now asked other things."""
+    by_cluster = {
+        cluster: held_back.within(
+            token_limit, [(each.night, cluster) for each in reply.counted if each.cluster == cluster]
+        )
+        for cluster in {each.cluster for each in reply.counted}
+    }
+    held = by_cluster.pop(reply.cluster, [])
+    own = [example for _, example in held]
+    for others in by_cluster.values():
+        if not asks_otherwise(own, [example for _, example in others]):
+            held += others
+    return sorted(held, key=lambda each: -each[0])[:MOST_MEASURED]
+
+
+def asks_otherwise(these: Sequence[Tokens], those: Sequence[Tokens]) -> bool:
+    """Whether two groups' prompts share far fewer pairs of tokens with the other group than within their own."""
+
+    def overlap(couples: Iterable[tuple[set[Any], set[Any]]]) -> float:
+        shares = [len(one & other) / max(1, len(one | other)) for one, other in couples]
+        return fmean(shares) if shares else math.nan
+
+    ours, theirs = ([set(pairwise(_prompt(each).tolist())) for each in group] for group in (these, those))
+    within = overlap(chain(combinations(ours, 2), combinations(theirs, 2)))
+    return overlap(product(ours, theirs)) < within / 2 - LEAST_OVERLAP
+
+
+def swap_prompts(examples: Sequence[Tokens], token_limit: int, spare: Sequence[Tokens] = ()) -> list[Any]:
     """Each answer after another example's prompt. If labels were shuffled, it fits there as well as after its own."""
-    prompts = [ids[: len(ids) - answer] for ids, answer, *_ in examples]
-    answers = [ids[len(ids) - answer :] for ids, answer, *_ in examples]
-    if any(len({part.tobytes() for part in parts}) < 2 for parts in (prompts, answers)):
-        return []
+    others = [*examples[-1:], *examples[:-1]] if len(examples) > 1 else spare
     return [
-        (np.concatenate([prompts[index - 1], answers[index]])[-token_limit:], *example[1:])
-        for index, example in enumerate(examples)
+        (np.concatenate([_prompt(other), example[0][-example[1] :]])[-token_limit:], *example[1:])
+        for other, example in zip(others, examples, strict=False)
     ]
+
+
+def _prompt(example: Tokens) -> np.ndarray:
+    return example[0][: -example[1]]

@@ -51,11 +51,16 @@ def ever_revoked(deployment: Deployment) -> list[str]:
     return []
 
 
-async def open_round(deployment: Deployment, ledger: Ledger, window_s: float | None) -> int:
+async def open_round(
+    deployment: Deployment, ledger: Ledger, window_s: float | None, say: Callable[[str], object] = lambda _: None
+) -> int:
     state, settings = ledger.state, deployment.coordinator
     if all(device.revoked for device in state.devices.values()):
         raise UserError("No device has joined, so the round would close at once: start with `fleettune enroll`.")
     number = state.round.number + 1
+    if not state.round.open and any(cluster.measuring for cluster in state.clusters.values()):
+        say(f"Waiting for the verdicts on round {number - 1}, which opening another would cancel.")
+        await wait_for_last_versions(ledger, number - 1, say)
     opening = records.OpenRound(number, window_s or settings.window_s)
     await enact(ledger, opening, "wait for it, or end it with `fleettune close`")
     return number

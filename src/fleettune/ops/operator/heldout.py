@@ -9,7 +9,7 @@ import click
 import numpy as np
 
 from fleettune.coordinator.clusters.clustering import centres_message
-from fleettune.coordinator.releases.judging import is_worse
+from fleettune.coordinator.releases.votes import Rise, badness, rise
 from fleettune.device.examples.encoding import Examples, encoder
 from fleettune.device.examples.sources import jsonl_source
 from fleettune.device.training.choosing import choose
@@ -80,6 +80,10 @@ def _warn(name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray) -> s
     if is_worse(by_version[newest], base_E):
         return f"Version {newest} of {name} is worse than the base model: check that the fleet has examples like these."
     return None
+
+
+def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
+    return rise([badness(new_E) - badness(old_E)]) == Rise.CLEAR
 
 
 def _losses(base: BaseModel, adapter: Adapter, examples: Examples, label: str) -> np.ndarray:

@@ -196,7 +196,7 @@ def _happenings(
         case records.Reviewed(Review(cluster)):
             facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
             yield lines.Review(
-                **{name: facts[name] for name in facts.keys() - {"round", "weights", "is_noise"}}, **place
+                **{name: facts[name] for name in facts.keys() - {"round", "weights", "is_noise", "drift"}}, **place
             )
         case records.Release(cluster, version):
             yield lines.Review(cluster, version, "overruled", "the operator released it", **place)

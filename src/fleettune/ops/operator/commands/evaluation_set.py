@@ -25,7 +25,7 @@ MOST_EXAMPLES = 2000
 def evaluation_set(task: str, file: Path | None, remove: bool, deployment_file: Path) -> None:
     """Let your own examples in FILE decide whether each night's version of TASK is released.
 
-    A version is held if its loss or its exact match on them is worse than the released version's or the base model's.
+    None is released whose loss or exact match on them is worse than the best release's or the base model's.
     The examples are kept in the store. When the right answers change, give a new file.
     """
     from fleettune.device.examples.sources import jsonl_source

@@ -62,7 +62,8 @@ def open(window: float | None, wait: bool, deployment_file: Path, as_json: bool)
     from fleettune.ops.operator import fleet, session
 
     async def work(deployment: "Deployment", _: object, ledger: "Ledger") -> None:
-        await _follow(ledger, await fleet.open_round(deployment, ledger, window), wait, as_json)
+        number = await fleet.open_round(deployment, ledger, window, say=lambda words: click.echo(words, err=True))
+        await _follow(ledger, number, wait, as_json)
 
     session.on_ledger(deployment_file, work)
 

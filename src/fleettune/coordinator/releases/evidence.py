@@ -1,0 +1,90 @@
+"""What the devices' reports show of a night's last version, by groups of examples that enough of them have."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.coordinator.releases.votes import Rise, badness, consensus, rise
+from fleettune.ledger.records import Measurement
+from fleettune.ledger.review import Loss
+from fleettune.ledger.state import Measuring
+
+LEAST_HEARD = 0.25
+"""Of the witnesses, those that are switched off or shut out included."""
+MOST_KINDS = 8
+
+
+class Sample(NamedTuple):
+    """One device's `badness` on some examples. Those after `released_E` are of tonight's, or empty."""
+
+    new_E: np.ndarray
+    released_E: np.ndarray
+    base_E: np.ndarray
+    swapped_E: np.ndarray
+    candidate_E: np.ndarray
+    candidate_swapped_E: np.ndarray
+
+
+class Evidence:
+    """A group of examples is empty unless half of the devices that were heard have some of it."""
+
+    def __init__(self, measuring: Measuring, night: int, fresh: Collection[int]) -> None:
+        """`fresh` are the nights whose work is in question. All other examples are of released nights."""
+        self.reports = [report for _, report in measuring.reports if measuring.has_quorum and report.nights]
+        witnesses = set(measuring.witnesses)
+        heard = [each for each in self.reports if each.device in witnesses or not witnesses]
+        self._is_large = len(witnesses) > 2
+        self.heard = len(heard) if len(heard) >= max(1 + self._is_large, LEAST_HEARD * len(witnesses)) else 0
+        """How many witnesses reported, if that is enough to judge by."""
+        earlier = {each for report in self.reports for each in report.nights} - set(fresh)
+        self.earlier, self.unreleased = self._group(heard, earlier), self._group(heard, fresh)
+        self.tonight = self._group(heard, [night])
+        self.trainers = self._group(self.reports, [night])
+        """Tonight's examples again, with those of newcomers, who can speak against a version and not for it."""
+        self.losses = _losses(self.reports, night, earlier)
+
+    def rise(self, rises: Sequence[np.ndarray], used: float = 0.0) -> Rise:
+        """Neither of two votes can be clipped, so two that speak for a larger cluster must agree."""
+        if len(rises) == 2 and self._is_large:
+            first, second = (rise([each_E], used=used) for each_E in rises)
+            return first if first == second else Rise.UNCLEAR
+        return rise(rises, used=used)
+
+    def is_linked(self, pairs: Sequence[tuple[np.ndarray, np.ndarray]]) -> bool:
+        """Whether answers fit their own prompts better than others. Shuffled labels do not, nor does a constant one."""
+        rises = [swapped_E - own_E for own_E, swapped_E in pairs if len(swapped_E)]
+        return self.is_most(len(rises)) and self.rise(rises) == Rise.CLEAR
+
+    def is_most(self, devices: int) -> bool:
+        return 2 * devices > self.heard
+
+    def _group(self, reports: Sequence[Measurement], nights: Collection[int]) -> list[Sample]:
+        samples = [_sample(each, nights) for each in reports if set(each.nights) & set(nights)]
+        return samples if self.heard and len(samples) >= max(1 + self._is_large, len(reports) / 2) else []
+
+
+def _sample(report: Measurement, nights: Collection[int]) -> Sample:
+    tonights = report.base_losses, report.swapped_losses, report.candidate_losses, report.candidate_swapped_losses
+    new_E, released_E = (badness(_of(report, each, nights)) for each in (report.losses, report.released_losses))
+    return Sample(new_E, released_E, *map(badness, tonights))
+
+
+def _losses(reports: Sequence[Measurement], night: int, earlier: Collection[int]) -> dict[str, Loss]:
+    every = {each for report in reports for each in report.nights}
+    groups = {"all": (reports, every), "tonight": (reports, {night}), "earlier": (reports, {*earlier})}
+    groups["slow"] = [each for each in reports if each.is_slow], every
+    for kind, _ in Counter(each.kind for each in reports).most_common(MOST_KINDS):
+        groups[f"kind:{kind}"] = [each for each in reports if each.kind == kind], every
+    losses = {}
+    for group, (members, nights) in groups.items():
+        if voters := [each for each in members if set(each.nights) & nights]:
+            new = [_of(each, each.losses, nights) for each in voters]
+            released = [_of(each, each.released_losses, nights) for each in voters]
+            losses[group] = Loss(sum(map(len, new)), consensus(new), consensus(released))
+    return losses
+
+
+def _of(report: Measurement, losses: list[float], nights: Collection[int]) -> np.ndarray:
+    return np.array(losses)[np.isin(report.nights, [*nights])]

@@ -1,0 +1,98 @@
+"""Who measures a night's last version, and against what. A release's devices vouch for the next, idle ones too."""
+
+import hashlib
+from collections.abc import Collection
+
+from fleettune.ledger.state import Cluster, Measuring, State, Version
+
+PANEL_SIZE = 256
+"""About so many devices of each cluster are drawn. More would cost a large fleet time, and tell it nothing new."""
+REMEMBERED_ROUNDS = 7
+"""A device that has been silent or elsewhere for longer is a witness no more."""
+
+
+def is_drawn(secret: int, device: str, among: Collection[str]) -> bool:
+    """No device knows the round's secret, so none can pick a name that will be drawn."""
+    if device not in among:
+        return False
+    lot = int.from_bytes(hashlib.blake2b(f"{secret} {device}".encode(), digest_size=4).digest()) / 2**32
+    return lot * len(among) < PANEL_SIZE
+
+
+def may_be_asked(secret: int, device: str, cluster: Cluster) -> bool:
+    return is_drawn(secret, device, cluster.served) or is_drawn(secret, device, cluster.unreviewed)
+
+
+def in_use(state: State, cluster: Cluster) -> Version:
+    """The version that its devices have. Until a new cluster has its own, that is its parent's."""
+    while not cluster.released.number and cluster.parent:
+        cluster = state.clusters[cluster.parent]
+    return cluster.released
+
+
+def take_attendance(state: State, name: str) -> None:
+    """A device that has moved still relies on this cluster's release, until its new one has its own."""
+    cluster, night = state.clusters[name], state.round.number
+    for each, last in list(cluster.served.items()):
+        device = state.devices[each]
+        has_left = device.cluster not in (name, None) and state.clusters[device.cluster or ""].has_own_release
+        if device.backlog_report and (each in cluster.unreviewed or not has_left):
+            cluster.served[each] = night
+        elif last <= night - REMEMBERED_ROUNDS:
+            del cluster.served[each]
+
+
+def serve(state: State, name: str, devices: Collection[str]) -> None:
+    """Called at a release, with its trainers. One that only passed through has nothing to measure the next on."""
+    cluster = state.clusters[name]
+    measured = {report.device for _, report in cluster.measuring.reports if report.nights} if cluster.measuring else ()
+    for each in devices:
+        if not (device := state.devices[each]).revoked and (device.cluster == name or each in measured):
+            cluster.served[each] = state.round.number
+
+
+def summon(state: State, name: str, most_are_done: bool) -> Measuring:
+    cluster, secret = state.clusters[name], state.round.secret
+    trainers, home = cluster.unreviewed, _home(state, cluster)
+
+    def measures(each: str) -> bool:
+        return bool((report := state.devices[each].backlog_report) and report.measures)
+
+    def is_here(each: str) -> bool:
+        return state.devices[each].cluster == name or (each in trainers and measures(each))
+
+    among = cluster.served or trainers
+    drawn = [each for each in among if is_drawn(secret, each, among) and not state.devices[each].revoked]
+    here = [*filter(is_here, drawn)]
+    witnesses = here if len(here) > 1 or len(drawn) < 3 or not cluster.served else drawn  # never one for many
+    newcomers = [each for each in trainers if each not in among and is_drawn(secret, each, trainers)]
+    # If most devices were done at the close, the silent rest are not waited for. Those that have moved to another
+    # cluster are compared with the whole fleet, since they may be all that it had.
+    asked = [
+        each
+        for each in (*witnesses, *newcomers)
+        if measures(each) and not ((device := state.devices[each]).revoked or device.excuse)
+        if device.done or device.cluster == name or not most_are_done
+    ]
+    done = [each for each in asked if state.devices[each].done]
+    return Measuring(
+        awaited=done if 2 * len(done) >= len(asked) else asked,
+        released=in_use(state, state.clusters[home] if home and not cluster.released.number else cluster),
+        witnesses=witnesses or drawn,
+        candidate=_candidate(state.clusters[home] if home and not cluster.reviews else cluster, cluster.head),
+        home=home,
+    )
+
+
+def _home(state: State, cluster: Cluster) -> str | None:
+    """Of a cluster with no release of its own: the one whose release serves most of its trainers."""
+    if cluster.has_own_release:
+        return None
+    shared = {name: len(other.served.keys() & cluster.unreviewed) for name, other in state.clusters.items()}
+    home = max(shared, key=shared.__getitem__)
+    return home if 2 * shared[home] >= len(cluster.unreviewed) else None
+
+
+def _candidate(cluster: Cluster, head: Version) -> Version | None:
+    waiting = cluster.reviews[-1].weights if cluster.is_unreleased else head.weights
+    return next((each for each in cluster.kept.values() if each.weights == waiting != head.weights), None)

@@ -1,0 +1,141 @@
+"""No evidence, no release; and no one device, nor any newcomer, is evidence for a whole cluster."""
+
+import datetime
+
+import numpy as np
+import pytest
+
+from fleettune.coordinator.releases import judging
+from fleettune.coordinator.releases.evaluation_set import Marks
+from fleettune.coordinator.rounds.timing import window_to_open
+from fleettune.coordinator.settings import Settings
+from fleettune.ledger import records as r
+from tests.coordinator.test_releases import Fleet
+
+FOR = {
+    "nights": [1, 2],
+    "losses": [0.0] * 2,
+    "released_losses": [30.0] * 2,
+    "base_losses": [30.0],
+    "swapped_losses": [],
+}
+AGAINST = {"nights": [2], "losses": [30.0], "released_losses": [0.0], "base_losses": [0.0], "swapped_losses": []}
+
+
+def marks(wrong: int, loss: float = 0.3, examples: int = 20) -> Marks:
+    is_wrong_E = np.arange(examples) < wrong
+    return Marks(loss * is_wrong_E, 1.0 - is_wrong_E)
+
+
+@pytest.mark.parametrize("newcomers", [1, 5])
+def test_idle_devices_are_asked_and_newcomers_cannot_change_their_answers(newcomers):
+    fleet = Fleet()
+    fleet.night("right")
+    idle = [*fleet.kinds]
+    for number in range(newcomers):
+        fleet.join(f"new{number}")
+    assert [fleet.night(labels, idle=idle) for labels in ("wrong", "wrong", "right")] == ["held", "held", "released"]
+    assert fleet.cluster.served.keys() == fleet.kinds.keys()
+
+
+@pytest.mark.parametrize("heard", [0, 1, 2, 5])
+def test_a_stolen_device_releases_nothing_however_many_others_it_shuts_out(heard):
+    fleet = Fleet(devices=6)
+    fleet.night("right")
+    honest = [*fleet.kinds][1:]
+    fleet.work("wrong", idle=honest[:heard], off=honest[heard:])
+    fleet.measure("d0", **FOR)
+    for name in honest[:heard]:
+        fleet.measure(name)
+    assert fleet.review().outcome == ("held" if heard > 1 else "unmeasured")
+
+
+def test_one_newcomer_does_not_speak_for_a_cluster_that_was_one_device():
+    fleet = Fleet(devices=1)
+    fleet.night("right")
+    fleet.join("a"), fleet.join("b"), fleet.join("c")
+    fleet.work("right")
+    fleet.measure("d0", **FOR)
+    for name in "abc":
+        fleet.measure(name, losses=[2.0] * 8)
+    assert fleet.review().outcome == "held"
+
+
+def test_one_device_is_not_the_whole_of_tonights_examples():
+    fleet = Fleet(devices=6)
+    fleet.night("right"), fleet.work("right", idle=[*fleet.kinds][1:])
+    for name in fleet.kinds:
+        fleet.measure(name, **AGAINST if name == "d0" else {})
+    assert fleet.review().outcome == "released"
+
+
+def test_with_held_back_0_no_report_holds_a_night():
+    fleet = Fleet(devices=1)
+    fleet.night("right"), fleet.work("right"), fleet.measure("d0", **AGAINST)
+    assert fleet.review(held_back=0).outcome == "released"
+
+
+@pytest.mark.parametrize(("labels", "second"), [("wrong", "changed"), ("shuffled", "unmeasured")])
+def test_without_earlier_examples_only_two_nights_that_agree_are_released(labels, second):
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.held = {name: [] for name in fleet.kinds}
+    assert [fleet.night(labels) for _ in range(2)] == ["unmeasured", second]
+
+
+def test_empty_reports_make_no_new_task():
+    fleet = Fleet()
+    fleet.night("right"), fleet.work("wrong"), fleet.measure("d0")
+    for name in ("d1", "d2"):
+        fleet.measure(name, nights=[], losses=[], released_losses=[], base_losses=[], swapped_losses=[])
+    assert fleet.review().outcome == "unmeasured"
+
+
+def test_a_fleet_that_has_been_replaced_gets_its_releases_again():
+    fleet = Fleet()
+    fleet.night("right")
+    gone = [*fleet.kinds]
+    fleet.join("a"), fleet.join("b")
+    assert [fleet.night("right", off=gone) for _ in range(8)] == ["unmeasured"] * 6 + ["changed", "released"]
+
+
+def test_small_losses_on_the_devices_do_not_add_up():
+    fleet, released = Fleet(), 0.0
+    fleet.night("right")
+    for _ in range(10):
+        fleet.work("right")
+        count = 8 * min(4, 1 + len(fleet.cluster.trusted_reviews))
+        for name in fleet.kinds:
+            fleet.measure(name, losses=[released + 0.02] * count, released_losses=[released] * count)
+        released += 0.02 * (fleet.review().outcome == "released")
+    assert released == 0.02
+
+
+@pytest.mark.parametrize(("step", "examples"), [(3, 20), (3, 200)])
+def test_small_losses_on_the_evaluation_set_do_not_add_up(step, examples):
+    fleet, wrong = Fleet(), 0
+    fleet.night("old"), fleet.propose(r.EvaluationSet("c1", "set"))
+    for _ in range(6):
+        three = marks(wrong + step, 0.3, examples), marks(wrong, 0.3, examples), marks(examples, 7.0, examples)
+        wrong += step * (fleet.night("old", judging.Evaluated("set", *three)) == "released")
+    assert wrong <= judging.MATCH_TOLERANCE * examples
+
+
+@pytest.mark.parametrize(("labels", "outcomes"), [("wrong", ["held"] * 3), ("other", ["released"])])
+def test_an_evaluation_set_follows_its_devices_to_a_new_cluster_unless_their_work_is_new(labels, outcomes):
+    fleet, failed = Fleet(), judging.Evaluated("set", marks(20, 2.0), marks(0), marks(20, 7.0))
+    fleet.night("right"), fleet.propose(r.EvaluationSet("c1", "set"))
+    fleet.home = fleet.found("c1")
+    assert [fleet.night(labels, failed) for _ in outcomes] == outcomes
+    assert fleet.cluster.evaluation_set == ("set" if labels == "wrong" else "")
+    fleet.propose(r.EvaluationSet("c1", ""))
+    assert not fleet.cluster.evaluation_set
+
+
+def test_the_schedule_opens_no_round_while_a_verdict_is_awaited():
+    fleet, local = Fleet(), datetime.datetime(2027, 1, 1, 22, 0, 1)
+    fleet.work("right")
+    settings, now = Settings(opens_at=datetime.time(22)), fleet.now + 3600
+    assert window_to_open(fleet.state, settings, now, local) is None
+    fleet.review()
+    assert window_to_open(fleet.state, settings, now, local)
