@@ -139,3 +139,38 @@ def test_the_schedule_opens_no_round_while_a_verdict_is_awaited():
     assert window_to_open(fleet.state, settings, now, local) is None
     fleet.review()
     assert window_to_open(fleet.state, settings, now, local)
+
+
+@pytest.mark.parametrize("outcomes", [["held"], ["unmeasured"], ["unmeasured", "held"]])
+def test_the_parents_release_is_served_for_a_cluster_that_has_none(outcomes, tmp_path):
+    fleet = Fleet()
+    fleet.night("right")
+    good, fleet.home = fleet.cluster.released, fleet.found("c1")
+    for outcome in outcomes:
+        fleet.work("shuffled")
+        for name in fleet.kinds if outcome == "held" else ():
+            fleet.measure(name)
+        assert fleet.review().outcome == outcome
+        assert fleet.cluster.released.weights == good.weights and not fleet.cluster.has_own_release
+        assert fleet.cluster.released.number >= max(each.highest_version for each in fleet.state.devices.values())
+    assert fleet.night("right") == "released" and fleet.cluster.has_own_release
+    assert not fleet.breaches(tmp_path)
+
+
+def test_a_declared_task_begins_from_what_its_devices_use_and_is_compared_with_it(tmp_path):
+    fleet = Fleet()
+    fleet.night("right")
+    good = fleet.cluster.released
+    fleet.propose(r.Declare(fleet.state.grouping, "task", fleet.cluster.centres[0], None, parent="c1"))
+    fleet.home = "c2"
+    assert fleet.night("shuffled") == "held" and fleet.started_from == good.weights
+    assert not fleet.breaches(tmp_path)
+
+
+def test_the_devices_of_a_retired_cluster_go_back_to_the_adapter_that_they_had():
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    assert [fleet.night("wrong") for _ in range(2)] == ["held", "changed"]
+    fleet.propose(r.Retire("c2", "", "c1"))
+    assert {device.cluster for device in fleet.state.devices.values()} == {"c1"}

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from fleettune.ledger.records import Declare, Regroup, Retire
 from fleettune.ledger.state import Cluster, State, Version
+from fleettune.ledger.witnesses import former_cluster
 
 
 def regroup(state: State, record: Regroup) -> str | None:
@@ -14,9 +15,7 @@ def regroup(state: State, record: Regroup) -> str | None:
     for name, centres in record.kept.items():
         state.clusters[name].centres = centres
     for new in record.founded:
-        start = state.clusters[new.parent].head if new.parent else Version(0, 0)
-        cluster = _found(state, start)
-        cluster.centres, cluster.parent, cluster.founded_from = [new.centre, *new.more_centres], new.parent, start
+        _branch(state, new.parent).centres = [new.centre, *new.more_centres]
     return None
 
 
@@ -26,7 +25,7 @@ def declare(state: State, record: Declare) -> str | None:
     Their groups are then proposed and judged again.
     """
     namesakes = [name for name, cluster in state.clusters.items() if cluster.label == record.label]
-    is_free = not namesakes and record.cluster in {None, *state.clusters}
+    is_free = not namesakes and {record.cluster, record.parent} <= {None, *state.clusters}
     if record.grouping != state.grouping or not (is_free or record.cluster in namesakes):
         return "the clusters have changed since"
     taken = {centre for each in state.clusters.values() if each.ended for centre in each.centres}
@@ -36,7 +35,7 @@ def declare(state: State, record: Declare) -> str | None:
         cluster = _found(state, Version(0, 0, start.weights, start.rank))
         cluster.released = cluster.kept[state.round.merging_in - 1] = cluster.head
     else:
-        cluster = _found(state, Version(0, 0))
+        cluster = _branch(state, record.parent)
     cluster.label, cluster.centres, cluster.is_declared, cluster.ended = record.label, [record.centre], True, False
     for each in map(state.clusters.__getitem__, state.centres):
         first, *others = each.centres
@@ -47,6 +46,12 @@ def declare(state: State, record: Declare) -> str | None:
 
 def next_name(state: State) -> str:
     return f"c{len(state.clusters) + 1}"
+
+
+def _branch(state: State, parent: str | None) -> Cluster:
+    cluster = _found(state, start := state.clusters[parent].head if parent else Version(0, 0))
+    cluster.parent, cluster.founded_from = parent, start
+    return cluster
 
 
 def _found(state: State, start: Version) -> Cluster:
@@ -63,8 +68,8 @@ def retire(state: State, record: Retire) -> str | None:
     cluster.ended = True
     if record.nearest:
         state.clusters[record.nearest].centres = state.clusters[record.nearest].centres + cluster.centres
-    for device in state.devices.values():
+    for name, device in state.devices.items():
         if device.cluster == record.cluster:
-            device.cluster = None
+            device.cluster = former_cluster(state, name)
     state.grouping += 1
     return None

@@ -138,6 +138,8 @@ class Declare(Record, frozen=True):
     cluster: str | None
     """The one that does the task already, though it may have been retired. None founds one."""
     start: Start | None = None
+    parent: str | None = None
+    """The cluster from whose weights a new one begins, if it has no `start`."""
 
 
 class Retire(Record, frozen=True):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fleettune.ledger import lineage, witnesses
 from fleettune.ledger.records import EvaluationSet, Measurement, NameCluster, Release, Rollback
 from fleettune.ledger.review import Review
-from fleettune.ledger.state import Cluster, State
+from fleettune.ledger.state import Cluster, State, Version
 
 KEPT_REVIEWS = 30
 
@@ -66,6 +66,7 @@ def review(state: State, record: Review) -> str | None:
     cluster = state.clusters.get(record.cluster)
     if cluster is None or cluster.measuring is None or not _is_last(state, cluster, record):
         return "that version is not being measured"
+    used = cluster.measuring.released if cluster.measuring.home else witnesses.in_use(state, cluster)
     if record.scores and not cluster.has_own_release:  # a task's evaluation set follows its devices
         cluster.evaluation_set = cluster.evaluation_set or record.scores.evaluation_set
     if record.is_release:
@@ -78,8 +79,10 @@ def review(state: State, record: Review) -> str | None:
         lineage.begin(state, record.cluster, witnesses.in_use(state, cluster), f"version {record.version} was held")
     if record.outcome != "unmeasured":
         cluster.unreviewed = dict(carried)
-        if record.outcome != "held" or cluster.released.number:
+        if record.is_release or cluster.has_own_release:
             _release_head(state, cluster)
+    if not cluster.has_own_release:
+        _stand_in(state, cluster, used)
     cluster.measuring, cluster.is_rolled_back = None, False
     cluster.reviews = [*cluster.reviews, record][-KEPT_REVIEWS:]
     return None
@@ -135,7 +138,16 @@ def _all(_: object) -> bool:
 
 
 def _release_head(state: State, cluster: Cluster) -> None:
+    cluster.stands_in &= cluster.head.weights == cluster.released.weights
     cluster.released, cluster.measuring, state.released_at = cluster.head, None, state.time
+
+
+def _stand_in(state: State, cluster: Cluster, used: Version) -> None:
+    """Serves what a new cluster's devices were using, under a number that they may fetch."""
+    is_head = cluster.head.weights == used.weights
+    if used.weights and (is_head or cluster.head.number != state.number):  # a number names one set of weights
+        cluster.released = cluster.head if is_head else replace(used, number=state.number)
+        cluster.stands_in, state.released_at = True, state.time
 
 
 def name_cluster(state: State, record: NameCluster) -> str | None:

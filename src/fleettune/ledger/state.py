@@ -152,10 +152,12 @@ class Cluster(Struct):
     """A blob of the operator's examples, if there is one."""
     served: dict[str, int] = {}
     """The devices that rely on its release, each with the last round in which it was seen to."""
+    stands_in: bool = False
+    """Whether `released` has the weights of the cluster that it was founded from."""
 
     @property
     def has_own_release(self) -> bool:
-        return bool(self.released.number)
+        return bool(self.released.number) and not self.stands_in
 
     @property
     def trusted_reviews(self) -> list[Review]:

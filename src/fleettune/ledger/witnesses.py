@@ -51,6 +51,14 @@ def serve(state: State, name: str, devices: Collection[str]) -> None:
             cluster.served[each] = state.round.number
 
 
+def former_cluster(state: State, device: str) -> str | None:
+    """The live cluster whose release served this device last."""
+    seen = {
+        name: each.served[device] for name, each in state.clusters.items() if device in each.served and not each.ended
+    }
+    return max(seen, key=seen.__getitem__, default=None)
+
+
 def summon(state: State, name: str, most_are_done: bool) -> Measuring:
     cluster, secret = state.clusters[name], state.round.secret
     trainers, home = cluster.unreviewed, _home(state, cluster)

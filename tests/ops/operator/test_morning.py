@@ -46,6 +46,12 @@ def test_a_named_clusters_release_answers_on_the_device_and_off_it(tmp_path):
 SHIPPED = "coordinator.held_back=8"
 
 
+def latest_review(site: Site) -> dict:
+    """Shifted answers are of another form, so now and then they found a cluster, which must change nothing."""
+    name = site.json("status", "--device", "a")["cluster"]
+    return next(each["review"] for each in site.json("status")["clusters"] if each["name"] == name)
+
+
 def day(site: Site, night: int, shift: int) -> dict:
     """Each device gathers examples with every weight out by `shift`. Returns the night's review."""
     count = 500
@@ -55,8 +61,7 @@ def day(site: Site, night: int, shift: int) -> dict:
         if night == 1:
             site.device(name, "--kind", {"a": "scanner", "b": "box"}[name])
     assert site.json("open", "--wait")["examples"] == 2 * (count - 8)
-    (cluster,) = site.json("status")["clusters"]
-    return cluster["review"]
+    return latest_review(site)
 
 
 def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
@@ -105,4 +110,6 @@ def test_the_operators_evaluation_set_decides(tmp_path):
         assert good["scores"]["base"]["exact_match"] < 0.1 and "On the evaluation set" in site.run("status")
         assert [day(site, night, shift=3)["outcome"] for night in (3, 5)] == ["held", "held"]
         assert "the devices would have released it" in site.run("status")
-        assert "was held" in site.run("rollback", task, site.json("status")["clusters"][0]["review"]["version"], code=1)
+        held = latest_review(site)
+        assert "was held" in site.run("rollback", held["cluster"], held["version"], code=1)
+        assert site.run("ask", held["cluster"], QUESTION) == "3 kilos"

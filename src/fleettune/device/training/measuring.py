@@ -1,7 +1,6 @@
 """If a device is chosen to measure, it waits for the night's last version and reports its losses under it."""
 
 import logging
-import math
 from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import chain, combinations, pairwise, product
@@ -24,6 +23,7 @@ from fleettune.wire.refusals import Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
+UNLIKE, FEWEST_PROMPTS = 0.6, 8
 LEAST_OVERLAP = 0.02
 """Prompts that share less with one another do not show what a task asks."""
 
@@ -100,12 +100,14 @@ def asks_otherwise(these: Sequence[Tokens], those: Sequence[Tokens]) -> bool:
     """Whether two groups' prompts share far fewer pairs of tokens with the other group than within their own."""
 
     def overlap(couples: Iterable[tuple[set[Any], set[Any]]]) -> float:
-        shares = [len(one & other) / max(1, len(one | other)) for one, other in couples]
-        return fmean(shares) if shares else math.nan
+        return fmean(len((one & other) - shared) / max(1, len((one | other) - shared)) for one, other in couples)
 
+    if not (these and those) or len(these) + len(those) < FEWEST_PROMPTS:
+        return False
     ours, theirs = ([set(pairwise(_prompt(each).tolist())) for each in group] for group in (these, those))
+    shared = set.intersection(*ours, *theirs)  # such as a chat template's
     within = overlap(chain(combinations(ours, 2), combinations(theirs, 2)))
-    return overlap(product(ours, theirs)) < within / 2 - LEAST_OVERLAP
+    return overlap(product(ours, theirs)) < UNLIKE * within - LEAST_OVERLAP
 
 
 def swap_prompts(examples: Sequence[Tokens], token_limit: int, spare: Sequence[Tokens] = ()) -> list[Any]:

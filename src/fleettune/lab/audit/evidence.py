@@ -57,6 +57,13 @@ class Evidence:
                 self.stored_steps[steps.leg].append((stored, steps))
         self.refusals = {line.update: line for line in self.ledger.of(lines.Refusal)}
         self.versions = {(line.cluster, line.version): line for line in self.ledger.of(lines.Version)}
+        firsts = {line.blob: key for key, line in reversed(self.versions.items())}
+        self.renumbered: dict[tuple[str, int] | None, tuple[str, int]] = {
+            (line.cluster, line.version): firsts[line.blob]
+            for line in self.ledger.of(lines.Released)
+            if (line.cluster, line.version) not in self.versions and line.blob in firsts
+        }
+        """The version whose weights a release has, if its number was never a head's."""
         self.releases = {(line.cluster, line.version) for line in self.ledger.of(lines.Released)}
         self.updates_of: dict[str, list[lines.Update]] = defaultdict(list)
         for update in self.updates.values():

@@ -54,8 +54,11 @@ async def declare(
         raise UserError(f"There are {MOST_CENTRES} clusters already: `fleettune retire` one first.")
     grouping = state.grouping  # of the same moment as the name under which the weights are stored
     start, dropped = await _upload(deployment, store, base, adapter, next_name(state)) if adapter else (None, 0.0)
+    parent = _nearest(
+        mean_D, {name: own for name, own in state.centres.items() if state.clusters[name].has_own_release}
+    )
     replaced, cluster = (cluster, None) if start else (None, cluster)
-    await session.enact(ledger, Declare(grouping, label, wire.encode_centre(mean_D), cluster, start), _ADVICE)
+    await session.enact(ledger, Declare(grouping, label, wire.encode_centre(mean_D), cluster, start, parent), _ADVICE)
     name = versions.resolve(state, label)
     if replaced:
         await session.enact(ledger, Retire(replaced, f"{label} has taken its place", name), "retire it yourself")

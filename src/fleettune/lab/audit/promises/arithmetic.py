@@ -28,7 +28,8 @@ _NOTHING = np.zeros(SIZE)
 def check_run(evidence: Evidence) -> Findings:
     probes: dict[tuple[str, int] | None, np.ndarray] = {None: _NOTHING}
     for line in evidence.ledger.of(lines.Version):
-        if (before := probes.get(line.origin)) is None:
+        source = evidence.renumbered.get(line.origin, line.origin)
+        if (before := probes.get(source)) is None:
             yield Breach(f"{_name(line)} starts from a version that does not exist", [line])
             before = _NOTHING
         if sums := line.arithmetic:
@@ -40,7 +41,7 @@ def check_run(evidence: Evidence) -> Findings:
             after = before
             if line.updates and not (line.why and line.weights == [0] * len(line.updates)):
                 yield Breach(f"{_name(line)} names updates that it neither merges nor mutes with a reason", [line])
-            if line.blob != (origin.blob if line.origin and (origin := evidence.versions.get(line.origin)) else ""):
+            if line.blob != (origin.blob if source and (origin := evidence.versions.get(source)) else ""):
                 yield Breach(f"{_name(line)} has new weights but no updates", [line])
         probes[line.cluster, line.version] = after
     yield from _check_moved(evidence)

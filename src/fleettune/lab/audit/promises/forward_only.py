@@ -39,7 +39,7 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
     handed = [event for event in history if event.event == "handed"]
     highest: Event | None = None
     for event in handed:
-        if (event.cluster, event.version) not in evidence.versions:
+        if not event.to_use and (event.cluster, event.version) not in evidence.versions:
             yield Breach(f"it was handed version {event.version} of {event.cluster}, which never existed", [event])
         if highest and (event.version or 0) < (highest.version or 0):
             yield Breach(f"it was handed version {event.version} after {highest.version}", [highest, event])

@@ -1,0 +1,51 @@
+"""What a device reports: the loss of whole answers, on the examples that bear on the cluster's task."""
+
+from random import Random
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fleettune.device.examples.held_back import HeldBack, how_many
+from fleettune.device.training import measuring
+from fleettune.lab.workloads import kestrel
+from fleettune.model.base import SMALL_MODEL
+from fleettune.model.tokens import Encoder
+from fleettune.wire import fleet_pb2 as pb
+
+
+def test_a_long_answer_reports_its_whole_loss(tmp_path, monkeypatch):
+    def a_tenth_a_token(link, base, ticket, examples, positions, counts):
+        return [[0.1] * count for count in counts]
+
+    monkeypatch.setattr(measuring, "losses_under", a_tenth_a_token)
+    monkeypatch.setattr(measuring, "measuring_bytes", Mock())
+    disk = Mock(held_back=HeldBack(tmp_path / "held"))
+    disk.held_back.add(1, 0, [(np.arange(50), 40), (np.arange(1, 9), 2)])
+    disk.held_back.note_leg(1, range(1), "c1")
+    ticket = pb.Sealed(body=pb.EvaluationTicket(versions=[pb.FixedVersion(number=5)] * 3).SerializeToString())
+    asked = pb.MeasureReply(ticket=ticket, cluster="c1", counted=[pb.HeldBack(night=1, cluster="c1")])
+    servers = Mock(measure=Mock(side_effect=[asked, pb.MeasureReply()]))
+    measuring.measure(servers, Mock(), Mock(), disk, 1, 192, Mock(traffic=Mock(report=dict)))
+    (report,) = servers.measure.call_args.args
+    assert report.losses == report.released_losses == report.swapped_losses == pytest.approx([4.0, 0.2])
+
+
+@pytest.mark.parametrize("count", [4, 8])
+def test_only_other_prompts_make_other_work(count):
+    encoder, tasks = Encoder(SMALL_MODEL), {name: kestrel.load(name, 0, 1) for name in kestrel.TASKS}
+
+    def some(task: str, seed: int) -> list:
+        encoded = (encoder.encode(*pair) for pair in tasks[task].examples(Random(seed), 0, count))
+        return [(np.array(each.ids), each.answer) for each in encoded]
+
+    def share_unlike(one: str, other: str) -> float:
+        return np.mean([measuring.asks_otherwise(some(one, seed), some(other, 100 + seed)) for seed in range(40)])
+
+    assert max(share_unlike("damage", "damage-twin"), *(share_unlike(task, task) for task in tasks)) < 0.1
+    assert min(share_unlike("booking", task) for task in ("damage", "chat", "repair")) > 0.9
+
+
+def test_a_device_with_a_few_examples_has_one_to_measure_with():
+    assert [how_many(count, 8) for count in (4, 5, 29, 30, 400)] == [0, 1, 1, 2, 8]
+    assert not how_many(400, 0)
