@@ -19,7 +19,7 @@ NO_END = 2**32
 
 
 def how_many(new_examples: int, most: int) -> int:
-    return min(most, max(new_examples >= FEWEST, (new_examples + ONE_IN // 2) // ONE_IN))
+    return min(most, max(int(new_examples >= FEWEST), (new_examples + ONE_IN // 2) // ONE_IN))
 
 
 def places_in_runs(runs: Sequence[range], most: int) -> dict[range, range]:

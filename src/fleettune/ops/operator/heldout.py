@@ -9,7 +9,6 @@ import click
 import numpy as np
 
 from fleettune.coordinator.clusters.clustering import centres_message
-from fleettune.coordinator.releases.votes import Rise, badness, rise
 from fleettune.device.examples.encoding import Examples, encoder
 from fleettune.device.examples.sources import jsonl_source
 from fleettune.device.training.choosing import choose
@@ -24,6 +23,8 @@ from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import versions
 from fleettune.store.client import Store
 from fleettune.wire.fingerprint import MOST_EXAMPLES
+
+LEAST_RISE, MOST_NOISE = 0.05, 0.25
 
 
 @dataclass(frozen=True)
@@ -83,7 +84,9 @@ def _warn(name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray) -> s
 
 
 def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
-    return rise([badness(new_E) - badness(old_E)]) == Rise.CLEAR
+    """By enough to matter, and by more than chance."""
+    error = np.std(new_E - old_E) / np.sqrt(max(1, len(new_E) - 1))
+    return bool(np.mean(new_E - old_E) > np.clip(2 * error, LEAST_RISE, MOST_NOISE))
 
 
 def _losses(base: BaseModel, adapter: Adapter, examples: Examples, label: str) -> np.ndarray:

@@ -1,0 +1,13 @@
+# 32. One vote held a night
+
+**Showed.** One device held a night against 255, or with `held_back = 0`, and its examples were set aside.
+
+**Cause.** A group of examples needed no quorum, and reports were judged even with the gate off.
+
+**Fix.** A group counts only if half of the devices that were heard have some of it. With `held_back = 0` no report is awaited or
+judged.
+
+**Test.** `tests/coordinator/test_witnesses.py`: `test_one_device_is_not_the_whole_of_tonights_examples` and
+`test_with_held_back_0_no_report_holds_a_night`.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# 36. The next round cancelled a verdict
+
+**Showed.** A round that was opened by hand and ran past `opens_at` never had its verdict, and no device got an adapter.
+
+**Cause.** Opening a round ends any measuring, and the schedule opened one as soon as the last had closed.
+
+**Fix.** The schedule and `fleettune open` wait for the verdicts.
+
+**Test.** `tests/coordinator/test_witnesses.py`, `test_the_schedule_opens_no_round_while_a_verdict_is_awaited`.
+
+**Cost.** A round may open late by up to `coordinator.measure_s`.
