@@ -174,3 +174,14 @@ def test_the_devices_of_a_retired_cluster_go_back_to_the_adapter_that_they_had()
     assert [fleet.night("wrong") for _ in range(2)] == ["held", "changed"]
     fleet.propose(r.Retire("c2", "", "c1"))
     assert {device.cluster for device in fleet.state.devices.values()} == {"c1"}
+
+
+def test_a_rollback_reaches_a_cluster_for_which_the_withdrawn_release_stands_in(tmp_path):
+    fleet = Fleet()
+    fleet.night("right")
+    good = fleet.cluster.released
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    fleet.night("shuffled")
+    fleet.propose(r.Rollback("c1", good.number))
+    assert fleet.cluster.released.weights == good.weights and not fleet.breaches(tmp_path)

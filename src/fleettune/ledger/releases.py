@@ -106,7 +106,7 @@ def overrule(state: State, record: Release) -> str | None:
 
 
 def roll_back(state: State, record: Rollback) -> str | None:
-    """The operator's verdict on every night since. It touches no other cluster."""
+    """The operator's verdict on every night since. Of other clusters it touches only a stand-in."""
     if (cluster := state.clusters.get(record.cluster)) is None:
         return "there is no such cluster"
     if (target := next((each for each in cluster.versions if each.number == record.version), None)) is None:
@@ -120,6 +120,10 @@ def roll_back(state: State, record: Rollback) -> str | None:
         elif each.version > (verdict.version if verdict else target.number) and each.outcome != "held":
             cluster.reviews[index] = replace(each, outcome="withdrawn")
     cluster.unreviewed, cluster.is_rolled_back = {}, True
+    withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
+    for other in state.clusters.values():
+        if other.stands_in and other is not cluster and other.released.weights in withdrawn:
+            _stand_in(state, other, target)
     _release_head(state, cluster)
     return None
 
@@ -144,9 +148,9 @@ def _release_head(state: State, cluster: Cluster) -> None:
 
 def _stand_in(state: State, cluster: Cluster, used: Version) -> None:
     """Serves what a new cluster's devices were using, under a number that they may fetch."""
-    is_head = cluster.head.weights == used.weights
-    if used.weights and (is_head or cluster.head.number != state.number):  # a number names one set of weights
-        cluster.released = cluster.head if is_head else replace(used, number=state.number)
+    is_held = cluster.head.number == state.number
+    if used.weights and (not is_held or cluster.head.weights == used.weights):  # a number names one set of weights
+        cluster.released = cluster.head if is_held else replace(used, number=state.number)
         cluster.stands_in, state.released_at = True, state.time
 
 

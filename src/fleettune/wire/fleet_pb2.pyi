@@ -261,6 +261,8 @@ class MeasureRequest(_message.Message):
     HELD_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
+    CANDIDATE_LOSSES_FIELD_NUMBER: _builtins.int
+    CANDIDATE_SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
     cluster: _builtins.str
@@ -270,7 +272,9 @@ class MeasureRequest(_message.Message):
     @_builtins.property
     def nights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     @_builtins.property
-    def losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """each of a whole answer"""
+
     @_builtins.property
     def released_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     @_builtins.property
@@ -279,11 +283,19 @@ class MeasureRequest(_message.Message):
 
     @_builtins.property
     def swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """on their answers after one another's prompts; empty if that changes nothing"""
+        """on their answers after other examples' prompts; empty if it has no other"""
 
     @_builtins.property
     def held(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
         """all that it has"""
+
+    @_builtins.property
+    def candidate_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """as base_losses, if the ticket has a fourth version"""
+
+    @_builtins.property
+    def candidate_swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """as swapped_losses, under that version"""
 
     def __init__(
         self,
@@ -298,10 +310,12 @@ class MeasureRequest(_message.Message):
         held: _abc.Iterable[Global___HeldBack] | None = ...,
         cluster: _builtins.str = ...,
         era: _builtins.int | None = ...,
+        candidate_losses: _abc.Iterable[_builtins.float] | None = ...,
+        candidate_swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "era", b"era"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "cluster", b"cluster", "era", b"era", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "candidate_losses", b"candidate_losses", "candidate_swapped_losses", b"candidate_swapped_losses", "cluster", b"cluster", "era", b"era", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -319,11 +333,12 @@ class MeasureReply(_message.Message):
     COUNTED_FIELD_NUMBER: _builtins.int
     WORTHLESS_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
+    """and, if the night before was not released, that night's"""
     cluster: _builtins.str
     """the ticket's"""
     @_builtins.property
     def ticket(self) -> Global___Sealed:
-        """an EvaluationTicket for the night's last version, the released one and the base model"""
+        """an EvaluationTicket for the night's last version, the released one, the base model"""
 
     @_builtins.property
     def counted(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
