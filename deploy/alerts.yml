@@ -52,7 +52,7 @@ groups:
       - alert: NightStalled
         expr: >-
           max(fleettune_round_open) == 1 and max(fleettune_devices{state="unfinished"}) > 0
-          and sum(rate(fleettune_call_seconds_count{call="Backward"}[5m])) == 0
+          and (sum(rate(fleettune_call_seconds_count{call="Backward"}[5m])) or vector(0)) == 0
         for: 5m
         labels: { severity: critical }
         annotations: { summary: A round is open and nothing trains., runbook: the-night-is-slow-or-missing }

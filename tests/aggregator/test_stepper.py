@@ -72,14 +72,14 @@ async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weight
     assert all(steps == workers.delivered[leg][: len(steps)] for leg, steps in named.items())
 
 
-async def test_a_device_whose_allowance_is_spent_moves_nothing_however_many_steps_it_takes():
+async def test_a_leg_of_the_least_weight_counts_for_that_much_and_no_more():
     script, replica = Script("eve"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-    leg, before = script.assign("eve", weight=1e-4, answer_tokens=4).number, replica.parameters.copy()
+    leg, before = script.assign("eve", weight=0.01, answer_tokens=100).number, replica.parameters.copy()
     workers, members = FlakyWorkers(replica, 0), [Member("split", "s0", "", 1)]
     async with running(Stepper(script.state, "c1", 1, replica, Workers(Mock(alive=lambda: members), workers)).run()):
         while len(workers.delivered.get(leg, [])) < 10:
             await asyncio.sleep(0.01)
-    assert replica.tokens == 0 and (replica.parameters == before).all()
+    assert 8 * 8 <= replica.tokens <= 8 * len(workers.delivered[leg]) and (replica.parameters != before).any()
 
 
 async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector(no_collector):

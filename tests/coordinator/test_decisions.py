@@ -14,6 +14,7 @@ from fleettune.coordinator.admission.wait_queue import CAPACITY, WaitingDevice, 
 from fleettune.coordinator.fleet_view import first_for_updates
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.rounds.usual import Usual
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import BacklogReport, CloseRound, Revoke
 from fleettune.model.base import SMALL_MODEL
@@ -120,9 +121,10 @@ def test_legs_differ_in_length_leave_no_scraps_and_lengthen_with_the_servers():
 def test_no_claim_and_no_abandoned_leg_takes_a_device_past_its_allowance(claimed):
     pull = 0.0
     for _ in range(1000):
-        pull += (weight := legs.leg_weight(claimed, pull, usual=1000)) * legs.leg_examples(claimed, 16, servers=8)
-        assert weight > 0
-    assert pull <= legs.ALLOWANCE_TIMES * 1000 * 1.0001
+        share = legs.share_of(claimed, pull, usual=1000)
+        pull += share.weight * min(legs.leg_examples(claimed, 16, servers=8), share.most_examples)
+        assert share.weight >= 0.01
+    assert pull <= legs.ALLOWANCE_TIMES * 1000
     assert legs.leg_weight(3000, 0, usual=1000) == legs.leg_weight(100, 2900, usual=1000) == 1
 
 
@@ -175,12 +177,12 @@ def test_an_example_counts_for_the_usual_answer_and_a_device_that_hoards_tickets
         for _ in range(tickets):
             script.assign(name)
     census, devices = FleetCensus.of(script.state), script.state.devices
-    assert census.answer_tokens == {"c1": 5.0}
+    assert census.usual["c1"].answer_tokens == 5.0
     assert [name for name in devices if legs.has_had_its_turns(devices[name].legs, census.legs["c1"])] == ["eve"]
 
 
-def test_a_cluster_that_the_census_has_not_seen_yet_allows_what_the_others_do():
-    assert FleetCensus(usual={"c1": 900.0, "c2": 700.0, "c3": 5000.0}).usual_examples("c4") == 900
+def test_a_cluster_that_the_census_has_not_seen_yet_allows_the_least():
+    assert FleetCensus(usual={"c1": Usual(900.0), "c2": Usual(700.0)}).usual_examples("c4") == 100
 
 
 def test_devices_that_leave_a_cluster_do_not_take_away_the_allowance_of_those_that_stay():

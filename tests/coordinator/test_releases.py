@@ -204,7 +204,7 @@ def test_a_hold_leaves_a_carried_update_its_weight(tmp_path):
     fleet.knows[fleet.cluster.head.weights] = "wrong"
     assert fleet.hand_in(late, update).carried
     fleet.measure("d1"), fleet.measure("d2")
-    assert ((review := fleet.review()).outcome, review.set_aside) == ("held", 24)
+    assert ((review := fleet.review()).outcome, review.set_aside) == ("held", 24 + 8)
     fleet.open(), fleet.publish("c1"), close()
     (home,) = [line for line in fleet.lines if isinstance(line, lines.Version) and late.update_id in line.updates]
     assert home.cause == "merge" and min(home.weights) > 0

@@ -76,6 +76,14 @@ def test_revoking_a_device_with_no_work_in_flight_disturbs_nobody():
     assert script.state.clusters["c1"].head == good and leg.number in script.state.legs
 
 
+def test_a_revocation_reaches_a_cluster_that_the_device_has_trained_tonight_and_left():
+    script, good = after_an_honest_night()
+    script.leg("eve", "c1", 8), script.publish("c1")
+    script.report_backlog("eve", 8, script.found())
+    script.propose(r.Revoke("eve"))
+    assert script.state.clusters["c1"].head.lineage > good.lineage
+
+
 def test_a_rollback_touches_no_other_cluster():
     script, good = after_an_honest_night()
     script.leg("eve", "c1", 8), script.publish("c1")

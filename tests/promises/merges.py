@@ -12,6 +12,7 @@ from tests.promises.safety import Breaches
 
 ROUNDING = 1e-4  # of all that a merge summed
 MOST_EXAMPLES = 1024
+LEAST_WEIGHT = 0.01
 PROBE_NOISE = 3.0  # how many times a probe may misjudge its update's size
 
 
@@ -35,7 +36,9 @@ def updates_have_their_share(record: Record) -> Breaches:
                 continue
             share, noise = weight or 0, 1 + ROUNDING
             if line["device"] and (parts := stored[line["leg"]]):
-                due = parts[0][1]["pull"] / parts[0][1]["examples"] * np.sqrt(min(line["examples"], MOST_EXAMPLES))
+                if (leg_weight := min(part["pull"] / part["examples"] for _, part in parts)) * noise < LEAST_WEIGHT:
+                    yield f"{update} was saved at a weight of {leg_weight:.1e}"
+                due = leg_weight * np.sqrt(min(line["examples"], MOST_EXAMPLES))
                 share, noise = share * np.sqrt(np.mean(_probe(line) ** 2)) / due, PROBE_NOISE
             if not share >= 1 / noise:
                 yield f"{update} has less than its share of version {version['version']}"

@@ -76,17 +76,15 @@ def pull_is_bounded(record: Record) -> Breaches:
     for leg in record.lines("leg"):
         members[leg["night"], leg["cluster"]].add((leg["device"], leg["night"]))
     usual = {cluster: median_high(sizes[each] for each in devices) for cluster, devices in members.items()}
-    pulls, allowed = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
+    pulls = Counter[tuple[str, int, str]]()
     for update in record.replica_updates():
-        allowance = ALLOWANCE_TIMES * max(usual.get((update["night"], update["cluster"]), 0), FEWEST_USUAL)
         for part in update["legs"]:
-            pulls[key := (part["device"], update["night"])] += part["pull"]
-            allowed[key] = max(allowed[key], allowance)
+            pulls[part["device"], update["night"], update["cluster"]] += part["pull"]
             if not 0 < part["pull"] <= part["examples"]:
                 yield f"leg {part['leg']} pulls {part['pull']} with {part['examples']} examples"
-    for (device, night), pull in pulls.items():
-        if pull > allowed[device, night]:
-            yield f"{device} pulled {pull:.0f} in night {night}, over its allowance of {allowed[device, night]}"
+    for (device, night, cluster), pull in pulls.items():
+        if pull > (allowance := ALLOWANCE_TIMES * max(usual.get((night, cluster), 0), FEWEST_USUAL)):
+            yield f"{device} pulled {pull:.0f} on {cluster} in night {night}, over its allowance of {allowance}"
 
 
 def stamps(record: Record) -> Breaches:

@@ -135,6 +135,11 @@ def pull_beyond_the_allowance(record):
     record.replica_updates()[0]["legs"][0] |= {"pull": 10**5, "examples": 10**5}
 
 
+def save_a_leg_at_no_weight(record):
+    for _, part in record.stored_steps()[record.updates()[0]["leg"]]:
+        part["pull"] *= 1e-17
+
+
 def train_a_retired_cluster(record):
     record.lines("regrouped")[0]["ended"] = [record.lines("leg")[-1]["cluster"]]
 
@@ -317,6 +322,7 @@ FALSEHOODS = {
     go_on_with_a_replica_after_a_takeover: "had been replaced",
     step_after_the_close: "of a replica came after",
     pull_beyond_the_allowance: "over its allowance",
+    save_a_leg_at_no_weight: "saved at a weight of",
     train_a_retired_cluster: "still took work",
     release_what_is_held: "weights that are held",
     keep_held_weights: "does not go on from its released weights",

@@ -14,6 +14,7 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger import records
+from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.model.adapter import VERSION_CODEC, unpack
 from fleettune.wire import calls, fingerprint
 from fleettune.wire import fleet_pb2 as pb
@@ -182,12 +183,11 @@ async def test_absurd_claims_shut_nobody_out_and_take_no_share(rig):
     for _ in range(50):
         await eve.call(eve.coordinator, calls.CHECK_IN, check_in(total=10**7))
     leg = await rig.light("ann").get_ticket(check_in())
-    assert leg.ticket.weight > 0.99
+    assert leg.ticket.weight * 800 >= 300  # as among the least of devices, since 200 have yet to call
     await leg.hand_in(leg.update(await leg.train()))
-    async with asyncio.timeout(120):  # until a census has seen a device that is not eve
-        while (await eve.get_ticket(check_in(total=10**7))).ticket.weight * 10**7 > ALLOWANCE_TIMES * 800:
-            await asyncio.sleep(0.5)
+    boast = (await eve.get_ticket(check_in(total=10**7))).ticket
     await rig.ledger.propose(records.Tick())
+    assert state.legs[boast.leg].assignment.allowance == ALLOWANCE_TIMES * 100 and boast.weight <= LEAST_WEIGHT
     assert FleetCensus.of(state).examples["c1"] < 50 * 800
 
 

@@ -89,7 +89,7 @@ class Script:
         self.server_log.append({**ended, "device": assignment.device, "outcome": "closed"})
         work = r.Work(steps, examples, examples * TOKENS_EACH, examples * 5, seconds)
         shared, own = (self.rng.standard_normal(64, np.float32).tobytes() for _ in range(2))
-        stored = [r.LegSteps(leg.number, assignment.device, examples, tuple(range(steps)))]
+        stored = [r.LegSteps(leg.number, assignment.device, examples, tuple(range(steps)), examples)]
         self._publish(assignment.cluster, [], r.ReplicaUpdate(self.state.number, stored, 0, shared))
         return r.Update(leg.number, "device-half", work, loss, own)
 

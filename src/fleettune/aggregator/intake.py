@@ -20,6 +20,7 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import HALF, Label
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.caller import caller_key
 from fleettune.wire.calls import Call
 from fleettune.wire.enrollment import depot_of
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
@@ -60,8 +61,8 @@ class Intake:
 
     @asynccontextmanager
     async def admit(self, device: str, call: Call) -> AsyncIterator[None]:
-        if (known := self._ledger.state.devices.get(device)) and known.revoked:
-            raise Refused(Reason.NOT_ENROLLED, "this device has been revoked")
+        if (known := self._ledger.state.devices.get(device)) and known.is_shut_out(caller_key()):
+            raise Refused(Reason.NOT_ENROLLED, "this device has been revoked or replaced")
         depot, free = depot_of(device), MAX_WAITING - len(self.arriving) - self._unsummed
         held = self._depot_places[depot]
         if device in self.arriving or held >= DEPOT_SHARE * (held + free):

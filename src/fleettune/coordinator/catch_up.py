@@ -11,6 +11,7 @@ from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.caller import caller_key
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 TICK_GATHER_S = 0.05
@@ -29,9 +30,9 @@ class LedgerCatchUp:
 
     async def enrolled(self, name: str) -> Device:
         await self._catch_up_if(name, lambda: name not in self._ledger.state.devices)
-        if (device := self._ledger.state.devices.get(name)) is None or device.revoked:
+        if (device := self._ledger.state.devices.get(name)) is None or device.is_shut_out(caller_key()):
             raise Refused(
-                Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked: enroll it with a new token"
+                Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked or replaced: give it a new token"
             )
         return device
 

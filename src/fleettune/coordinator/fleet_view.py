@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache
 from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.rounds.usual import UNKNOWN, Usual
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member, Roster
 
@@ -22,6 +23,8 @@ class FleetView:
     fingerprints: FingerprintCache = field(default_factory=FingerprintCache)
     servers: list[Member] = field(default_factory=list)
     """The split servers that take new legs."""
+    _counted: int = 0
+    _count_again_at: float = 0.0
 
     async def refresh(self) -> NoReturn:
         while True:
@@ -29,13 +32,25 @@ class FleetView:
             await asyncio.sleep(0.1)
 
     async def keep_census(self) -> NoReturn:
-        """Spends a fiftieth of the time at most, whatever the fleet's size."""
-        sequence = 0
         while True:
-            started, state = time.thread_time(), self.ledger.state
-            if state.sequence != sequence:
-                self.census, sequence = FleetCensus.of(state, self.census), state.sequence
-            await asyncio.sleep(max(0.1, 50 * (time.thread_time() - started)))
+            self._count()
+            await asyncio.sleep(0.1)
+
+    async def next_census(self) -> None:
+        await asyncio.sleep(self._count_again_at - time.monotonic())
+        self._count()
+
+    def usual(self, cluster: str) -> Usual:
+        self._count()
+        is_tonights = self.census.round == self.ledger.state.round.number
+        return self.census.usual.get(cluster, UNKNOWN) if is_tonights else UNKNOWN
+
+    def _count(self) -> None:
+        """Takes a census if there is news, but spends a fiftieth of the time at most, whatever the fleet's size."""
+        started, state = time.thread_time(), self.ledger.state
+        if state.sequence != self._counted and time.monotonic() >= self._count_again_at:
+            self.census, self._counted = FleetCensus.of(state, self.census), state.sequence
+            self._count_again_at = time.monotonic() + 50 * (time.thread_time() - started)
 
     def aggregator_addresses(self, owner: str | None = None) -> list[str]:
         """A device tries the first, and then the others at random."""

@@ -31,6 +31,8 @@ class Settings:
     """The longest wait for devices to measure a night's last version."""
 
     def __post_init__(self) -> None:
+        if self.opens_at and self.opens_at.tzinfo:  # a bare number is read as seconds after midnight in UTC
+            raise ValueError('opens_at is a local time with no offset: write it as in "22:00"')
         if self.close_at_share > 1:
             raise ValueError("close_at_share is a share, such as 0.98: make it at most 1")
         if not 0 <= self.held_back <= 32:

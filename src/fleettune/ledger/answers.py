@@ -25,6 +25,8 @@ class Answers(Struct):
     by_leg: dict[int, Answer] = {}
     acknowledged: dict[int, bytes] = {}
     """The acknowledged legs' numbers in order, by round."""
+    muted: dict[int, str] = {}
+    """Why each of these updates was muted after its acknowledgement."""
 
     def get(self, leg: int) -> Answer | None:
         if answer := self.by_leg.get(leg):
@@ -44,3 +46,4 @@ class Answers(Struct):
         if legs := sorted(leg for leg, answer in self.by_leg.items() if answer == plain):
             self.acknowledged[number] = array("q", legs).tobytes()
         self.by_leg = {leg: answer for leg, answer in self.by_leg.items() if answer != plain and answer.round >= oldest}
+        self.muted = {leg: why for leg, why in self.muted.items() if self.get(leg)}

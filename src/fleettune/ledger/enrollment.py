@@ -46,7 +46,10 @@ def join(state: State, record: Join) -> str | None:
     if why := why_not_join(state, record, state.time):
         return why
     state.invitations[record.token].used_by[record.key] = record.device
-    state.devices.setdefault(record.device, Device())
+    device = state.devices.setdefault(record.device, Device())
+    if device.keys[-1:] != (record.key,):
+        device.keys = (*(key for key in device.keys if key != record.key), record.key)
+        state.void_leg(device)
     return None
 
 
@@ -58,4 +61,6 @@ def why_not_join(state: State, record: Join, now: float) -> str | None:
         return "the token has been used up"
     if (device := state.devices.get(record.device)) and device.revoked:
         return f"{record.device} has been revoked"
+    if device and record.key in invitation.used_by and device.is_shut_out(record.key):
+        return f"{record.device} has been enrolled again, with another key"
     return None

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from fleettune.ledger import stints
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.state import Saved, State, Version
 from fleettune.wire.refusals import Reason
@@ -21,9 +22,9 @@ def shut_out(state: State, device: str) -> None:
         return saved.device == device
 
     own = state.devices[device]
-    leg, has_pulled = state.legs.get(own.leg or 0), state.round.open and own.pull
+    leg, pulls = state.legs.get(own.leg or 0), own.pulls if state.round.open else {}
     for name, cluster in state.clusters.items():
-        is_in_optimizer = (leg and leg.assignment.cluster == name) or (has_pulled and own.cluster == name)
+        is_in_optimizer = (leg and leg.assignment.cluster == name) or name in pulls
         if is_in_optimizer or any(map(is_its, cluster.pending.values())):
             begin(state, name, cluster.head, f"{device} was revoked", is_its)
 
@@ -43,12 +44,17 @@ def resume_from_backup(state: State) -> None:
 
 def begin(
     state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool] = lambda _: False
-) -> None:
+) -> int:
+    """Returns how many acknowledged examples this sets aside."""
     cluster = state.clusters[name]
     for leg in [leg for leg in state.legs.values() if leg.assignment.cluster == name]:
         state.void_leg(state.devices[leg.assignment.device])
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
-    cluster.pending = {leg: saved for leg, saved in cluster.pending.items() if not is_muted(saved)}
+    for number in [number for number, saved in cluster.pending.items() if is_muted(saved)]:
+        del cluster.pending[number]
+        state.answers.muted[number] = why
+    set_aside = stints.begin(state, cluster, start.weights, why)
     # A new generation, even with the same weights, makes the owner throw away the sums that it has begun.
     cluster.head = replace(start, number=state.number, generation=cluster.head.generation + 1, lineage=state.number)
     cluster.lineage_why = why
+    return set_aside

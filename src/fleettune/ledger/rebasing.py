@@ -15,7 +15,7 @@ def rebase(state: State, record: Rebase) -> str | None:
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.grouping, state.era = state.grouping + 1, state.number
     state.devices = {
-        name: Device(revoked=device.revoked, highest_version=device.highest_version)
+        name: Device(revoked=device.revoked, highest_version=device.highest_version, keys=device.keys)
         for name, device in state.devices.items()
     }
     return None

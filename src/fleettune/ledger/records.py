@@ -1,5 +1,7 @@
 """What can be written to the ledger. A record is only a proposal: the rules decide, from its place in the log."""
 
+import math
+
 import msgspec
 
 from fleettune.ledger.review import Review
@@ -181,6 +183,10 @@ class Assignment(Record, frozen=True):
     """The weight of the leg's gradients. It is less than one only for a device with far more examples than is usual."""
     answer_tokens: float = 1.0
     """What each example counts for in a step. It is the cluster's usual number, so that padding gains nothing."""
+    examples: int = 0
+    """The most that its ticket allows."""
+    allowance: float = math.inf
+    """The most that the device may pull on this cluster in this round: see `allowance.py`."""
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True, gc=False):

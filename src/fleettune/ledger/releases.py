@@ -75,8 +75,9 @@ def review(state: State, record: Review) -> str | None:
     for saved in cluster.pending.values():
         carried[saved.device] += saved.update.work.examples
     if record.outcome == "held":
-        record = replace(record, set_aside=max(0, sum(cluster.unreviewed.values()) - carried.total()))
-        lineage.begin(state, record.cluster, witnesses.in_use(state, cluster), f"version {record.version} was held")
+        why = f"version {record.version} was held"
+        set_aside = lineage.begin(state, record.cluster, witnesses.in_use(state, cluster), why)
+        record = replace(record, set_aside=set_aside)
     if record.outcome != "unmeasured":
         cluster.unreviewed = dict(carried)
         if record.is_release or cluster.has_own_release:

@@ -9,7 +9,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import clusters, enrollment, lineage, recovery, releases
+from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery, releases, stints
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.rebasing import rebase
@@ -126,9 +126,11 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number)
     for device in state.devices.values():
         device.backlog_report, device.excuse, device.strikes = None, None, 0
-        device.pull, device.legs = 0.0, 0
+        device.pulls, device.legs, device.lost_legs, device.backlog = {}, 0, 0, 0
     for cluster in state.clusters.values():
         cluster.trained, cluster.stride = 0, r.Stride()
+        stints.begin(state, cluster, cluster.head.weights)
+        stints.forget_before(cluster, record.number - KEPT_ROUNDS)
     releases.begin_round(state, secret)
     return None
 
@@ -155,7 +157,9 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         return Rejected(f"round {record.round} is not open")
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
-    device.backlog_report = record
+    device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
+    if record.mean_answer >= 1:
+        device.mean_answer = record.mean_answer
     if device.excuse in (None, *OWN_LIMITS):
         device.excuse = record.excuse
     if record.cluster in state.clusters and not state.clusters[record.cluster].ended:
@@ -177,7 +181,10 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected("the device has been given another slot since")
     if cluster.head.number < max(device.highest_version, record.floor):
         return BEHIND
+    if why := allowance.why_not_assign(device, record):
+        return Rejected(why)
 
+    allowance.begin_leg(state, device, record)
     device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1
     leg = Leg(state.number, record, cluster.head, state.time, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
@@ -213,9 +220,11 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
 
     cluster.pending[leg.number] = Saved(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
+    stints.count(cluster, leg.number, record.work.examples)
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes = 0
+    allowance.count_saved(device)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)
 
 
@@ -245,20 +254,10 @@ def _publish(state: State, record: r.Publish) -> Verdict:
     if replica := record.replica:
         tokens, cluster.stride = replica.tokens, replica.stride
         for each in replica.legs:
-            _count_stored(state, each)
+            allowance.count_stored(state, record.cluster, each)
     cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens)
     cluster.kept[state.round.number] = cluster.head
     return None
-
-
-def _count_stored(state: State, steps: r.LegSteps) -> None:
-    """A device answers for its steps whether or not it hands them in."""
-    if device := state.devices.get(steps.device):
-        device.pull, device.is_slow = device.pull + steps.pull, steps.is_slow
-    if leg := state.legs.get(steps.leg):
-        leg.stored_steps += len(steps.steps)
-        leg.stored_examples += steps.examples
-        leg.heard_at = state.time
 
 
 def _republish(state: State, record: r.Republish) -> Verdict:

@@ -115,6 +115,21 @@ class Measuring(Struct):
         return len(self.reports) >= len(self.awaited)
 
 
+class Stint(Struct):
+    """A stretch of a cluster's training that stays in its adapter, or is set aside, as a whole: see `stints.py`."""
+
+    began_in: int = 0
+    """The number of the record that began it. Its legs have higher ones."""
+    round: int = 0
+    first_weights: str = ""
+    last_weights: str | None = None
+    examples: int = 0
+    """The acknowledged examples whose passes it holds."""
+    why_set_aside: str = ""
+    set_aside_in: int = 0
+    """The round in which that last happened."""
+
+
 class Cluster(Struct):
     head: Version
     centres: list[bytes] = []
@@ -154,6 +169,7 @@ class Cluster(Struct):
     """The devices that rely on its release, each with the last round in which it was seen to."""
     stands_in: bool = False
     """Whether `released` has the weights of the cluster that it was founded from."""
+    stints: list[Stint] = field(default_factory=lambda: [Stint()])
 
     @property
     def has_own_release(self) -> bool:
@@ -169,6 +185,14 @@ class Cluster(Struct):
         """Tonight, and before a first release the unmeasured nights that it builds on."""
         waiting = takewhile(lambda each: each.outcome == "unmeasured", reversed(self.reviews))
         return [tonight, *(each.round for each in waiting if not self.has_own_release)]
+
+    def stint_of(self, leg: int) -> Stint | None:
+        return next((each for each in reversed(self.stints) if each.began_in < leg), None)
+
+    @property
+    def set_aside(self) -> int:
+        """The acknowledged examples of recent rounds that are not behind its head."""
+        return sum(each.examples for each in self.stints if each.why_set_aside)
 
     @property
     def versions(self) -> list[Version]:
@@ -209,14 +233,30 @@ class Device(Struct, gc=False):
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
-    pull: float = 0.0
-    """Its examples that have moved a replica in this round, handed in or not, each times its leg's weight."""
+    pulls: dict[str, float] = {}
+    """Its examples that have moved each cluster in this round, handed in or not, each times its leg's weight."""
     legs: int = 0
     """How many it has been given in this round. One that replaces an unused one counts as several."""
     excuse: Reason | None = None
     """Why it is excluded from the rest of this round."""
     is_slow: bool = False
     """Whether it was slow in its latest leg."""
+    backlog: int = 0
+    """The most examples that it has had left in this round."""
+    mean_answer: float = 0.0
+    """The scored tokens in one of its examples, when it last said."""
+    lost_legs: int = 0
+    """Its legs in a row that moved a replica and were not handed in."""
+
+    keys: tuple[str, ...] = ()
+    """The hashes of the keys that have joined under its name. Each replaces those before it."""
+
+    def is_shut_out(self, key: str) -> bool:
+        return self.revoked or key in self.keys[:-1]
+
+    @property
+    def pull(self) -> float:
+        return sum(self.pulls.values())
 
     @property
     def remaining(self) -> int:

@@ -4,6 +4,7 @@ import hashlib
 from collections.abc import Collection
 
 from fleettune.ledger.state import Cluster, Measuring, State, Version
+from fleettune.wire.refusals import Reason
 
 PANEL_SIZE = 256
 """About so many devices of each cluster are drawn. More would cost a large fleet time, and tell it nothing new."""
@@ -79,7 +80,9 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
     asked = [
         each
         for each in (*witnesses, *newcomers)
-        if measures(each) and not ((device := state.devices[each]).revoked or device.excuse)
+        if measures(each)
+        and not (device := state.devices[each]).revoked
+        and device.excuse in (None, Reason.ALLOWANCE_SPENT)
         if device.done or device.cluster == name or not most_are_done
     ]
     done = [each for each in asked if state.devices[each].done]

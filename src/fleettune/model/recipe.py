@@ -5,7 +5,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fleettune.errors import UserError
 from fleettune.model.arrays import Floats
+from fleettune.model.config import ModelConfig
 
 PASSES_A_STEP = 64
 """About how many devices' passes meet in one step, in a cluster that has that many."""
@@ -20,6 +22,11 @@ class Recipe:
     """The most examples in one device's pass, if it has the memory for them."""
     rate: float = 0.0015
     """Scales every step. `Replica` fits it to the model's width, the step's size and the tokens so far."""
+
+    def check_fits(self, config: ModelConfig) -> None:
+        if self.cut >= config.layers:
+            most = config.layers - 1
+            raise UserError(f"recipe.cut is {self.cut}, and leaves the servers no layer: make it at most {most}.")
 
 
 def pass_examples(left: int, cluster_left: int, cluster_devices: int, recipe: Recipe) -> int:

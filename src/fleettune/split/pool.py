@@ -3,6 +3,7 @@
 import logging
 from typing import NamedTuple
 
+from fleettune.errors import UserError
 from fleettune.model import footprint
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
@@ -48,6 +49,12 @@ class SlotPool:
         self.budget_bytes = settings.budget_mb << 20 if settings.budget_mb else max(USUAL_BUDGET_BYTES, ample)
         fitting = int(SLOTS_SHARE * (self.budget_bytes - self._fixed_bytes - replica_bytes)) // self._slot_bytes
         self.capacity = min(settings.slots or fitting, fitting)
+
+    def check_has_room(self) -> None:
+        if self.capacity < 1:
+            raise UserError(
+                f"A budget of {self.budget_bytes >> 20} MB holds no slot for this model: raise split.budget_mb."
+            )
 
     @property
     def used_bytes(self) -> int:

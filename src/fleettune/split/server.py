@@ -10,7 +10,6 @@ from collections.abc import AsyncIterator, Awaitable, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any, NoReturn, TypeVar
 
-from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec, decode, encoded_size
@@ -85,8 +84,8 @@ async def run(context: Context, settings: Settings) -> None:
 
 def pool_for(context: Context, settings: Settings) -> SlotPool:
     positions = max_positions(context.recipe.batch, context.token_limit)
-    if (pool := SlotPool(context.base.config, context.recipe, settings, positions)).capacity < 1:
-        raise UserError(f"A budget of {settings.budget_mb} MB holds no slot for this model: raise split.budget_mb.")
+    pool = SlotPool(context.base.config, context.recipe, settings, positions)
+    pool.check_has_room()
     return pool
 
 

@@ -80,6 +80,7 @@ class Context:
 
     @property
     def terms(self) -> Terms:
+        self.recipe.check_fits(self.base.config)  # once they are in the ledger, they cannot be corrected
         return Terms(identity_of(self.base), self.recipe.version_rank, self.recipe.cut)
 
     @asynccontextmanager

@@ -24,9 +24,11 @@ class Reason(StrEnum):
     OLDER_VERSION = "older_version"
     TOO_FEW_EXAMPLES = "too_few_examples"
     NEW_ERA = "new_era"
+    ALLOWANCE_SPENT = "allowance_spent"
+    LEGS_LOST = "legs_lost"
 
 
-OWN_LIMITS = (Reason.TOO_SMALL, Reason.BYTE_CAP, Reason.TOO_FEW_EXAMPLES)
+OWN_LIMITS = (Reason.TOO_SMALL, Reason.BYTE_CAP, Reason.TOO_FEW_EXAMPLES, Reason.ALLOWANCE_SPENT)
 """A device may be given more of any of these in mid-round, and then goes on."""
 
 

@@ -13,6 +13,7 @@ from google.protobuf.message import DecodeError
 
 from fleettune.errors import UserError
 from fleettune.wire import meters
+from fleettune.wire.caller import identify
 from fleettune.wire.calls import Call
 from fleettune.wire.identity import Credentials
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
@@ -152,7 +153,7 @@ def _answerer(call: Call, handler: Handler, admit: Admission, read_s: float) -> 
 
     async def answer(_requests: object, context: Any) -> bytes:
         started = time.perf_counter()
-        device = context.auth_context().get("x509_common_name", [b""])[0].decode().removeprefix("device:")
+        device = identify(context.auth_context())
         try:
             async with admit(device, call):
                 reply = await handler(device, _parse(call, await _read(context, read_s), meter))

@@ -2,20 +2,22 @@
 
 import gzip
 import json
+from copy import copy, deepcopy
 from pathlib import Path
 
 import msgspec
 import pytest
 
 from fleettune.lab.audit.verdict import audit_run
+from fleettune.ledger import records as r
 from fleettune.ops.transcript import lines
 from tests.support.scripted import Script
 from tests.support.site import running_site, until
 
 
-def three_nights() -> Script:
+def three_nights(kind: type[Script] = Script) -> Script:
     """The first two each carry an update into the next."""
-    script = Script(dict.fromkeys("ab", "scanner"))
+    script = kind(dict.fromkeys("ab", "scanner"))
     for night in (1, 2, 3):
         script.open()
         cluster = script.found() if night == 1 else "c1"
@@ -74,6 +76,51 @@ def test_lines_that_a_power_cut_took_from_a_history_are_no_breach_whichever_they
             assert not breaches(archive, run) + breaches(run, run)
     history.write_bytes(b"")
     assert "may have lost some lines" in " ".join(audit_run(run)[0].unchecked)
+
+
+def test_a_torn_line_and_a_file_that_cannot_be_read_are_gaps_and_the_rest_is_checked(tmp_path):
+    run, end = (script := three_nights()).write(tmp_path / "run", nights=3), script.state.sequence
+    archive = archive_of(script, tmp_path / "archive", (0, 10), (10, 20), (20, end))
+    whole = (history := run / "devices/a/history.jsonl").read_bytes().splitlines(keepends=True)
+    at, sound = (
+        next(at for at, line in enumerate(whole) if b'"trained"' in line),
+        audit_run(archive, None, run / "devices"),
+    )
+    for cut in range(1, len(whole[at]) - 1):
+        history.write_bytes(b"".join([*whole[:at], whole[at][:cut], *whole[at + 1 :]]))
+        verdicts = audit_run(archive, None, run / "devices")
+        assert not any(each.breaches for each in verdicts) and verdicts[3].checked == sound[3].checked
+    sorted(archive.iterdir())[1].write_bytes(b"\x1f\x8b torn")
+    assert not breaches(archive, run) and "cannot be read" in " ".join(audit_run(archive)[0].unchecked)
+
+
+def test_a_restore_is_no_breach_wherever_its_backup_was_taken_and_hides_none_that_follows(tmp_path):
+    class Remembering(Script):
+        def propose(self, record):
+            written = super().propose(record)
+            states.append(deepcopy(self.state))
+            return written
+
+    states = []
+    end = (whole := three_nights(Remembering)).state.sequence
+    for backup in states[3:]:
+        script, folder = Script({}), tmp_path / str(backup.sequence)
+        script.kinds, script.state, script.now = whole.kinds, backup, whole.now
+        script.histories, script.server_log = deepcopy(whole.histories), list(whole.server_log)
+        script._merged, script.lines = copy(whole._merged), []
+        script.propose(r.Restored(1))
+        if not backup.round.open:
+            script.open()
+        script.report_backlog("a", 100, "c1")
+        last = script.leg("a", "c1", 8)
+        script.publish("c1"), script.close()
+        run, archive = script.write(folder, nights=3), archive_of(whole, folder / "archive", (0, end))
+        later = archive / f"ledger.{backup.number:018}.after-{end}.jsonl.gz"
+        later.write_bytes(gzip.compress(msgspec.json.Encoder().encode_lines(script.lines)))
+        assert not breaches(archive, run)
+    twice = next(line for line in script.lines if type(line) is lines.Update)
+    later.write_bytes(gzip.compress(msgspec.json.Encoder().encode_lines([*script.lines, twice])))
+    assert f"{last.update_id} was saved more than once" in breaches(archive, run)
 
 
 def test_a_real_deployment_is_audited_live_and_from_its_archive(tmp_path):

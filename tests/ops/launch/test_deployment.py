@@ -1,11 +1,16 @@
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from fleettune.errors import UserError
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.recipe import Recipe
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import override
 from fleettune.ops.launch.writing import as_toml
+from fleettune.ops.operator.new_deployment import found
+from fleettune.store.context import Context
 
 
 def deployment(*assignments: str, **machine) -> Deployment:
@@ -30,6 +35,11 @@ def test_a_written_file_explains_its_settings_and_reads_back_the_same(tmp_path):
         (["zzz=3"], {}, "zzz is unknown: choose from model, "),
         (["split.slots=many"], {}, "split.slots is 'many': make it a valid integer"),
         (["split.slots=0"], {}, "split.slots is 0: make it greater than"),
+        (["coordinator.opens_at=22"], {}, "a local time with no offset"),
+        (['coordinator.opens_at="22:00+02:00"'], {}, "a local time with no offset"),
+        (["coordinator.idle_call_s=1e300"], {}, "make it at most 86400"),
+        (["recipe.rate=0"], {}, "recipe.rate is 0.0: make it greater than 0"),
+        (["store.max_gb=1e-9"], {}, "make it at least 0.01"),
         (["coordinator.codec=int3"], {}, "'int8'"),
         (["slots"], {}, "SECTION.KEY=VALUE"),
         ([], {"splits": 1}, "machines[1].splits is unknown: write split"),
@@ -43,6 +53,18 @@ def test_a_mistake_is_named_in_one_line_with_its_fix(assignments, machine, messa
         deployment(*assignments, **machine)
     assert message in str(error.value)
     assert "\n" not in str(error.value)
+
+
+@pytest.mark.parametrize(("setting", "advice"), [("recipe.cut=6", "at most 5"), ("split.budget_mb=1", "raise split")])
+def test_a_setting_that_does_not_fit_the_model_is_refused_before_anything_is_written(tmp_path, setting, advice):
+    with pytest.raises(UserError, match=advice):
+        found(tmp_path, [], 7400, None, [setting])
+    assert not list(tmp_path.iterdir())
+
+
+def test_no_server_fixes_too_deep_a_cut_in_the_ledger():
+    with pytest.raises(UserError, match=r"recipe\.cut"):
+        Context.terms.fget(SimpleNamespace(base=BaseModel(SMALL_MODEL), recipe=Recipe(cut=6)))
 
 
 def test_adding_servers_moves_no_other():

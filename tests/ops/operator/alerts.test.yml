@@ -25,6 +25,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="NightStalled"}', value: 1 }
           - { labels: '{alertname="StoreDegraded"}', value: 1 }
+  - name: a night with no split server at all
+    interval: 1m
+    input_series:
+      - { series: 'fleettune_round_open{instance="c"}', values: 1x20 }
+      - { series: 'fleettune_devices{instance="c", state="unfinished"}', values: 9x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{ labels: '{alertname="NightStalled"}', value: 1 }]
   - name: a night that half of the fleet missed, as two coordinators see it
     interval: 1m
     input_series:

@@ -5,7 +5,7 @@ import datetime
 import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
-from fleettune.coordinator.admission.legs import has_had_its_turns, urgency
+from fleettune.coordinator.admission.legs import has_had_its_turns, share_of, urgency
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in
@@ -80,7 +80,7 @@ class CheckInService:
         if backlog.position != device.position:
             return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
         if device.excuse and device.excuse not in OWN_LIMITS:
-            raise Refused(device.excuse, "its updates were refused too often tonight")
+            raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
         if request.fingerprint:
             self._view.fingerprints.note(name, Report.of(request))
         if first := clustering.centres_for(request, state):
@@ -103,6 +103,7 @@ class CheckInService:
         try:
             if state.centres and not (cluster or is_early):
                 raise Refused(Reason.TOO_FEW_EXAMPLES, "its examples are too few to show their task, and wait for more")
+            await self._check_allowance(device, cluster, backlog.total - backlog.position)
             waiting = self._waiting(name, device, cluster, request)
         except Refused as refusal:
             if device.excuse != refusal.reason:
@@ -129,17 +130,30 @@ class CheckInService:
         is_unsettled = timing.may_find_more_tasks(state, self._view.census, self._ledger.now())
         return is_unsettled and clustering.has_too_few_to_tell(request)
 
+    async def _check_allowance(self, device: Device, cluster: str | None, left: int) -> None:
+        """A refusal ends the device's night, so it waits for a census that is no older than the device's last leg."""
+
+        def is_spent(name: str) -> bool:
+            return not share_of(left, device.pulls.get(name, 0.0), self._view.usual(name).examples).most_examples
+
+        if cluster and is_spent(cluster):
+            await self._view.next_census()
+            if is_spent(cluster):
+                why = f"it has taught {cluster} all that one device may in a night, and keeps {left:,} examples"
+                raise Refused(Reason.ALLOWANCE_SPENT, why)
+
     def _waiting(self, name: str, device: Device, cluster: str | None, request: pb.CheckInRequest) -> WaitingDevice:
         """Its passes are sized by its whole night's examples, so that they do not dwindle as the night goes on."""
         census, backlog, recipe = self._view.census, request.backlog, self._planner.recipe
         left = backlog.total - backlog.position
-        own, (cluster_examples, devices) = left + round(device.pull), census.expected(cluster)
+        own, (cluster_examples, devices) = max(left, device.backlog), census.expected(cluster)
         examples = pass_examples(own, max(cluster_examples, own), devices, recipe)
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
         usual = pass_examples(max(1, cluster_examples // max(devices, 1)), cluster_examples, devices, recipe)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
         believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left
-        return WaitingDevice(name, cluster, plan, urgency(believed, fitting / usual, device.is_slow), request)
+        is_first = bool(believed) and not device.pulls.get(cluster or "")
+        return WaitingDevice(name, cluster, plan, urgency(believed, fitting / usual, device.is_slow), request, is_first)
 
     async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
         self._queue.enter(waiting)

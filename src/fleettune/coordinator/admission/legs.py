@@ -1,15 +1,18 @@
 """The terms of a device's next leg, and when a device that must wait should call again. Pure functions."""
 
-import math
 import random
+from typing import NamedTuple
 
 from fleettune.coordinator.admission.planning import SLOW_PASSES
 from fleettune.coordinator.rounds.timing import crowding
+from fleettune.ledger.allowance import LEAST_WEIGHT
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_SERVER = 0.15
 ALLOWANCE_TIMES = 4
 """The most that one device may pull on a replica in a night, in usual devices' examples."""
+RESERVE = 0.25
+"""The share of an allowance that is kept for legs that are lost, and for examples that come later."""
 SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
@@ -28,7 +31,23 @@ def leg_examples(left: int, batch: int, servers: int, is_first: bool = False) ->
 
 def leg_weight(left: int, pull: float, usual: float) -> float:
     """Spreads what is left of the device's allowance over what it has left to train. `pull` is what it has used."""
-    return min(1.0, max(ALLOWANCE_TIMES * usual - pull, math.ulp(usual)) / (left + usual))
+    allowance = ALLOWANCE_TIMES * usual
+    to_spend = max((1 - RESERVE) * allowance - pull, RESERVE * (allowance - pull))
+    return min(max(to_spend / left, LEAST_WEIGHT), 1.0)
+
+
+class Share(NamedTuple):
+    """What a device's allowance lets its next leg have."""
+
+    weight: float
+    most_examples: int
+    """None at all once the allowance is spent."""
+    allowance: float
+
+
+def share_of(left: int, pull: float, usual: float) -> Share:
+    weight, allowance = leg_weight(left, pull, usual), ALLOWANCE_TIMES * usual
+    return Share(weight, max(int((allowance - pull) / weight) - 1, 0), allowance)  # one is kept for rounding
 
 
 def has_had_its_turns(legs: int, usual_legs: int) -> bool:

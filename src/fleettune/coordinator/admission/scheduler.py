@@ -79,8 +79,10 @@ class Scheduler:
         assert waiting.cluster
         state, request, backlog = self._ledger.state, waiting.request, waiting.request.backlog
         device, left = state.devices[waiting.name], backlog.total - backlog.position
-        examples = legs.leg_examples(left, waiting.plan.batch, len(self._view.servers), is_first=not device.pull)
-        answer_tokens = self._view.census.answer_tokens.get(waiting.cluster, backlog.mean_answer)
+        usual, pull = self._view.usual(waiting.cluster), device.pulls.get(waiting.cluster, 0.0)
+        if not (share := legs.share_of(left, pull, usual.examples)).most_examples:
+            return waiting.answer(ASK_AGAIN)
+        examples = legs.leg_examples(left, waiting.plan.batch, len(self._view.servers), is_first=not pull)
         assignment = Assignment(
             device=waiting.name,
             round=request.round,
@@ -92,17 +94,19 @@ class Scheduler:
             server_boot=server.boot,
             coordinator=self._context.name,
             seen=state.sequence,
-            weight=legs.leg_weight(left, device.pull, self._view.census.usual_examples(waiting.cluster)),
-            answer_tokens=min(answer_tokens, self._context.token_limit),
+            weight=share.weight,
+            answer_tokens=min(usual.answer_tokens, self._context.token_limit),
+            examples=min(examples, share.most_examples),
+            allowance=share.allowance,
         )
         verdict: Verdict = None
         with suppress(StoreUnavailable):
             verdict = await self._ledger.propose(assignment)
             if verdict == BEHIND:
                 await self._ledger.propose(Republish(waiting.cluster, state.clusters[waiting.cluster].head.number))
-        waiting.answer(self._ticket(verdict, server, examples) if isinstance(verdict, Leg) else ASK_AGAIN)
+        waiting.answer(self._ticket(verdict, server) if isinstance(verdict, Leg) else ASK_AGAIN)
 
-    def _ticket(self, leg: Leg, server: Member, examples: int) -> pb.CheckInReply:
+    def _ticket(self, leg: Leg, server: Member) -> pb.CheckInReply:
         assignment, plan, state = leg.assignment, leg.assignment.plan, self._ledger.state
         ticket = pb.Ticket(
             leg=leg.number,
@@ -121,7 +125,7 @@ class Scheduler:
             codec=plan.codec,
             skips=plan.skips,
             weight=assignment.weight,
-            max_examples=examples,
+            max_examples=assignment.examples,
             seconds=max(0.0, state.round.last_call - self._ledger.now()),
             expires_at=leg.assigned_at + TICKET_S,
         )

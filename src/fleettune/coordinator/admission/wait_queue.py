@@ -18,6 +18,9 @@ class WaitingDevice:
     plan: Plan
     urgency: float
     request: pb.CheckInRequest
+    is_first: bool = False
+    """Whether it has yet to teach its cluster anything tonight. Those go first, or a short night would leave out
+    every device that has little."""
     reply: asyncio.Future[pb.CheckInReply | None] = field(default_factory=asyncio.Future)
     """None sends the device away, to call again later."""
 
@@ -30,14 +33,14 @@ class WaitQueue:
     def __init__(self) -> None:
         self.devices: dict[str, WaitingDevice] = {}
         self.in_order: list[WaitingDevice] = []
-        """The most urgent first."""
+        """Those that wait for a first leg, and then the others; the most urgent of each first."""
 
     def enter(self, waiting: WaitingDevice) -> None:
-        """Queues a device. If the queue is full, the least urgent device is sent away."""
+        """Queues a device. If the queue is full, its last device is sent away."""
         if earlier := self.devices.get(waiting.name):
             self._send_away(earlier)
         self.devices[waiting.name] = waiting
-        insort(self.in_order, waiting, key=lambda each: -each.urgency)
+        insort(self.in_order, waiting, key=lambda each: (not each.is_first, -each.urgency))
         if len(self.in_order) > CAPACITY:
             self._send_away(self.in_order[-1])
 

@@ -3,17 +3,14 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from statistics import median_low
-from typing import TypeVar
 
 import numpy as np
 
+from fleettune.coordinator.rounds.usual import UNKNOWN, Usual, usual_in
 from fleettune.ledger.state import State
-
-T = TypeVar("T", int, float)
 
 MOST_OVER_USUAL = 30
 """A device's examples count for at most this many usual devices', so that a false claim cannot take the servers."""
-FEWEST_USUAL = 100
 
 
 @dataclass(frozen=True)
@@ -32,10 +29,7 @@ class FleetCensus:
     """When a census last found that more devices had called."""
     sizes: Counter[str | None] = field(default_factory=Counter)
     """Each cluster's devices that have called in this round."""
-    usual: dict[str | None, float] = field(default_factory=dict)
-    """The examples in this round of each cluster's median device."""
-    answer_tokens: dict[str | None, float] = field(default_factory=dict)
-    """The scored tokens in one example of each cluster's median device."""
+    usual: dict[str, Usual] = field(default_factory=dict)
     legs: dict[str | None, int] = field(default_factory=dict)
     """How many each cluster's median device has been given in this round."""
 
@@ -43,8 +37,6 @@ class FleetCensus:
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
         enrolled = unfinished = unable = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
-        nights: dict[str | None, list[float]] = defaultdict(list)
-        answers: dict[str | None, list[float]] = defaultdict(list)
         legs: dict[str | None, list[int]] = defaultdict(list)
         for device in state.devices.values():
             if not device.revoked:
@@ -53,10 +45,7 @@ class FleetCensus:
                     unfinished += 1
                     continue
                 claims[device.cluster].append(left := device.remaining)
-                nights[device.cluster].append(left + device.pull)
                 legs[device.cluster].append(device.legs)
-                if (answer := device.backlog_report.mean_answer) >= 1:
-                    answers[device.cluster].append(answer)
                 if left or not device.done:
                     unfinished += 1
                 elif device.excuse or device.is_blocked_by_data:
@@ -69,7 +58,7 @@ class FleetCensus:
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
         number = state.round.number
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
-        usual = _usual_nights(state, nights), _medians(answers), _medians(legs)
+        usual = usual_in(state), {cluster: median_low(each) for cluster, each in legs.items()}
         return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, *usual)
 
     def expected(self, cluster: str | None) -> tuple[int, int]:
@@ -78,28 +67,10 @@ class FleetCensus:
         return round(examples), round(self.sizes[cluster] * self.enrolled / max(self.reported - self.sizes[None], 1))
 
     def usual_examples(self, cluster: str) -> float:
-        """A cluster that was founded since this count is taken to be like the others."""
-        usual = self.usual[cluster] if cluster in self.usual else median_low(self.usual.values() or [0.0])
-        return max(usual, FEWEST_USUAL)
+        return self.usual.get(cluster, UNKNOWN).examples
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
-
-
-def _medians(values: dict[str | None, list[T]]) -> dict[str | None, T]:
-    return {cluster: median_low(each) for cluster, each in values.items()}
-
-
-def _usual_nights(state: State, nights: dict[str | None, list[float]]) -> dict[str | None, float]:
-    """Devices that trained a cluster and left it still count, or their going could take the others' allowance."""
-    usual = _medians(nights)
-    for name in state.clusters.keys() & nights.keys():
-        trainers = (state.devices[each] for each in state.clusters[name].unreviewed)
-        gone = [
-            each.remaining + each.pull for each in trainers if each.cluster != name and not each.revoked and each.pull
-        ]
-        usual[name] = max(usual[name], median_low(nights[name] + gone))
-    return usual
 
 
 def _believed(state: State, claims: dict[str | None, list[int]]) -> Counter[str | None]:
@@ -110,5 +81,5 @@ def _believed(state: State, claims: dict[str | None, list[int]]) -> Counter[str 
     every = np.concatenate(list(lefts.values()))
     trained = sum(cluster.trained for cluster in state.clusters.values())
     usual = np.quantile(every, 0.5, method="lower") + trained // len(every)
-    most = MOST_OVER_USUAL * max(float(usual), FEWEST_USUAL)
+    most = MOST_OVER_USUAL * max(float(usual), UNKNOWN.examples)
     return Counter({cluster: int(np.minimum(each, most).sum()) for cluster, each in lefts.items()})

@@ -6,7 +6,6 @@ from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.state import State
 
-DAY_S = 86_400
 ENOUGH_FINGERPRINTS = 2000
 QUIET_S = 1.0
 FOUNDING_S = 3.0
@@ -38,17 +37,20 @@ def why_close(state: State, census: FleetCensus, now: float, close_at_share: flo
     return f"{tally}, which meets close_at_share" if census.unfinished else tally
 
 
-def since_opening_time(settings: Settings, local: datetime.datetime) -> float | None:
-    """Seconds since the schedule last called for a round, if there is a schedule."""
-    if settings.opens_at is None:
-        return None
-    return (local - datetime.datetime.combine(local.date(), settings.opens_at)).total_seconds() % DAY_S
+def around_opening_time(opens_at: datetime.time, local: datetime.datetime) -> tuple[float, float]:
+    """The seconds since the schedule last called for a round, and until it next does. They are real seconds, so they
+    stay true on the nights when the clocks change."""
+    days = (local.date() + datetime.timedelta(offset) for offset in (-2, -1, 0, 1))
+    ago_s = [local.timestamp() - datetime.datetime.combine(day, opens_at).timestamp() for day in days]
+    return min(each for each in ago_s if each >= 0), min(-each for each in ago_s if each < 0)
 
 
 def window_to_open(state: State, settings: Settings, now: float, local: datetime.datetime) -> float | None:
     """What is left of tonight's window, if it has begun and has had no round yet."""
-    since_s = since_opening_time(settings, local)
-    if since_s is None or since_s >= settings.window_s or state.round.open:
+    if settings.opens_at is None:
+        return None
+    since_s, _ = around_opening_time(settings.opens_at, local)
+    if since_s >= settings.window_s or state.round.open:
         return None
     if any(cluster.measuring for cluster in state.clusters.values()):  # opening would cancel the verdict
         return None
@@ -58,10 +60,10 @@ def window_to_open(state: State, settings: Settings, now: float, local: datetime
 
 def idle_call_s(settings: Settings, local: datetime.datetime) -> float:
     """When a device with nothing to do should ask again."""
-    since_s = since_opening_time(settings, local)
-    if since_s is None or since_s < settings.idle_call_s:
+    if settings.opens_at is None:
         return settings.idle_call_s
-    return min(DAY_S - since_s, LONGEST_IDLE_S)
+    since_s, until_s = around_opening_time(settings.opens_at, local)
+    return settings.idle_call_s if since_s < settings.idle_call_s else min(until_s, LONGEST_IDLE_S)
 
 
 def may_regroup(state: State, census: FleetCensus, now: float) -> bool:

@@ -77,7 +77,7 @@ class Evidence:
             self.server_legs[leg.leg].append(leg)
         nights = self.emulation.nights if self.emulation else []
         self._cut_short = {device for night in nights for device in night.histories_cut_short}
-        self._gaps = sources.gaps
+        self._gaps, self._missing = sources.gaps, [*sources.gaps, *sources.undone]
         self._unknown: set[int] = set()
         """Legs that were under way as a gap began, and versions that took their weights from within one."""
         for after, last in self._gaps:
@@ -86,6 +86,11 @@ class Evidence:
         for version in self.ledger.of(lines.Version):
             if version.origin and not version.merged and self._lacks(version.origin[1]):
                 self._unknown.add(version.version)
+        for after, _ in sources.undone:  # what became of the legs and the heads that a backup caught is not known
+            latest = {leg.device: number for number, leg in self.legs.items() if number <= after}
+            self._unknown.update(leg for leg in latest.values() if f"u{leg}" not in self.updates)
+            self._unknown.update({cluster: number for cluster, number in self.versions if number <= after}.values())
+        self._whole_nights = {line.night for line in self.ledger.of(lines.Opened)} - sources.broken_nights
         self._last_merge = {line.cluster: line for line in self.ledger.of(lines.Version) if line.merged}
 
     def unless_lines_were_lost(self, device: str, breach: Breach) -> Breach | Unchecked:
@@ -103,12 +108,16 @@ class Evidence:
         is_overdue = merge is not None and merge.night > update.night + getattr(update, "carried", False)
         return any(number <= after and not (is_overdue and last == math.inf) for after, last in self._gaps)
 
+    def has_whole_night(self, night: int) -> bool:
+        """Whether its records are at hand, from its opening and without a gap."""
+        return night in self._whole_nights
+
     def rests_on_a_gap(self, breach: Breach) -> bool:
         """Whether its records name a leg or a version that was made in a part of the ledger which is not at hand."""
         return any(self._lacks(number) for record in breach.records for number in _numbers_in(record))
 
     def _lacks(self, number: int) -> bool:
-        return number in self._unknown or any(after < number <= last for after, last in self._gaps)
+        return number in self._unknown or any(after < number <= last for after, last in self._missing)
 
 
 def _numbers_in(record: msgspec.Struct) -> Iterator[int]:
@@ -127,7 +136,7 @@ def _numbers_in(record: msgspec.Struct) -> Iterator[int]:
 def _server_legs(servers: Path) -> Iterator[ServerLeg]:
     decode = msgspec.json.Decoder(ServerLeg).decode
     for path in servers.glob("*/server.*"):
-        with path.open("rb") as file:
+        with suppress(OSError), path.open("rb") as file:
             for line in file:
                 with suppress(msgspec.DecodeError):
                     yield decode(line)

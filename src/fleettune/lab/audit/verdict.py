@@ -53,6 +53,10 @@ def audit_run(folder: Path, servers: Path | None = None, devices: Path | None = 
     verdicts = {checks: Verdict(number, checks.PROMISE) for number, checks in enumerate(_PROMISES, 1)}
     for checks, verdict in verdicts.items():
         verdict.add(evidence, checks.check_run(evidence))
+    for path in sources.unreadable:
+        verdicts[saved_once].unchecked[f"the records in {path}, which cannot be read"] += 1
+    for _ in sources.undone:
+        verdicts[saved_once].unchecked["restores, each of which undid whatever was saved after its backup"] += 1
     assigned, witnesses = {leg.device for leg in evidence.legs.values()}, set()
     for device, history in histories(sources.devices) if sources.devices else ():
         if not sources.emulation and device not in assigned:

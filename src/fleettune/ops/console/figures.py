@@ -74,7 +74,7 @@ def night_figures(nights: Nights, number: int) -> Figures:
         "devices_moved": len({move.device for move in nights.trends.nights[number].moves}),
         "refusals": dict(nights.trends.nights[number].refusals.most_common()),
         "lines": {kind: line_counts[kind] for kind in ("broken", "skipped", "trimmed")},
-        "examples_set_aside": sum(review.set_aside for review in ledger.of(lines.Review)),
+        "examples_set_aside": sum(version.set_aside for version in ledger.of(lines.Version)),
         "reviews": [_review(review) for review in ledger.of(lines.Review)],
         "devices": {device: _device(night, opened_at) for device, night in fleet.items()},
     }

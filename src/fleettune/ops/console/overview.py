@@ -71,6 +71,8 @@ def explain_round(view: Overview) -> Explanation:
         sentences.append(f"Cluster {title}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}.")
         if cluster.released:
             sentences.append(f"  Version {cluster.released} is the released one.")
+        for why, examples in cluster.set_aside.items():
+            sentences.append(f"  Set aside, since {why}: {plural(examples, 'saved example')}.")
         if (review := cluster.released_review) and review.losses:
             losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
             sentences.append(f"  Its held-out loss after round {review.round}: {', '.join(losses)}.")

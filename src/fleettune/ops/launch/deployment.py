@@ -11,7 +11,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any, Self
 
-from pydantic import BaseModel, ConfigDict, Field, PositiveFloat, field_validator, model_validator
+from pydantic import BaseModel, ConfigDict, Field, field_validator, model_validator
 
 from fleettune.aggregator.settings import Settings as AggregatorSettings
 from fleettune.coordinator.settings import Settings as CoordinatorSettings
@@ -37,6 +37,18 @@ _LONGEST_HOST_IN_NAME = 37
 """A server's name, with its role, must fit a certificate's subject and a DNS label."""
 
 SERVER_ROLES = tuple(_FIRST_PORT)
+
+_WIDEST_RANGE = 0, 10**9
+_RANGES: dict[str, tuple[float, float]] = {
+    "coordinator.window_s": (0, 30 * 86_400),
+    "coordinator.idle_call_s": (0.01, 86_400),
+    "coordinator.download_mb_s": (0.001, 10**9),
+    "coordinator.measure_s": (0, 86_400),
+    "recipe.version_rank": (0, 1024),
+    "recipe.batch": (0, 1024),
+    "recipe.rate": (0, 1),
+    "store.max_gb": (0.01, 10**6),
+}
 
 
 @dataclass(frozen=True)
@@ -132,7 +144,7 @@ class Machines(_Section):
 
 
 class StoreSettings(_Section):
-    max_gb: PositiveFloat = 64.0
+    max_gb: float = 64.0
     """The disk that each store node may fill."""
 
 
@@ -158,7 +170,7 @@ class Privacy(_Section):
 class Deployment(_Section):
     model: Path = SMALL_MODEL
     """A Hugging Face folder of the Llama family. By default, the small one that ships. Paths are from this file."""
-    token_limit: int = Field(default=DEFAULT_LIMIT, ge=2)
+    token_limit: int = Field(default=DEFAULT_LIMIT, ge=2, le=2**20)
     """A longer example loses the start of its prompt."""
     authority: Path = Path("authority")
     """The certificate authorities' keys, and the operator's own. They stay with the operator."""
@@ -247,16 +259,16 @@ class Deployment(_Section):
 
     @model_validator(mode="after")
     def _is_in_range(self) -> Self:
-        """A setting must be positive, unless its default is 0 or 0 turns it off."""
-        for section in ("coordinator", "aggregator", "split"):
-            for name, value in vars(settings := getattr(self, section)).items():
-                if name == "held_back":
-                    continue
-                if type(value) in (int, float) and value <= 0 and getattr(type(settings), name, None) != 0:
-                    raise ValueError(f"{section}.{name} is {value}: make it greater than 0")
-        for name, value in vars(self.recipe).items():
-            if type(value) in (int, float) and value < (least := int(type(value) is int)):
-                raise ValueError(f"recipe.{name} is {value}: make it at least {least}")
+        """Every number is positive, but for `held_back`, which 0 turns off."""
+        for section in ("store", "coordinator", "aggregator", "split", "recipe"):
+            for name, value in vars(getattr(self, section)).items():
+                if type(value) in (int, float) and name != "held_back":
+                    least, most = _RANGES.get(setting := f"{section}.{name}", _WIDEST_RANGE)
+                    if value <= 0 or not least <= value <= most:
+                        limit = (
+                            f"at most {most}" if value > most else f"at least {least}" if least else "greater than 0"
+                        )
+                        raise ValueError(f"{setting} is {value}: make it {limit}")
         return self
 
     @model_validator(mode="after")

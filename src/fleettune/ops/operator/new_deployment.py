@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from fleettune.errors import UserError
-from fleettune.model.base import SMALL_MODEL, check_whole
+from fleettune.model.base import SMALL_MODEL, BaseModel, check_whole
 from fleettune.model.gguf import as_folder
 from fleettune.ops.launch.deployment import LOOPBACK, Deployment
 from fleettune.ops.launch.keys import REKEYING_FILE, issue_keys
@@ -18,9 +18,11 @@ from fleettune.ops.launch.proxy import write_proxy_file
 from fleettune.ops.launch.reading import override
 from fleettune.ops.launch.writing import as_toml
 from fleettune.ops.operator.options import DEPLOYMENT_FILE
+from fleettune.split.pool import SlotPool
 from fleettune.store.layout import NODES_PER_GROUP
 from fleettune.wire.files import erase_file, replace_file
 from fleettune.wire.identity import Authority
+from fleettune.wire.tensors import max_positions
 
 
 def found(
@@ -40,6 +42,7 @@ def found(
     override(settings, assignments)
     deployment = Deployment.of(settings, folder, "The options")
     check_whole(deployment.model)
+    _check_sizes(deployment)
     new = [path for path in (deployment.authority, deployment.keys) if not path.exists()]
     try:
         _equip(deployment, Authority.create(deployment.authority))
@@ -79,6 +82,12 @@ def machines(hosts: Sequence[str], port: int, cores: int | None) -> list[dict[st
 
 def is_here(host: str) -> bool:
     return host in (LOOPBACK, "localhost", socket.gethostname(), socket.getfqdn())
+
+
+def _check_sizes(deployment: Deployment) -> None:
+    config, recipe = BaseModel(deployment.model).config, deployment.recipe
+    recipe.check_fits(config)
+    SlotPool(config, recipe, deployment.split, max_positions(recipe.batch, deployment.token_limit)).check_has_room()
 
 
 def _equip(deployment: Deployment, authority: Authority) -> None:

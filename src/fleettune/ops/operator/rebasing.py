@@ -21,8 +21,9 @@ _ADVICE = "let a round finish on the old model, as with `fleettune open --wait`,
 async def change_model(deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path) -> int:
     """Returns how many devices stay enrolled. The backup comes first, since the old adapters are then deleted."""
     check_whole(deployment.model)
-    recipe = deployment.recipe
-    record = records.Rebase(records.Terms(identity_of(BaseModel(deployment.model)), recipe.version_rank, recipe.cut))
+    base, recipe = BaseModel(deployment.model), deployment.recipe
+    recipe.check_fits(base.config)
+    record = records.Rebase(records.Terms(identity_of(base), recipe.version_rank, recipe.cut))
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
     if record.terms == ledger.state.terms and not ledger.state.clusters:

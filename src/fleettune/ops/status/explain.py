@@ -6,7 +6,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.answers import ANSWER_ROUNDS
-from fleettune.ledger.state import Leg
+from fleettune.ledger.state import Leg, State
 from fleettune.ops.status.data_health import device_in_words
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.stages import STAGES, stage_of
@@ -81,6 +81,12 @@ def explain_update(digest: Digest, now: float, name: str) -> Explanation:
     if answer.reason:
         return fate("refused", f"{name} was refused ({answer.reason}): {answer.why}.", reason=answer.reason)
     how = "after its round had closed, and carried" if answer.carried else f"in round {answer.round}"
+    if why := _why_set_aside(digest, number):
+        sentence = f"{name} was saved {how}, and then set aside, since {why}. Its examples are not trained again."
+        return fate("set aside", sentence, why=why, carried=answer.carried)
+    if why := state.answers.muted.get(number, ""):
+        sentence = f"{name} was saved {how}, and then muted, since {why}. It moves no adapter from then on."
+        return fate("muted", sentence, why=why, carried=answer.carried)
     for home, cluster in state.clusters.items():
         if saved := cluster.pending.get(number):
             waits = f"round {saved.round}" if saved.round > state.round.number else "that cluster's next version"
@@ -90,7 +96,26 @@ def explain_update(digest: Digest, now: float, name: str) -> Explanation:
         home, version = merged
         sentence = f"{name} was saved {how}. It is in version {version} of cluster {state.title(home)}."
         return fate("merged", sentence, cluster=home, version=version, carried=answer.carried)
-    return fate("merged", f"{name} was saved {how}, and has been merged.", carried=answer.carried)
+    doubts = [
+        f"If it was for cluster {state.title(home)}, it was then set aside, since {why}."
+        for home, why in _stints_set_aside(state, number).items()
+        if why
+    ]
+    return fate("merged", f"{name} was saved {how}, and has been merged.", *doubts, carried=answer.carried)
+
+
+def _stints_set_aside(state: State, update: int) -> dict[str, str]:
+    """For each cluster that was being trained as this update was, why that work is set aside, if it is."""
+    stints = {home: cluster.stint_of(update) for home, cluster in state.clusters.items()}
+    return {home: stint.why_set_aside for home, stint in stints.items() if stint and stint.examples}
+
+
+def _why_set_aside(digest: Digest, update: int) -> str:
+    """Empty unless that is certain. The ledger forgets the cluster of an update that has been merged."""
+    whys = _stints_set_aside(digest.state, update)
+    homes = [home for home, cluster in digest.state.clusters.items() if update in cluster.pending]
+    homes = homes or ([merged[0]] if (merged := digest.version_with(update)) else list(whys))
+    return whys.get(homes[0], "") if len(homes) == 1 else ""
 
 
 def _leg_in_words(leg: Leg, now: float) -> list[str]:

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from msgspec import Struct
 
 from fleettune.ledger.review import Review
-from fleettune.ledger.state import State
+from fleettune.ledger.state import Cluster, State
 from fleettune.ops.status.data_health import Problem, problems
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.forecast import forecast
@@ -33,6 +33,8 @@ class ClusterView(Struct):
     has_notice: bool
     released_review: Review | None
     """The review of the night that made the released version."""
+    set_aside: dict[str, int]
+    """The acknowledged examples of recent rounds that are in its adapter no more, by the reason."""
 
 
 class Progress(Struct):
@@ -159,6 +161,13 @@ def _by_kind(tally: Counter[tuple[str | None, Stage]]) -> dict[str, dict[Stage, 
     return dict(by_kind)
 
 
+def _set_aside(cluster: Cluster) -> dict[str, int]:
+    examples = Counter[str]()
+    for stint in cluster.stints:
+        examples[stint.why_set_aside] += stint.examples
+    return {why: number for why, number in examples.items() if why and number}
+
+
 def _clusters(state: State, trend: Trend) -> list[ClusterView]:
     sizes = Counter(device.cluster for device in state.devices.values() if not device.revoked)
     views = []
@@ -168,9 +177,6 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
             loss, unmerged = merges[-1].loss if merges else None, len(cluster.pending)
             morning = state.title(name), cluster.released.number or None, next(reversed(cluster.reviews), None)
             waits = cluster.has_notice and not cluster.ended, cluster.review_of(cluster.released)
-            views.append(
-                ClusterView(
-                    name, sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner, *morning, *waits
-                )
-            )
+            tonight = sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner
+            views.append(ClusterView(name, *tonight, *morning, *waits, _set_aside(cluster)))
     return views

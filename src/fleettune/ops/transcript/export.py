@@ -75,9 +75,10 @@ def judge(
     record = envelope.record
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
     pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
-    starts = _starts(state, record)
+    starts, set_aside = _starts(state, record), {name: state.clusters[name].set_aside for name in pending}
     released = {} if isinstance(record, _OF_A_LEG) else {name: each.released for name, each in state.clusters.items()}
     earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
+    number_before = state.number
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
     if isinstance(verdict, rules.Rejected):
@@ -91,11 +92,12 @@ def judge(
         return verdict, (
             [lines.Refusal(f"u{record.leg}", verdict.reason, verdict.why, **place)] if verdict != earlier else []
         )
-    versions = _versions(state, heads, starts, pending, record, place) if type(record) in _CAUSES else ()
+    versions = _versions(state, heads, starts, pending, set_aside, record, place) if type(record) in _CAUSES else ()
     if isinstance(record, records.Restored):
         versions = chain(_renumbered_releases(state, released, place), versions)
     releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
-    return verdict, [*_happenings(state, heads, record, place), *versions, *releases]
+    restored = [lines.Restored(number_before, record.epoch, **place)] if isinstance(record, records.Restored) else []
+    return verdict, [*restored, *_happenings(state, heads, record, place), *versions, *releases]
 
 
 def _renumbered_releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Version]:
@@ -207,6 +209,7 @@ def _versions(
     heads: dict[str, Version],
     starts: dict[str, _Origin],
     pending: dict[str, list[int]],
+    set_aside: dict[str, int],
     record: records.AnyRecord,
     place: _Place,
 ) -> Iterator[lines.Version]:
@@ -232,4 +235,5 @@ def _versions(
             gone = [leg for leg in pending[name] if leg not in cluster.pending]
             line.updates = [f"u{leg}" for leg in gone if not ((answer := state.answers.get(leg)) and answer.reason)]
             line.weights, line.why = [0.0] * len(line.updates), cluster.lineage_why
+            line.set_aside = cluster.set_aside - set_aside[name]
         yield line

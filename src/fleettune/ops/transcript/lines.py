@@ -28,6 +28,13 @@ class Rebased(Line):
     number: int
 
 
+class Restored(Line):
+    """A backup was restored. Records with numbers above `after` and below this epoch's were undone."""
+
+    after: int
+    epoch: int
+
+
 class Revoked(Line):
     device: str
 
@@ -152,6 +159,8 @@ class Version(Line):
     """Why a new lineage began here. Any updates that it names are muted: their weights are zero."""
     imported: list[float] | None = None
     """The probe of an adapter from elsewhere, with which the operator began the cluster."""
+    set_aside: int = 0
+    """The acknowledged examples that it leaves behind by going back, less any that it brings back."""
 
     @property
     def merged(self) -> list[str]:
@@ -197,7 +206,7 @@ class Rejected(Line):
 
 _Tagged = (
     Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
-    | Version | Rejected | Named | Review | Released | Rebased
+    | Version | Rejected | Named | Review | Released | Rebased | Restored
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)

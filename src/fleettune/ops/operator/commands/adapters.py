@@ -149,6 +149,7 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         name, target, *_ = versions.find(ledger.state, task, version)
+        before = ledger.state.clusters[name].set_aside
         await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`")
         clusters = ledger.state.clusters
         since = [
@@ -156,12 +157,15 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
             for other, each in clusters.items()
             if each.parent == name and not each.ended and each.founded_from.generation > target.generation
         ]
-        return {"cluster": task, "version": clusters[name].head.lineage, "weights_of": version, "founded_since": since}
+        found = {"version": clusters[name].head.lineage, "set_aside": clusters[name].set_aside - before}
+        return {"cluster": task, **found, "weights_of": version, "founded_since": since}
 
     result = session.on_ledger(deployment_file, work)
     if as_json:
         return click.echo(json.dumps(result))
     click.echo(f"Version {result['version']} of {task} has the weights of {version}.")
+    if result["set_aside"] > 0:
+        click.echo(f"{result['set_aside']:,} examples that were saved since are set aside, and are not trained again.")
     for name in result["founded_since"]:
         click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
 

@@ -1,0 +1,13 @@
+# 05. A hold dropped a carried update, and did not count it
+
+**Showed.** 170 examples that were carried past the close of a held night had 0.15% of their effect. They were neither trained again nor counted as set aside, and `status --update` called them merged.
+
+**Cause.** A hold took carried updates for the next night's, though their passes were in the held version. The next night's hold then counted them, even if they had been released. A rollback counted nothing.
+
+**Fix.** An acknowledged update belongs to the stint of training that holds its passes (`ledger/stints.py`). Whatever takes a cluster back counts the stints that it leaves behind, in one place.
+The ledger's transcript, `status`, `status --update`, `rollback` and the report say so, and an operator's `release` brings them back. An update that was muted is no longer called merged.
+Putting the device's position back was rejected: its application has been told that it may delete those examples.
+
+**Test.** `tests/ledger/test_set_aside.py`.
+
+**Cost.** A few small entries in the state for each cluster. A version's line in the transcript has one more field.

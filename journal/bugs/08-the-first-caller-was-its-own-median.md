@@ -1,0 +1,13 @@
+# 08. The first caller was its own median
+
+**Showed.** A device that called first counted for 481 honest ones. Lost legs raised everyone's allowance by 48%. A device that never handed in taught the same examples 24 times.
+
+**Cause.** The median was of those that had called, and of `remaining + pull`, which counts a stored pass twice. Nothing counted lost legs.
+
+**Fix.** `coordinator/rounds/usual.py` takes the least that the median of devices' backlogs can come to, if those that have yet to call or to choose turn out small.
+The same goes for the tokens in a usual answer. Nine lost legs in a row end a device's night, with `legs_lost`. An allowance that is fixed at the opening was rejected: nothing is known then.
+
+**Test.** `tests/ledger/test_allowance.py`, and `tests/lab/audit/test_pulls.py` for the audit's new checks. Check 1k is now for each cluster.
+
+**Cost.** Until half of a cluster's devices have called, each counts for at most 300 examples, so a night's first legs may weigh less. A cluster of a few devices stays
+so while more than that many are silent. Its steps are then shorter, by about the fourth root of the weight.

@@ -1,0 +1,62 @@
+"""Promise 1 in weight: acknowledged examples count for something, and no device counts for too many."""
+
+from collections import Counter, defaultdict
+from statistics import median_high
+
+from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
+from fleettune.ops.transcript import lines
+
+LEAST_WEIGHT = 0.01
+ALLOWANCE_TIMES, FEWEST_USUAL = 4, 100
+MOST_UNSAVED_LEGS = 9
+ROUNDING = 1 + 1e-9
+
+
+def check_run(evidence: Evidence) -> Findings:
+    for update in evidence.updates.values():
+        for stored, steps in evidence.stored_steps.get(update.leg, []):
+            if not steps.pull * ROUNDING >= LEAST_WEIGHT * steps.examples:
+                weight = steps.pull / steps.examples
+                yield Breach(f"{update.update} was saved at a weight of {weight:.1e}", [update, stored], update.device)
+                break
+    yield from _allowances(evidence)
+    yield from _repetitions(evidence)
+
+
+def _allowances(evidence: Evidence) -> Findings:
+    """A usual device is the median of those that trained the cluster in that night, or said that they would."""
+    had, members = Counter[tuple[int, str]](), defaultdict(set)
+    for said in evidence.ledger.of(lines.BacklogReport):
+        had[said.night, said.device] = max(had[said.night, said.device], said.total - said.position)
+        if said.total > said.position:
+            members[said.night, said.cluster].add(said.device)
+    legs, pulls = defaultdict(list), defaultdict[tuple[int, str, str], float](float)
+    for leg in evidence.legs.values():
+        members[leg.night, leg.cluster].add(leg.device)
+        legs[key := (leg.night, leg.cluster, leg.device)].append(leg)
+        pulls[key] += sum(steps.pull for _, steps in evidence.stored_steps.get(leg.leg, []))
+    usual = {
+        (night, cluster): max(median_high(had[night, each] for each in devices), FEWEST_USUAL)
+        for (night, cluster), devices in members.items()
+    }
+    for (night, cluster, device), pull in pulls.items():
+        if not evidence.has_whole_night(night):
+            yield Unchecked("devices' pulls in nights of which some records are not at hand")
+        elif pull > ALLOWANCE_TIMES * usual[night, cluster]:
+            times = pull / usual[night, cluster]
+            what = f"it counted for {times:.1f} usual devices of {cluster} in night {night}, over its allowance"
+            yield Breach(what, [legs[night, cluster, device][-1]], device)
+    yield Checked("devices' pulls", sum(evidence.has_whole_night(night) for night, _, _ in pulls))
+
+
+def _repetitions(evidence: Evidence) -> Findings:
+    """A leg that the ledger refused is not the device's doing."""
+    in_a_row = Counter[tuple[int, str]]()
+    for leg in evidence.legs.values():
+        key, name = (leg.night, leg.device), f"u{leg.leg}"
+        if name in evidence.updates:
+            in_a_row[key] = 0
+        elif evidence.stored_steps.get(leg.leg) and name not in evidence.refusals:
+            in_a_row[key] += 1
+            if in_a_row[key] == MOST_UNSAVED_LEGS + 1:
+                yield Breach("it taught the same examples again and again, and saved none", [leg], leg.device)

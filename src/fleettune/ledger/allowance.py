@@ -1,0 +1,58 @@
+"""The rules that bound one device's pull on a cluster in a round, and keep every leg's weight from nearing zero.
+
+A pull is examples times their leg's weight. A coordinator chooses each leg's terms, and these rules hold it to them.
+"""
+
+from fleettune.ledger.answers import Answer
+from fleettune.ledger.records import Assignment, LegSteps
+from fleettune.ledger.state import Device, State
+from fleettune.wire.refusals import Reason
+
+LEAST_WEIGHT = 0.01
+"""Examples that would count for less are given no leg. They stay on their device for a later round."""
+MOST_LOST_LEGS = 8
+"""After so many legs in a row that moved a replica and were not handed in, a device's next is its last chance."""
+
+
+def why_not_assign(device: Device, record: Assignment) -> str | None:
+    if not LEAST_WEIGHT <= record.weight <= 1:
+        return f"a leg's weight is from {LEAST_WEIGHT} to 1"
+    if _overdraws(device, record, record.examples):
+        return "the leg would take the device past its allowance"
+    return None
+
+
+def begin_leg(state: State, device: Device, record: Assignment) -> None:
+    """Called before the device's earlier leg is made void."""
+    device.pulls.setdefault(record.cluster, 0.0)
+    if device.leg is not None and state.legs[device.leg].stored_steps:
+        device.lost_legs += 1
+        if device.lost_legs >= MOST_LOST_LEGS:
+            device.excuse = Reason.LEGS_LOST
+
+
+def count_saved(device: Device) -> None:
+    device.lost_legs = 0
+    if device.excuse == Reason.LEGS_LOST:
+        device.excuse = None
+
+
+def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
+    """A device answers for its steps whether or not it hands them in, and even if they come after their leg's end."""
+    if (device := state.devices.get(steps.device)) is None:
+        return
+    device.pulls[cluster], device.is_slow = device.pulls.get(cluster, 0.0) + steps.pull, steps.is_slow
+    if (leg := state.legs.get(device.leg or 0)) is None:
+        return
+    if leg.number == steps.leg:
+        leg.stored_steps += len(steps.steps)
+        leg.stored_examples += steps.examples
+        leg.heard_at = state.time
+    elif _overdraws(device, leg.assignment, leg.assignment.examples - leg.stored_examples):
+        state.void_leg(device)
+        why = "the last steps of the device's earlier leg left too little of its allowance"
+        state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
+
+
+def _overdraws(device: Device, assignment: Assignment, examples: int) -> bool:
+    return device.pulls.get(assignment.cluster, 0.0) + assignment.weight * examples > assignment.allowance

@@ -1,0 +1,46 @@
+"""Which acknowledged examples are behind a cluster's head, and which were set aside when it went back.
+
+A stint ends at each round's opening and at each new lineage, so every version that a cluster can go back to is the last
+of a stint. An update belongs to the stint that holds its passes, however late it is handed in.
+"""
+
+from collections.abc import Iterator
+
+from fleettune.ledger.state import Cluster, State, Stint
+
+
+def count(cluster: Cluster, leg: int, examples: int) -> None:
+    if stint := cluster.stint_of(leg):
+        stint.examples += examples
+
+
+def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
+    """Called before the head takes these weights. Returns the examples that this sets aside, for that reason."""
+    cluster.stints[-1].last_weights = cluster.head.weights
+    behind, set_aside = {each.began_in for each in _behind(cluster, weights)}, 0
+    for stint in cluster.stints:
+        if stint.began_in in behind:
+            stint.why_set_aside = ""
+        elif why and not stint.why_set_aside:
+            stint.why_set_aside, stint.set_aside_in = why, state.round.number
+            set_aside += stint.examples
+    cluster.stints.append(Stint(state.number, state.round.number, weights))
+    return set_aside
+
+
+def forget_before(cluster: Cluster, night: int) -> None:
+    """Keeps older stints only while a hold could still set them aside, or until that is as old."""
+    released = {each.began_in for each in _behind(cluster, cluster.released.weights)}
+    cluster.stints[:-1] = [
+        each
+        for each in cluster.stints[:-1]
+        if max(each.round, each.set_aside_in) >= night
+        or (each.began_in not in released and not each.why_set_aside and each.first_weights != each.last_weights)
+    ]
+
+
+def _behind(cluster: Cluster, weights: str) -> Iterator[Stint]:
+    for stint in reversed(cluster.stints):
+        if stint.last_weights == weights:
+            yield stint
+            weights = stint.first_weights

@@ -1,0 +1,65 @@
+"""Who waits for a slot in which order, and who is sent away for the night."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from fleettune.coordinator.admission.check_in import CheckInService
+from fleettune.coordinator.admission.planning import Planner
+from fleettune.coordinator.admission.wait_queue import WaitQueue
+from fleettune.coordinator.catch_up import LedgerCatchUp
+from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.settings import Settings
+from fleettune.model.codec import Codec
+from fleettune.model.recipe import Recipe
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.explain import explain_device
+from fleettune.wire.refusals import Reason, Refused
+from tests.support.light import CONFIG, check_in
+from tests.support.states import Script
+
+
+class Coordinator(Script):
+    def __init__(self, **totals: int) -> None:
+        super().__init__(*totals)
+        self.totals, self.queue = totals, WaitQueue()
+        for name, total in totals.items():
+            self.report_backlog(name, total)
+
+        async def propose(record):
+            return self.write(record)
+
+        ledger, planner = (
+            Mock(state=self.state, now=lambda: 0.0, propose=propose),
+            Planner(CONFIG, Recipe(), 192, Codec.INT8),
+        )
+        view = FleetView(ledger, Mock(), Mock(), Mock(), fingerprints=Mock())
+        self._service = CheckInService(view, planner, Settings(), self.queue, Mock(), LedgerCatchUp(ledger), ())
+
+    async def call(self, name: str):
+        position, grouping = self.state.devices[name].position, self.state.grouping
+        request = check_in(total=self.totals[name], position=position, cluster="c1", grouping=grouping)
+        return await self._service.check_in(name, request)
+
+
+async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_its_second():
+    coordinator = Coordinator(large=12_000, larger=13_000, late=12_500, small=100)
+    for name in "large", "larger":
+        coordinator.hand_in(coordinator.assign(name), at=0)
+    calls = [asyncio.ensure_future(coordinator.call(name)) for name in coordinator.totals]
+    while len(coordinator.queue.devices) < len(calls) and not any(call.done() for call in calls):
+        await asyncio.sleep(0)
+    order = [each.name for each in coordinator.queue.in_order]
+    for call in calls:
+        call.cancel()
+    assert set(order[:2]) == {"late", "small"} and set(order[2:]) == {"large", "larger"}
+
+
+async def test_a_device_whose_allowance_is_spent_gets_no_leg_and_status_says_why():
+    coordinator = Coordinator(box=6000, van1=100, van2=100)
+    coordinator.hand_in(coordinator.assign("box"), at=0, examples=400)
+    with pytest.raises(Refused) as refusal:
+        await coordinator.call("box")
+    facts = explain_device(Digest(coordinator.state), 0.0, "box").facts
+    assert refusal.value.reason == facts["reason"] == Reason.ALLOWANCE_SPENT and facts["examples_left"] == 5600

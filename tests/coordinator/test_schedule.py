@@ -1,0 +1,35 @@
+"""A schedule opens one round a night, in real seconds, whatever the clocks do."""
+
+import datetime
+import time
+
+import pytest
+
+from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.settings import Settings
+from fleettune.ledger.records import CloseRound, OpenRound
+from tests.support.states import Script
+
+
+@pytest.fixture
+def in_new_york():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TZ", "EST5EDT,M3.2.0,M11.1.0"), time.tzset()
+        yield
+    time.tzset()
+
+
+@pytest.mark.parametrize("opens_at", ["22:00", "01:30", "02:30"])
+@pytest.mark.parametrize("day", ["2027-03-13", "2027-11-06"], ids=["clocks go on", "clocks go back"])
+def test_a_night_has_one_round_of_the_whole_window(in_new_york, day, opens_at):
+    script, settings = Script(), Settings(opens_at=datetime.time.fromisoformat(opens_at))
+    script.write(CloseRound(1, ""))
+    noon, windows = datetime.datetime.fromisoformat(f"{day} 12:00").timestamp(), []
+    for minute in range(30 * 60):
+        local, now = datetime.datetime.fromtimestamp(noon + 60 * minute), 10**6 + 60 * minute
+        assert timing.idle_call_s(settings, local) > 0
+        if window_s := timing.window_to_open(script.state, settings, now, local):
+            windows.append(window_s)
+            script.write(OpenRound(number := script.state.round.number + 1, window_s), now)
+            script.write(CloseRound(number, "every device is done"), now)
+    assert windows == [settings.window_s]

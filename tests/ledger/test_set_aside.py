@@ -1,0 +1,105 @@
+"""A hold or a rollback counts exactly the acknowledged examples that it drops, and `status` and the report say so."""
+
+import pytest
+
+from fleettune.ledger import records as r
+from fleettune.ledger.review import Review
+from fleettune.ledger.state import Leg
+from fleettune.ops.console.figures import Nights, Profile, night_figures
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.explain import explain_update
+from fleettune.ops.transcript import lines
+from tests.support.scripted import Script
+
+
+class Fleet(Script):
+    def __init__(self) -> None:
+        super().__init__(dict.fromkeys(("ann", "bob"), "scanner"))
+        self.night(100)
+        self.judge("released")
+        self.good = self.cluster.released
+
+    @property
+    def cluster(self):
+        return self.state.clusters["c1"]
+
+    def night(self, examples: int, late: int = 0) -> tuple[Leg, r.Update | None]:
+        """Ann trains in time. Bob's passes are in time too, but he has yet to hand in."""
+        self.open()
+        if not self.state.clusters:
+            self.found()
+        self.report_backlog("ann", examples, "c1"), self.report_backlog("bob", late, "c1")
+        leg, update = self.leg("ann", "c1", examples), None
+        if late:
+            update = self.train(leg := self.assign("bob", "c1"), late)
+        self.publish("c1"), self.close()
+        return leg, update
+
+    def judge(self, outcome: str) -> Review:
+        head = self.cluster.head
+        self.propose(r.Reviewed(Review("c1", self.state.round.number, head.number, head.weights, outcome, "", 2, {})))
+        return self.cluster.reviews[-1]
+
+    def fate(self, leg: Leg) -> str:
+        return explain_update(Digest(self.state), self.now, leg.update_id).facts["outcome"]
+
+    def reported(self) -> int:
+        nights = Nights(lines.Transcript(self.lines), {"ann": Profile("scanner", True, False)})
+        return night_figures(nights, self.state.round.number)["examples_set_aside"]
+
+
+def test_a_hold_counts_a_carried_update_whose_passes_it_drops_and_only_once():
+    fleet = Fleet()
+    late, update = fleet.night(20, late=3)
+    assert fleet.hand_in(late, update).carried
+    assert fleet.judge("held").set_aside == fleet.reported() == 23 and fleet.fate(late) == "set aside"
+    fleet.night(40)
+    assert fleet.judge("held").set_aside == fleet.reported() == 40 and fleet.fate(late) == "set aside"
+
+
+@pytest.mark.parametrize("comes", ["before the verdict", "after it"])
+def test_a_hold_does_not_count_a_carried_update_whose_passes_were_released(comes):
+    fleet = Fleet()
+    late, update = fleet.night(20, late=3)
+    events = [lambda: fleet.hand_in(late, update), lambda: fleet.judge("released")]
+    for event in events if comes == "before the verdict" else reversed(events):
+        event()
+    fleet.night(40)
+    assert fleet.judge("held").set_aside == 40 and fleet.fate(late) == "merged"
+
+
+def test_a_rollback_counts_every_night_since_but_for_one_that_was_held_already():
+    fleet, legs = Fleet(), []
+    for examples, outcome in (1, "released"), (20, "held"), (300, "unmeasured"):
+        legs.append(fleet.night(examples)[0])
+        fleet.judge(outcome)
+    fleet.open()
+    legs.append(fleet.leg("ann", "c1", 4000))
+    fleet.propose(r.Rollback("c1", fleet.good.number))
+    assert fleet.reported() == 4301 and fleet.cluster.set_aside == 4321
+    assert {fleet.fate(leg) for leg in legs} == {"set aside"}
+
+
+def test_the_operators_release_brings_a_held_night_back():
+    fleet = Fleet()
+    leg, _ = fleet.night(20)
+    fleet.propose(r.Release("c1", fleet.judge("held").version))
+    assert fleet.reported() == fleet.cluster.set_aside == 0 and fleet.fate(leg) == "merged"
+
+
+def test_a_revocation_sets_nothing_aside_and_its_muted_update_is_not_called_merged():
+    fleet = Fleet()
+    fleet.open()
+    honest, stolen = fleet.leg("ann", "c1", 8), fleet.leg("bob", "c1", 8)
+    fleet.propose(r.Revoke("bob"))
+    assert (fleet.fate(honest), fleet.fate(stolen), fleet.cluster.set_aside) == ("saved", "muted", 0)
+
+
+def test_a_hold_counts_nights_without_a_verdict_however_old_and_the_ledger_forgets_the_others():
+    fleet = Fleet()
+    for outcome in ["released"] * 20 + ["unmeasured"] * 20:
+        fleet.night(1)
+        fleet.judge(outcome)
+    assert len(fleet.cluster.stints) <= 22
+    fleet.night(1)
+    assert fleet.judge("held").set_aside == 21

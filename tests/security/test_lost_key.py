@@ -1,0 +1,47 @@
+"""A key stops working once another has joined under its name."""
+
+import asyncio
+
+import pytest
+
+from fleettune.device.joining import join
+from fleettune.errors import UserError
+from fleettune.ledger import records as r
+from fleettune.wire.enrollment import read_token
+from fleettune.wire.refusals import Reason, Refused
+from tests.support.light import Light, check_in
+from tests.support.site import running_site
+from tests.support.states import Script
+
+
+def test_the_lost_key_gets_no_ticket_saves_nothing_and_cannot_join_again(tmp_path):
+    with running_site(tmp_path) as site:
+        token = read_token(site.run("enroll", "van"))
+        lost = Light(join(token, tmp_path / "lost"), token.coordinators[0])
+        site.run("open")
+
+        async def night() -> None:
+            leg = await lost.get_ticket(check_in())
+            update = leg.update(await leg.train())
+            new = Light(join(read_token(site.run("enroll", "van")), tmp_path / "new"), token.coordinators[0])
+            with pytest.raises(Refused):
+                await leg.hand_in(update)
+            with pytest.raises(Refused) as refusal:
+                await lost.get_ticket(check_in())
+            assert refusal.value.reason == Reason.NOT_ENROLLED
+            with pytest.raises(UserError, match="enrolled again"):
+                join(token, tmp_path / "lost")
+            leg = await new.get_ticket(check_in())
+            await leg.hand_in(leg.update(await leg.train()))
+
+        asyncio.run(night())
+
+
+def test_a_change_of_the_base_model_does_not_bring_it_back():
+    script = Script()
+    for key in "lost", "new":
+        script.write(r.Invite(key, "van", False, 1, 1000))
+        script.write(r.Join(key, "van", key))
+    script.write(r.CloseRound(1, ""))
+    script.write(r.Rebase(r.Terms("another", 32)))
+    assert [script.state.devices["van"].is_shut_out(key) for key in ("lost", "new")] == [True, False]
