@@ -15,6 +15,7 @@ import sys
 import time
 from collections import deque
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -125,6 +126,7 @@ class Cluster:
         self.base, self.fleet, self.setup, self.random = base, fleet, setup, np.random.default_rng(setup.seed)
         self.recipe = recipe.Recipe(setup.rank, setup.cut, rate=setup.rate)
         self.version: Adapter = adapter.initial_adapter(base.config, setup.rank)
+        self.answer_tokens = float(fleet.corpus.scored.mean())
         self.tokens, self.steps, self.step_s, self.losses = 0, 0, 0.0, {}
         self.workers = [Worker(base, fleet, setup, self.version) for _ in range(setup.workers)]
         self.pipes = []
@@ -140,33 +142,34 @@ class Cluster:
             self.replicas = [replica.Replica(*arguments) for _ in range(self.setup.replicas)]
         for each in self.replicas:
             each.begin_night()
-        self.merge = merge.Merge(config, adapter.of_layers(self.version, range(cut)), self.tokens)
-        self.slow_parameters = self.replicas[0].parameters.copy()
+        self.merge = merge.Merge(config, adapter.of_layers(self.version, range(cut)))
+        self.slow = self.replicas[0].fork()
 
     def train(self, orders: list[list[tuple]], slow: bool) -> None:
         count = len(self.replicas)
         for index, (worker, pipe, own) in enumerate(zip(self.workers, self.pipes, orders, strict=True)):
-            worker.upper[:] = self.slow_parameters if slow else self.replicas[index % count].parameters
+            worker.upper[:] = (self.slow if slow else self.replicas[index % count]).parameters
             pipe.send(own)
             own.clear()
         tokens, passes, updates = zip(*(pipe.recv() for pipe in self.pipes), strict=True)
         started = time.thread_time()
         for index, each in enumerate(self.replicas):
             gradient = sum(worker.gradient for worker in self.workers[index::count])
-            (each.add_slow_step if slow else each.step)(gradient, sum(tokens[index::count]), sum(passes[index::count]))
+            step = partial(each.add_slow_step, slow=self.slow) if slow else each.step
+            step(gradient, sum(tokens[index::count]), sum(passes[index::count]))
         if slow:
-            self.slow_parameters = self.replicas[0].parameters.copy()
+            self.slow = self.replicas[0].fork()
         else:
             self.steps, self.step_s = self.steps + 1, self.step_s + time.thread_time() - started
         for change, examples in (update for own in updates for update in own):
-            self.merge.add(change, examples, 1.0)
+            self.merge.add(change, examples, 1.0, self.answer_tokens)
 
     def publish(self) -> None:
         first, mean = self.replicas[0], np.mean([each.parameters for each in self.replicas], axis=0)
         for each in self.replicas:
             each.parameters[:] = mean
         published = np.mean([muon.flatten(each.published()) for each in self.replicas], axis=0)
-        self.merge.finish(first.rate, first.tokens)
+        self.merge.finish(first.rate)
         self.version, self.tokens = self.merge.version | muon.unflatten(published, first.published()), first.tokens
         for worker in self.workers:
             worker.lower[:] = muon.flatten(self.merge.version)

@@ -14,7 +14,7 @@ import numpy as np
 
 from fleettune.ledger import records as r
 from fleettune.ledger.state import Leg
-from tests.support.scripted import Script
+from tests.support.scripted import NO_LEAD, Script
 
 LEGS, VERSIONS, STEPS, BATCH, AT_ONCE = 5, 6, 10, 10, 1000
 REPORT = "import sys, pathlib, fleettune.lab.report.writing as w; w.report_run(pathlib.Path(sys.argv[1]))"
@@ -32,7 +32,7 @@ def write_night(folder: Path, devices: int) -> None:
         for start in steps[::STEPS]:
             taken = tuple(range(start, start + STEPS))
             stored = [r.LegSteps(leg.number, leg.assignment.device, STEPS * BATCH, taken) for leg in legs]
-            script._publish(cluster, [], r.ReplicaUpdate(1, stored, 0, _probe(script)))
+            script._publish(cluster, [], r.ReplicaUpdate(1, stored, 0, _probe(script), NO_LEAD))
             script.now += 5
         stamps, step_ms = [[1, step] for step in steps], [500] * len(steps)
         for leg in legs:

@@ -56,9 +56,9 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
         return await (asyncio.Future() if is_dying and owner._term == 1 else publish(owner, *arguments))
 
     def counting(step):
-        def counted(replica, gradient, tokens, passes):
+        def counted(replica, gradient, tokens, passes, **slow):
             stepped[replica] += passes
-            step(replica, gradient, tokens, passes)
+            step(replica, gradient, tokens, passes, **slow)
 
         return counted
 

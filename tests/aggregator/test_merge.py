@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fleettune.aggregator.merge import LONGEST_STEP, MOST_EXAMPLES, Merge
+from fleettune.aggregator.merge import LONGEST_STEP, MOST_EXAMPLES, SPEED, Merge
 from fleettune.model.adapter import VERSION_CODEC, Factors, of_layers, unpack
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.muon import Muon, flatten
@@ -34,8 +34,8 @@ def size(adapter):
 def test_updates_of_mixed_ranks_are_stacked_and_followed_as_their_dense_sum_would_be():
     rng, merge = np.random.default_rng(0), Merge(CONFIG, START)
     updates = [random_change(rng, rank) for rank in (2, 4, 16, 16) * 10]
-    scales = [merge.add(update, 10 + index, 0.5) for index, update in enumerate(updates)]
-    merged = merge.finish(RATE, 5000)
+    scales = [merge.add(update, 10 + index, 0.5, 4) for index, update in enumerate(updates)]
+    merged = merge.finish(RATE)
     dense = {key: sum(s * products(u)[key] for s, u in zip(scales, updates, strict=True)) for key in START}
     gradient = flatten({key: Factors(-b @ dense[key], -a @ dense[key].T) for key, (a, b) in START.items()})
     optimizer = Muon(START)
@@ -46,10 +46,10 @@ def test_updates_of_mixed_ranks_are_stacked_and_followed_as_their_dense_sum_woul
 
 def test_the_probes_show_every_update_once_and_the_published_version():
     rng, merge, parent = np.random.default_rng(0), Merge(CONFIG, START), probe(START)
-    for version, count in enumerate((30, 0, 3), 1):
+    for count in 30, 0, 3:
         updates = [random_change(rng, 16) for _ in range(count)]
-        terms = [merge.add(update, 100, 1.0) * probe(update) for update in updates]
-        merged = merge.finish(RATE, 5000 * version)
+        terms = [merge.add(update, 100, 1.0, 10) * probe(update) for update in updates]
+        merged = merge.finish(RATE)
         sums = merged.arithmetic
         assert np.linalg.norm(sums.sum - sum(terms)) <= sums.sum_tolerance
         assert all(np.linalg.norm(term) > 10 * sums.sum_tolerance for term in terms)
@@ -78,7 +78,7 @@ def test_no_finite_update_breaks_a_merge_or_moves_it_further_than_one_step(a_val
     }
     merge = Merge(CONFIG, START)
     assert np.isfinite(merge.add(change, 10**6, 1.0))
-    sums = merge.finish(1.0, 10**12).arithmetic
+    sums = merge.finish(1.0).arithmetic
     assert np.isfinite([*sums.sum, *sums.step, sums.sum_tolerance]).all()
     assert np.sqrt(np.mean((flatten(merge.version) - flatten(START)) ** 2)) <= 1.01 * LONGEST_STEP
 
@@ -88,14 +88,29 @@ def test_the_distance_travelled_does_not_depend_on_how_often_versions_are_publis
         rng, merge, distance = np.random.default_rng(0), Merge(CONFIG, START), 0.0
         for index in range(1, 65):
             if index % 2 == 0:
-                merge.add(random_change(rng, 8), 100, 1.0)
+                merge.add(random_change(rng, 8), 100, 1.0, 20)
             if index % every == 0:
                 before = flatten(merge.version)
-                merge.finish(RATE, 1000 * index)
+                merge.finish(RATE)
                 distance += np.linalg.norm(flatten(merge.version) - before)
         return distance
 
     assert travelled(1) == pytest.approx(travelled(8), rel=0.01)
+
+
+def test_a_new_merges_first_update_moves_the_layers_as_far_as_one_in_mid_night_does():
+    """A merge begins anew as a round closes and as it opens, which is when its last and its carried updates come."""
+
+    def moved_after(earlier_updates):
+        rng, merge = np.random.default_rng(0), Merge(CONFIG, START)
+        for _ in range(earlier_updates + 1):
+            before = flatten(merge.version)
+            merge.add(random_change(rng, 8), 100, 0.5, 20)
+            sums = merge.finish(RATE).arithmetic
+        assert sums.distance == pytest.approx(SPEED * RATE * 1000, rel=0.01)
+        return np.std(flatten(merge.version) - before)
+
+    assert moved_after(0) == pytest.approx(moved_after(20), rel=0.01)
 
 
 def test_memory_is_flat_in_the_number_of_updates():
@@ -118,7 +133,7 @@ def test_a_merge_at_the_width_of_1b_stays_small():
     merge = Merge(config, start)
     for _ in range(10):
         merge.add(change, 100, 1.0)
-    merge.finish(RATE, 5000)
+    merge.finish(RATE)
     peak = tracemalloc.get_traced_memory()[1]
     tracemalloc.stop()
     assert peak < 400 << 20

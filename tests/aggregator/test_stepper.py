@@ -5,7 +5,9 @@ import weakref
 from unittest.mock import Mock
 
 import numpy as np
+import pytest
 
+from fleettune.aggregator import lanes
 from fleettune.aggregator.stepper import Stepper, Workers
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.codec import encode_flat
@@ -51,11 +53,11 @@ async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weight
     applied, lanes_used = np.zeros_like(replica.parameters), set()
     for method in Replica.step, Replica.add_slow_step:
 
-        def spy(replica, gradient, tokens, passes, method=method):
+        def spy(replica, gradient, tokens, passes, method=method, **slow):
             assert (tokens, passes) == (32 * passes, round(gradient.sum()))
             applied[:] += gradient
             lanes_used.add(method)
-            method(replica, gradient, tokens, passes)
+            method(replica, gradient, tokens, passes, **slow)
 
         monkeypatch.setattr(Replica, method.__name__, spy)
     workers, members = FlakyWorkers(replica, legs[0]), [Member("split", f"s{index}", "", 1) for index in range(2)]
@@ -72,14 +74,58 @@ async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weight
     assert all(steps == workers.delivered[leg][: len(steps)] for leg, steps in named.items())
 
 
-async def test_a_leg_of_the_least_weight_counts_for_that_much_and_no_more():
+async def test_a_pass_that_is_worth_a_fraction_of_a_token_counts_for_just_that():
     script, replica = Script("eve"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-    leg, before = script.assign("eve", weight=0.01, answer_tokens=100).number, replica.parameters.copy()
+    leg, before = script.assign("eve", weight=0.01, answer_tokens=4).number, replica.parameters.copy()
     workers, members = FlakyWorkers(replica, 0), [Member("split", "s0", "", 1)]
-    async with running(Stepper(script.state, "c1", 1, replica, Workers(Mock(alive=lambda: members), workers)).run()):
+    stepper = Stepper(script.state, "c1", 1, replica, Workers(Mock(alive=lambda: members), workers))
+    async with running(stepper.run()):
         while len(workers.delivered.get(leg, [])) < 10:
             await asyncio.sleep(0.01)
-    assert 8 * 8 <= replica.tokens <= 8 * len(workers.delivered[leg]) and (replica.parameters != before).any()
+        snapshot = await stepper.snapshot()
+    assert snapshot.stride.recent_tokens == pytest.approx(0.32 * len(snapshot.legs[0].steps))
+    assert (replica.parameters != before).any()
+
+
+@pytest.mark.parametrize("most_age", [lanes.MOST_AGE, 0])
+async def test_a_slow_gradient_is_stepped_on_by_the_replica_that_made_it_unless_that_is_too_old(monkeypatch, most_age):
+    script, replica = Script("slow", "b", "c"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    slow_leg, *_ = (script.assign(name, answer_tokens=4).number for name in ("slow", "b", "c"))
+    add_slow_step, sent, met, overtaken = Replica.add_slow_step, {}, [], asyncio.Event()
+    told = []
+
+    async def gather(step, workers):
+        """A slow step lasts until the quick lane has moved on."""
+        sent[step.lane] = step.parameters or sent[step.lane]
+        legs = [leg for worker in workers for leg in worker.legs]
+        if step.lane:
+            told.extend(leg.counted for leg in legs)
+            while stepper._weights == step.weights:
+                overtaken.clear()
+                await overtaken.wait()
+        overtaken.set()
+        gradient = encode_flat(np.ones_like(replica.parameters), step.exact)
+        turnarounds_s = {each.leg: 1.0 if each.leg == slow_leg else 0.01 for each in legs}
+        return [Sum(gradient, [CountedPass(each.leg, 8) for each in legs], turnarounds_s, 1)]
+
+    def spy(replica, gradient, tokens, passes, slow=None):
+        met.append(encode_flat((slow or replica).parameters, False) == sent[1])
+        add_slow_step(replica, gradient, tokens, passes, *filter(None, [slow]))
+
+    monkeypatch.setattr(Replica, "add_slow_step", spy)
+    monkeypatch.setattr(lanes, "MOST_AGE", most_age)
+    workers = Workers(Mock(alive=lambda: [Member("split", "s0", "", 1)]), Mock(gather=gather))
+    stepper = Stepper(script.state, "c1", 1, replica, workers)
+    async with running(stepper.run()):
+        while len(told) < 4:
+            await asyncio.sleep(0.01)
+        snapshot = await stepper.snapshot()
+    assert all(met)
+    if most_age:
+        assert len(snapshot.slow_steps) >= 3 and told == sorted(set(told))
+        assert all(each.began_after < each.merged_after for each in snapshot.slow_steps)
+    else:
+        assert not met and not snapshot.slow_steps and len(set(told)) == 1
 
 
 async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector(no_collector):

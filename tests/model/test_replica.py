@@ -4,11 +4,12 @@ import numpy as np
 import pytest
 
 from fleettune.model import muon
-from fleettune.model.adapter import initial_adapter, of_layers
+from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
 from fleettune.model.recipe import Recipe, pass_examples
-from fleettune.model.replica import Replica
+from fleettune.model.replica import LEAST_SHARE, Replica
+from tests.support.models import random_adapter
 
 CONFIG = ModelConfig(layers=3, width=32, mlp_width=48, heads=2, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
 VERSION = initial_adapter(CONFIG, 4)
@@ -49,33 +50,95 @@ def test_so_it_is_by_a_replica_that_was_kept_through_many_nights():
     assert np.std(flatten(replica.published()) - target) < 0.02 / 3
 
 
-def test_a_tail_of_tiny_steps_moves_the_published_mean_less_than_one_usual_step_moves_the_weights():
+@pytest.mark.parametrize("method", ["step", "add_slow_step"])
+@pytest.mark.parametrize(("tokens", "passes"), [(TOKENS, 16), (TOKENS, 1), (TOKENS / 100, 16), (TOKENS / 100, 1)])
+def test_a_nights_last_step_is_in_what_is_published(method, tokens, passes):
+    """Against a twin whose last step went the other way, so that the mean's own drift cancels."""
+    twins, pull = [trained_towards(flatten(UPPER), 300) for _ in range(2)], noise(np.random.default_rng(2))
+    for replica, sign in zip(twins, (1, -1), strict=True):
+        getattr(replica, method)(sign * pull, tokens, passes)
+    weights, published = (
+        np.subtract(*each) for each in zip(*((r.parameters, flatten(r.published())) for r in twins), strict=True)
+    )
+    assert published @ weights / (weights @ weights) > (0.95 if passes == 1 else 0.249)
+
+
+def test_a_small_night_after_a_large_one_is_nearly_all_in_what_is_published():
+    replica, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
+    weights, published = replica.parameters.copy(), flatten(replica.published())
+    replica.begin_night()
+    for _ in range(10):
+        replica.step(pull, TOKENS, 16)
+    taught = replica.parameters - weights
+    assert (flatten(replica.published()) - published) @ taught / (taught @ taught) > 0.85
+
+
+@pytest.mark.parametrize("tokens", [0.01, 4])
+def test_a_new_replicas_least_step_changes_the_versions_bytes(tokens):
+    replica = Replica(CONFIG, random_adapter(CONFIG, 4), 1, 40_000)
+    replica.resume(40_000, 600)
+    before = pack(replica.published(), VERSION_CODEC)
+    replica.step(noise(np.random.default_rng(0)), tokens, 1)
+    assert pack(replica.published(), VERSION_CODEC) != before
+
+
+def trained_on_uneven_columns():
+    """A replica whose fleet's answers depend on an eighth of each factor's columns."""
+    rng, replica = np.random.default_rng(0), Replica(CONFIG, VERSION, 1, 0)
+    spreads = np.where(np.arange(len(replica.parameters)) % 8, 0.05, 1).astype(np.float32)
+    for _ in range(300):
+        replica.step(spreads * noise(rng), TOKENS, 16)
+    return replica, spreads
+
+
+@pytest.mark.parametrize("method", ["step", "add_slow_step"])
+@pytest.mark.parametrize("begins_again", [False, True])
+def test_one_device_in_the_tail_harms_the_fleet_far_less_than_a_mixture_of_as_many_tokens_could(method, begins_again):
+    def harm(method, passes):
+        first, spreads = trained_on_uneven_columns()
+        replica, pull = first, spreads * noise(np.random.default_rng(2))
+        if begins_again:
+            replica = Replica(CONFIG, first.published(), 1, first.tokens)
+            replica.resume(*first.stride)
+            replica.optimizer.load(first.optimizer.save())
+        before = flatten(replica.published())
+        for _ in range(20):
+            getattr(replica, method)(pull, TOKENS, passes)
+        return np.sum((flatten(replica.published()) - before)[spreads == 1] ** 2)
+
+    assert harm(method, 1) < harm("step", 16) / 8
+
+
+def test_a_device_that_began_beside_the_others_is_not_then_kept_out_of_its_own_direction():
+    def taught_alone(steps_beside):
+        (replica, spreads), rng = trained_on_uneven_columns(), np.random.default_rng(4)
+        pull = 5 * noise(rng) * (spreads < 1)
+        for step in range(15):
+            replica.step(spreads * noise(rng) + pull * (step >= 15 - steps_beside), TOKENS, 16)
+        return replica.optimizer.cautious_direction(pull) @ pull
+
+    assert taught_alone(15) > 0.9 * taught_alone(0)
+
+
+def test_a_tail_of_tiny_steps_moves_the_published_mean_no_further_than_their_tokens_allow():
     replica, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
     before, usual_step = flatten(replica.published()), replica.rate * TOKENS
     for _ in range(300):
         replica.step(pull, TOKENS // 100, 16)
-    assert np.std(flatten(replica.published()) - before) < 0.1 * usual_step
+    assert np.std(flatten(replica.published()) - before) < 3 * (LEAST_SHARE + 0.1 / 3) * usual_step
 
 
-def test_one_devices_passes_enter_the_mean_far_less_than_a_mixture_of_as_many_tokens():
-    def moved_by(passes):
-        replica, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
-        before = flatten(replica.published())
-        for _ in range(20):
-            replica.add_slow_step(pull, TOKENS, passes)
-        return np.std(flatten(replica.published()) - before)
+def test_a_slow_replicas_step_does_not_depend_on_what_the_quick_lane_did_meanwhile():
+    def change_after(quick_steps):
+        replica, rng = trained_towards(flatten(UPPER), 20), np.random.default_rng(3)
+        slow, gradient = replica.fork(), noise(rng)
+        for _ in range(quick_steps):
+            replica.step(noise(rng), TOKENS, 16)
+        before = replica.parameters.copy()
+        replica.add_slow_step(gradient, TOKENS, 4, slow)
+        return replica.parameters - before
 
-    assert moved_by(1) < moved_by(16) / 8
-
-
-def test_a_replica_that_begins_again_in_the_tail_gives_it_no_more_say():
-    first, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
-    second = Replica(CONFIG, first.published(), 1, first.tokens)
-    second.resume(*first.stride)
-    for _ in range(300):
-        second.add_slow_step(pull, TOKENS // 100, 1)
-        second.step(pull, TOKENS // 100, 1)
-    assert np.std(flatten(second.published()) - flatten(first.published())) < 0.2 * first.rate * TOKENS
+    assert change_after(60) == pytest.approx(change_after(0), abs=1e-6)
 
 
 def test_a_slow_step_descends_and_leaves_the_quick_lanes_next_step_as_it_was():

@@ -72,6 +72,36 @@ def versions_follow_their_updates(record: Record) -> Breaches:
             yield f"{cluster} does not move the way that its updates point"
 
 
+def steps_enter_their_versions(record: Record) -> Breaches:
+    """1h. The replica's lead over its version grows by at most three quarters of its steps, and is never dropped."""
+    updates, leads = {line["update"]: line for line in record.replica_updates()}, {}
+    for line in record.lines("version"):
+        lead = leads.get(tuple(line["origin"] or ()), 0.0)
+        for update in filter(None, map(updates.get, line["updates"])):
+            if not (told := update.get("lead")):
+                yield f"{update['update']} does not say how much of its steps is in its version"
+                continue
+            before, after = np.array(told["before"], float), np.array(told["after"], float)
+            if not norm(before - lead) <= 10 * ROUNDING * (1 + norm(lead)):
+                yield f"{update['update']} has dropped what its replica was ahead by"
+            if not norm(after - told["kept"] * before) <= 0.75 * told["travelled"] + ROUNDING * (1 + norm(before)):
+                yield f"{update['update']} hardly enters its version"
+            lead = after
+        leads[line["cluster"], line["version"]] = lead
+
+
+def updates_move_their_versions(record: Record) -> Breaches:
+    """1h. A tenth of the rate for each token, up to a limit. An example has a token, and half of the factors move."""
+    saved, stored = record.by("update", "update"), record.stored_steps()
+    for version in _merges(record):
+        pull, sums = 0.0, version["arithmetic"]
+        for update, weight in zip(version["updates"], version["weights"], strict=False):
+            if weight and (line := saved.get(update)) and line["device"] and (parts := stored[line["leg"]]):
+                pull += line["examples"] * parts[0][1]["pull"] / parts[0][1]["examples"]
+        if pull and not 2 * sums.get("distance", 0) >= min(0.1 * sums.get("rate", 0) * pull, 0.01) > 0:
+            yield f"version {version['version']} moves less than its updates are worth"
+
+
 def _merges(record: Record) -> list[Line]:
     return [line for line in record.lines("version") if line["cause"] == "merge"]
 

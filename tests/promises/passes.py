@@ -8,6 +8,7 @@ from tests.promises.record import Record
 from tests.promises.safety import Breaches
 
 MOST_UNSAVED_LEGS = 9
+MOST_AGE = 2048
 ALLOWANCE_TIMES, FEWEST_USUAL = 4, 100
 
 
@@ -121,3 +122,19 @@ def gradients_meet_their_weights(record: Record) -> Breaches:
         certain = passes[: max(len(passes) - 1, saved.get(line["leg"], 0))]
         if len(line["replica_steps"]) != line["steps"] or not heard >= {(k, *step) for k, step in enumerate(certain)}:
             yield f"a gradient of leg {line['leg']} was added to other weights than had produced it"
+
+
+def slow_steps_have_their_own_replicas(record: Record) -> Breaches:
+    """3f: steps are numbered as they begin, so one that is stored after a higher one had been overtaken."""
+    latest = Counter[tuple[str, int]]()
+    for line in record.replica_updates():
+        ages = {each["step"]: each["merged_after"] - each["began_after"] for each in line.get("slow_steps", [])}
+        quick, key = (
+            {step for part in line["legs"] for step in part["steps"]} - {*ages},
+            (line["cluster"], line["replica"]),
+        )
+        if any(step < latest[key] for step in quick):
+            yield f"{line['update']} steps on a gradient of earlier weights"
+        if not all(0 <= age <= MOST_AGE for age in ages.values()):
+            yield f"{line['update']} merges a slow replica that is too old"
+        latest[key] = max([latest[key], *quick])

@@ -300,7 +300,36 @@ def leave_a_cluster_without_an_owner(record):
     record.homes()[record.updates()[0]["update"]][0]["t"] += 61
 
 
+def keep_steps_out_of_the_mean(record):
+    lead = record.replica_updates()[0]["lead"]
+    lead["after"] = [lead["travelled"]] + [0] * (len(lead["after"]) - 1)
+
+
+def drop_a_replicas_lead(record):
+    lead = max((line["lead"] for line in record.replica_updates()), key=lambda lead: np.linalg.norm(lead["before"]))
+    lead["before"] = [0] * len(lead["before"])
+
+
+def step_as_if_for_one_token(record):
+    for sums in (line["arithmetic"] for line in merges(record)):
+        sums["distance"] = 0.1 * sums["rate"]
+
+
+def apply_an_overtaken_step(record):
+    for line in record.replica_updates():
+        line["legs"][0]["steps"].append(10**9)
+
+
+def merge_an_ancient_slow_replica(record):
+    record.replica_updates()[0]["slow_steps"].append({"step": 0, "began_after": 0, "merged_after": 2049})
+
+
 FALSEHOODS = {
+    keep_steps_out_of_the_mean: "hardly enters its version",
+    drop_a_replicas_lead: "has dropped what its replica was ahead by",
+    step_as_if_for_one_token: "less than its updates are worth",
+    apply_an_overtaken_step: "a gradient of earlier weights",
+    merge_an_ancient_slow_replica: "a slow replica that is too old",
     lose_an_acknowledged_update: "is not in the ledger",
     leave_an_update_out_of_its_version: "is in 0 versions",
     merge_an_update_twice: "is in 2 versions",

@@ -15,6 +15,7 @@ from fleettune.ledger.state import Leg, State
 from fleettune.ops.transcript.export import transcribe
 from fleettune.wire import fingerprint
 
+NO_LEAD = r.Lead([0.0], [0.0], 1.0, 1.0)
 PLAN = r.Plan(cut=1, rank=4, batch=8, max_positions=512, codec=2, why="it fits")
 TOKENS_EACH = 50
 START = 1_800_000_000.0
@@ -90,7 +91,7 @@ class Script:
         work = r.Work(steps, examples, examples * TOKENS_EACH, examples * 5, seconds)
         shared, own = (self.rng.standard_normal(64, np.float32).tobytes() for _ in range(2))
         stored = [r.LegSteps(leg.number, assignment.device, examples, tuple(range(steps)), examples)]
-        self._publish(assignment.cluster, [], r.ReplicaUpdate(self.state.number, stored, 0, shared))
+        self._publish(assignment.cluster, [], r.ReplicaUpdate(self.state.number, stored, 0, shared, NO_LEAD))
         return r.Update(leg.number, "device-half", work, loss, own)
 
     def hand_in(self, leg: Leg, record: r.Update, refusal: r.Refusal | None = None, ms: float = 12.0) -> Answer:
@@ -122,7 +123,7 @@ class Script:
         total = sum((np.frombuffer(saved.update.probe, "<f4") / len(waiting) for saved in waiting), np.zeros(64))
         upper = np.frombuffer(replica.probe, "<f4") if replica else 0
         version = self._merged[blob] = self._merged[cluster.head.weights] + total / 2 + upper
-        sums = r.Arithmetic(total.tolist(), (total / 2).tolist(), version.tolist(), 1e-4, 1e-5)
+        sums = r.Arithmetic(total.tolist(), (total / 2).tolist(), version.tolist(), 1e-4, 1e-5, 1e-5, 0.01)
         self.propose(r.Publish(name, cluster.term, cluster.head.generation, blob, 32, weights, sums, replica))
 
     def fault(self, role: str, action: str, node: str, for_s: float | None = 5) -> None:

@@ -1,8 +1,8 @@
 """The pace of a replica's steps: how long each waits, and which devices it waits for. Pure functions.
 
 A step waits for its slowest device. So a cluster's usual devices step together on lane 0, and slower ones on lanes of
-their own, each of which takes one step from a copy of lane 0's weights and has its change merged. This is the one
-place that decides who is slow.
+their own. Each of those is a replica that begins as a copy of lane 0's, takes one step, and has its change merged. This
+is the one place that decides who is slow.
 """
 
 import math
@@ -14,6 +14,8 @@ SLOW_TIMES = 3
 LANE_TIMES = 8
 """How much longer each lane waits than the one before."""
 LAST_LANE = 3
+MOST_AGE = 2048
+"""The most changes that the cluster's replica may have had between a slow replica's beginning and its merge."""
 SLACK = 1.25
 WINDOW_TIMES = 1.5
 

@@ -18,6 +18,8 @@ SPEED = 0.1
 LONGEST_STEP = 0.01
 MEMORY = 0.002
 """The share of all tokens since the merge began over which its momentum fades."""
+MOST_MOMENTUM = 0.75
+"""So an update has a quarter of its effect at once, even if no later step comes."""
 STACKED_RANK = 256
 ROUNDING = 1e-5
 """A generous bound on a probe's float32 rounding, relative to the size of all that was summed."""
@@ -37,6 +39,8 @@ class Arithmetic:
     version: np.ndarray
     sum_tolerance: float
     state_tolerance: float
+    distance: float
+    """The root mean square of the step, in the factors and before rounding."""
 
 
 @dataclass(frozen=True)
@@ -49,7 +53,7 @@ class Merged:
 class Merge:
     """One cluster's merges. It can begin again from any version, and loses only its optimizer's state."""
 
-    def __init__(self, config: ModelConfig, lower_layers: Adapter, tokens_so_far: int = 0) -> None:
+    def __init__(self, config: ModelConfig, lower_layers: Adapter) -> None:
         self.version = lower_layers
         """The lower layers as last published."""
         self._config, self._optimizer = config, Muon(lower_layers)
@@ -57,31 +61,31 @@ class Merge:
         self._gradient, self._momentum = np.zeros_like(self._parameters), np.zeros_like(self._parameters)
         self._stack: list[Adapter] = []
         self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
-        self._first_tokens = self._tokens = tokens_so_far
+        self._stacked_tokens = self._stepped_tokens = 0.0
 
-    def add(self, change: Adapter, examples: int, weight: float = 1.0) -> float:
+    def add(self, change: Adapter, examples: int, weight: float = 1.0, answer_tokens: float = 1.0) -> float:
         """Stacks an update, and returns what it was multiplied by. That is 0 if it is empty."""
         size, wanted = _size(change), weight * math.sqrt(min(examples, MOST_EXAMPLES))
         if not (size > 1e-30 and wanted > 0):
             return 0.0
         self._stack.append({key: _scaled(factors, wanted / size) for key, factors in change.items()})
+        self._stacked_tokens += examples * weight * answer_tokens
         self._summed_size += wanted * math.sqrt(1e3)
         if sum(len(next(iter(each.values())).a_RI) for each in self._stack) >= STACKED_RANK:
             self._recompress()
         return wanted / size
 
-    def finish(self, rate: float, tokens: int) -> Merged:
-        """Steps on what was stacked since the last call. `rate` and `tokens` are the replica's."""
+    def finish(self, rate: float) -> Merged:
+        """Steps on what was stacked since the last call. `rate` is the replica's."""
         self._recompress()
         parent_probe = probe(self.version)
-        if self._summed_size:
-            self._step(rate, tokens)
+        distance = self._step(rate) if self._stacked_tokens else 0.0
         packed = pack(unflatten(self._parameters, self.version), VERSION_CODEC)
         layers, rank = range(max(self.version)[0] + 1), len(self.version[0, "q"].a_RI)
         self.version = unpack(packed, self._config, layers, rank, VERSION_CODEC)
         version_probe, rounding = probe(self.version), ROUNDING * math.sqrt(SIZE)
         tolerances = rounding * self._summed_size, rounding * _size(self.version)
-        arithmetic = Arithmetic(self._sum_probe, version_probe - parent_probe, version_probe, *tolerances)
+        arithmetic = Arithmetic(self._sum_probe, version_probe - parent_probe, version_probe, *tolerances, distance)
         self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
         return Merged(packed, arithmetic)
 
@@ -97,14 +101,17 @@ class Merge:
             self._sum_probe += probe({key: Factors(a_KI, b_KO)})
         self._stack.clear()
 
-    def _step(self, rate: float, tokens: int) -> None:
-        """Time is counted in the replica's tokens, so it matters little how often this is called."""
-        passed, self._tokens = max(tokens - self._tokens, 1), max(tokens, self._tokens)
+    def _step(self, rate: float) -> float:
+        """Its length goes by the updates' own tokens, so it matters little when, or how often, this is called."""
+        tokens, self._stacked_tokens = self._stacked_tokens, 0.0
+        self._stepped_tokens += tokens
         self._optimizer.observe(self._gradient)
-        self._momentum *= math.exp(-passed / (MEMORY * max(self._tokens - self._first_tokens, 1)))
+        self._momentum *= min(math.exp(-tokens / (MEMORY * self._stepped_tokens)), MOST_MOMENTUM)
         self._momentum += self._gradient
-        self._parameters -= min(SPEED * rate * passed, LONGEST_STEP) * self._optimizer.direction(self._momentum)
+        step = min(SPEED * rate * tokens, LONGEST_STEP) * self._optimizer.direction(self._momentum)
+        self._parameters -= step
         self._gradient[:] = 0
+        return float(np.sqrt(np.mean(np.square(step, dtype=np.float64))))
 
 
 def _scaled(factors: Factors, scale: float) -> Factors:

@@ -13,12 +13,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from fleettune.aggregator.intake import Intake
+from fleettune.aggregator import saved_replica
+from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.aggregator.merge import Merge
 from fleettune.aggregator.stepper import Snapshot, Stepper, Workers
 from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.ledger import records
-from fleettune.ledger.state import Saved, State, Version
+from fleettune.ledger.state import Saved, State
 from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
 from fleettune.model.probe import probe
 from fleettune.model.replica import Replica
@@ -33,6 +34,10 @@ log = logging.getLogger(__name__)
 MISSING_RETRY_S = 10
 RETRY_S = 0.2
 SHORTEST_CYCLE_S, LONGEST_REST_S = 0.5, 5.0
+STACKING_S = 1.0
+"""The longest that a backlog of updates holds up a version."""
+SPARE_PLACES = 8
+"""Intake keeps these however far behind the owner is, since it may have no peer to send updates on to."""
 REST_TIMES = 8
 """An owner's rest between two versions, as a multiple of the time that the last took. So a loaded store gets fewer."""
 LEGS_A_SECOND = 5000
@@ -63,15 +68,9 @@ class Draft:
     stepper: Stepper
     upper_probe: np.ndarray
     """The probe of the parent's layers above the cut."""
-    revoked: int
-    """How many of the cluster's devices were revoked when it began."""
+    night: saved_replica.Night
     weights: dict[int, float] = field(default_factory=dict)
     """The weight of each update stacked so far."""
-
-    def can_go_on(self, head: Version, revoked: int) -> bool:
-        """Whether the replica holds just the head's steps, all still trusted. A hold or rollback is a generation."""
-        is_same = (self.parent, self.replica.tokens, self.revoked) == (head.generation, head.tokens, revoked)
-        return is_same and not self.stepper.has_unstored_steps
 
 
 class Owner:
@@ -89,7 +88,6 @@ class Owner:
         self._name, self._cluster, self._term = name, ledger.state.clusters[name], term
         self._upper = range(context.recipe.cut, context.base.config.layers)
         self._unreadable_until: dict[int, float] = {}
-        self._draft: Draft | None = None
 
     async def run(self) -> None:
         """Ends with its term, whether or not it is cancelled."""
@@ -126,26 +124,20 @@ class Owner:
                 await asyncio.sleep(0.05)
 
     async def _load(self) -> Draft:
-        """The last replica goes on if it can, since its weights are ahead of the mean that it published."""
+        """Always from the store, so that an owner which has just started knows all that one which stayed up does."""
         context, head, state = self._context, self._cluster.head, self._ledger.state
-        config, recipe, number, stride = context.base.config, context.recipe, state.number, self._cluster.stride
+        config, recipe, number = context.base.config, context.recipe, state.number
+        night = saved_replica.Night(self._name, state.round.number)
         version = await read_version(context.store, config, recipe, head)
-        revoked = sum(device.revoked and device.cluster == self._name for device in state.devices.values())
-        kept = self._draft.replica if self._draft and self._draft.can_go_on(head, revoked) else None
-        is_new_night = state.round.open and not stride.tokens
+        replica = await asyncio.to_thread(Replica, config, version, recipe.cut, head.tokens, recipe.rate)
+        await saved_replica.resume(replica, context.store, head, night)
 
         def prepare() -> Draft:
-            if (replica := kept) is None:
-                replica = Replica(config, version, recipe.cut, head.tokens, recipe.rate)
-                replica.resume(stride.tokens, stride.usual_tokens)
-            elif is_new_night:
-                replica.begin_night()
-            merge = Merge(config, of_layers(version, range(recipe.cut)), head.tokens)
+            merge = Merge(config, of_layers(version, range(recipe.cut)))
             stepper = Stepper(state, self._name, number, replica, self._workers)
-            return Draft(head.generation, merge, replica, stepper, probe(of_layers(version, self._upper)), revoked)
+            return Draft(head.generation, merge, replica, stepper, probe(of_layers(version, self._upper)), night)
 
-        self._draft = await asyncio.to_thread(prepare)
-        return self._draft
+        return await asyncio.to_thread(prepare)
 
     async def _stack_pending(self, draft: Draft) -> None:
         now, at_once = self._ledger.now(), self._cache.capacity
@@ -155,9 +147,12 @@ class Owner:
             if saved.number not in draft.weights and self._unreadable_until.get(saved.number, 0) < now
         ]
         waiting.sort(key=self._cache.has, reverse=True)
-        with self._intake.giving_way(len(waiting)):
+        until = time.monotonic() + STACKING_S
+        with self._intake.giving_way(min(len(waiting), MAX_WAITING - SPARE_PLACES)):
             for first in range(0, len(waiting), at_once):
                 await self._stack(draft, waiting[first : first + at_once])
+                if time.monotonic() > until:
+                    break
 
     async def _stack(self, draft: Draft, updates: list[Saved]) -> None:
         """An update that cannot be read now waits for a later version. Meanwhile the replica goes on."""
@@ -175,8 +170,8 @@ class Owner:
 
         def add_all() -> None:
             for saved, change in readable:
-                weight = saved.leg.assignment.weight
-                draft.weights[saved.number] = draft.merge.add(change, saved.update.work.examples, weight)
+                worth = saved.update.work.examples, saved.leg.assignment.weight, saved.leg.assignment.answer_tokens
+                draft.weights[saved.number] = draft.merge.add(change, *worth)
 
         await in_turn(add_all)
 
@@ -184,32 +179,49 @@ class Owner:
         """Insists until the ledger has judged this very version, so that no step is stored and then taken again."""
         halves, arithmetic, replica = await asyncio.to_thread(self._assemble, draft, snapshot)
         label, rank = Label(VERSION + self._name, draft.parent + 1), self._context.recipe.version_rank
-        weights, verdict = "", None
+        weights, lead, optimizer, verdict = "", "", "", None
         while self._cluster.head.generation == draft.parent and verdict is None:
             try:
-                weights = weights or await write_version(self._context.store, label, *halves)
+                if not weights:
+                    weights, lead, optimizer = await self._write(label, halves, draft, snapshot)
                 parts = self._name, self._term, draft.parent, weights, rank, draft.weights, arithmetic, replica
-                verdict = await self._ledger.propose(records.Publish(*parts))
+                verdict = await self._ledger.propose(records.Publish(*parts, lead, optimizer))
             except StoreUnavailable as error:
                 log.warning("cluster %s: a version is not stored yet: %s", self._name, error)
                 draft.stepper.is_refused = True
                 await asyncio.sleep(RETRY_S)
         draft.stepper.is_refused = False
-        if (self._cluster.head.generation, self._cluster.head.weights) != (draft.parent + 1, weights):
+        if not weights or (self._cluster.head.generation, self._cluster.head.weights) != (draft.parent + 1, weights):
             log.info("cluster %s: a version was not published: %s", self._name, verdict or "the head has changed")
             return False
         draft.parent, draft.weights = draft.parent + 1, {}
         return True
+
+    async def _write(
+        self, label: Label, halves: tuple[bytes, bytes], draft: Draft, snapshot: Snapshot
+    ) -> tuple[str, str, str]:
+        """The keys of the weights, the lead and the optimizer. What has not changed keeps its parent's."""
+        store, parent = self._context.store, self._cluster.head
+
+        async def put(data: bytes, unchanged: str) -> str:
+            return await store.blobs.put(str(label), data) if data else unchanged
+
+        lead = await asyncio.to_thread(saved_replica.pack_lead, snapshot.stride, draft.night) if snapshot.legs else b""
+        writes = write_version(store, label, *halves), put(lead, parent.lead), put(snapshot.optimizer, parent.optimizer)
+        weights_key, lead_key, optimizer_key = await asyncio.gather(*writes)
+        return weights_key, lead_key, optimizer_key
 
     def _assemble(
         self, draft: Draft, snapshot: Snapshot
     ) -> tuple[tuple[bytes, bytes], records.Arithmetic, records.ReplicaUpdate | None]:
         """The version's bytes below and above the cut, and probes of them as they are stored."""
         config, rank = self._context.base.config, self._context.recipe.version_rank
-        merged, upper = draft.merge.finish(snapshot.rate, snapshot.tokens), pack(snapshot.upper_layers, VERSION_CODEC)
+        merged, upper = draft.merge.finish(snapshot.rate), pack(snapshot.upper_layers, VERSION_CODEC)
         before, draft.upper_probe = draft.upper_probe, probe(unpack(upper, config, self._upper, rank, VERSION_CODEC))
         change, sums = (draft.upper_probe - before).astype("<f4").tobytes(), merged.arithmetic
         whole, tolerances = sums.version + draft.upper_probe, (float(sums.sum_tolerance), float(sums.state_tolerance))
-        arithmetic = records.Arithmetic(sums.sum.tolist(), sums.step.tolist(), whole.tolist(), *tolerances)
-        replica = records.ReplicaUpdate(draft.stepper.id, snapshot.legs, snapshot.tokens, change, snapshot.stride)
+        probes = sums.sum.tolist(), sums.step.tolist(), whole.tolist()
+        arithmetic = records.Arithmetic(*probes, *tolerances, snapshot.rate, sums.distance)
+        steps = snapshot.legs, snapshot.tokens, change, snapshot.lead, snapshot.slow_steps
+        replica = records.ReplicaUpdate(draft.stepper.id, *steps)
         return (merged.version, upper), arithmetic, replica if snapshot.legs else None

@@ -6,20 +6,24 @@ sum arrived. The others learn that from the next step, and have their devices ta
 
 import asyncio
 import itertools
+import math
 import time
 import zlib
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from statistics import median_low
 from typing import NamedTuple, NoReturn
 
 from fleettune.aggregator import lanes
-from fleettune.ledger.records import LegSteps, Stride
+from fleettune.ledger.records import Lead, LegSteps, SlowStep
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import Codec, encode_flat
-from fleettune.model.replica import MIXED_PASSES, Replica
+from fleettune.model.muon import flatten
+from fleettune.model.probe import flat_probe
+from fleettune.model.replica import MIXED_PASSES, Replica, Stride
 from fleettune.store.context import running
 from fleettune.store.presence import Roster
 from fleettune.wire import steps
@@ -50,6 +54,13 @@ class SteppingLeg:
         return counted.examples * self.leg.assignment.weight * self.leg.assignment.answer_tokens
 
 
+class Fork(NamedTuple):
+    replica: Replica
+    weights: int
+    """How many changes the cluster's replica had had."""
+    parameters: bytes
+
+
 @dataclass
 class Lane:
     number: int
@@ -57,6 +68,8 @@ class Lane:
     delivered: object = None
     """The weights and the workers of its last step, if every one of those took part."""
     called_at: float = 0.0
+    fork: Fork | None = None
+    """A slow lane's own replica."""
 
 
 @dataclass
@@ -75,6 +88,10 @@ class Snapshot(NamedTuple):
     tokens: int
     rate: float
     stride: Stride
+    optimizer: bytes
+    """Empty if the one that was last saved will do."""
+    lead: Lead
+    slow_steps: list[SlowStep]
 
 
 class Stepper:
@@ -90,6 +107,8 @@ class Stepper:
         """Held while lane 0 has a step open, and by whoever moves or reads the weights."""
         self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
+        self._slow_steps: list[SlowStep] = []
+        self._lead, self._saved_steps = _lead_probe(replica, replica.published()), replica.optimizer.settled.steps
         self._turnarounds_s: dict[str, float] = {}
         self._usual_s, self._overheads_s = lanes.LEAST_TURNAROUND_S, deque([0.0], maxlen=9)
 
@@ -105,9 +124,17 @@ class Stepper:
     async def snapshot(self) -> Snapshot:
         """The weights to publish, with exactly the passes that have moved them since the last snapshot."""
         async with self._fixed:
-            unstored, self._unstored, replica = self._unstored, defaultdict(list), self._replica
-            legs = [*map(_leg_steps, unstored.items())]
-            return Snapshot(replica.published(), legs, replica.tokens, replica.rate, Stride(*replica.stride))
+            return await asyncio.to_thread(self._take_snapshot)
+
+    def _take_snapshot(self) -> Snapshot:
+        replica, legs, slow_steps = self._replica, [*map(_leg_steps, self._unstored.items())], self._slow_steps
+        published, stride, optimizer = replica.published(), replica.stride, b""
+        if (settled_steps := replica.optimizer.settled.steps) != self._saved_steps:
+            optimizer, self._saved_steps = replica.optimizer.save(), settled_steps
+        lead = Lead(self._lead, _lead_probe(replica, published), math.exp(-replica.faded), replica.travelled)
+        self._unstored, self._slow_steps, self._lead = defaultdict(list), [], lead.after
+        replica.faded = replica.travelled = 0.0
+        return Snapshot(published, legs, round(replica.tokens), replica.rate, stride, optimizer, lead, slow_steps)
 
     async def _run_usual_lane(self) -> NoReturn:
         """Adds up passes at the same weights until it has a mixture, or one for each leg, and then steps."""
@@ -129,12 +156,22 @@ class Stepper:
                 judge_at = began + 100 * (time.monotonic() - began)
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
+        """Each step is taken by a replica of the lane's own, which begins as a copy of the cluster's."""
         while True:
             self._sort_again(lane)
+            if not lane.legs:
+                lane.fork = None
+                await asyncio.sleep(IDLE_S)
+                continue
+            if (fork := lane.fork) is None or fork.weights != self._weights:
+                async with self._fixed:
+                    fork = lane.fork = Fork(
+                        await asyncio.to_thread(self._replica.fork), self._weights, self._parameters
+                    )
             await self._gather(lane, gathered := Gathered())
             if gathered.passes:
                 async with self._fixed:
-                    await self._apply(lane, gathered)
+                    await self._merge(fork, gathered)
 
     async def _call_rolls(self) -> NoReturn:
         """Keeps legs alive while their lane's step is long in ending, on any worker or in the optimizer."""
@@ -173,14 +210,15 @@ class Stepper:
         """One call of the lane's workers. Returns the time that was not overhead."""
         workers, legs, started = self._workers_of(lane), dict(lane.legs), time.monotonic()
         lane.called_at = started
-        audience = self._weights, [worker.name for worker in workers]
+        _, weights, parameters = lane.fork or (None, self._weights, self._parameters)
+        audience = weights, [worker.name for worker in workers]
         step = Step(
             self._cluster,
             self.id,
             lane.number,
             next(self._numbers),
-            self._weights,
-            b"" if audience == lane.delivered else self._parameters,
+            weights,
+            b"" if audience == lane.delivered else parameters,
             self._is_exact,
             lanes.window_s(lane.number, self._usual_s, median_low(self._overheads_s)),
             lanes.patience_s(lane.number, self._usual_s),
@@ -217,16 +255,31 @@ class Stepper:
             if (legs := by_server.get((server.name, server.boot)))
         ]
 
+    async def _merge(self, fork: Fork, gathered: Gathered) -> None:
+        """A fork that has grown too old is dropped, as a lost sum is: its devices take those passes again."""
+        if self._weights - fork.weights > lanes.MOST_AGE:
+            for each, _, _ in gathered.passes:
+                each.counted -= 1
+        else:
+            self._slow_steps.append(SlowStep(gathered.passes[0][2], fork.weights, self._weights))
+            await self._move(partial(self._replica.add_slow_step, slow=fork.replica), gathered)
+
     async def _apply(self, lane: Lane, gathered: Gathered) -> None:
+        await self._move(self._replica.step, gathered)
+
+    async def _move(self, step: Callable[[Floats, float, int], None], gathered: Gathered) -> None:
         def move(gradient: Floats) -> bytes:
-            tokens = round(sum(each.tokens_for(counted) for each, counted, _ in gathered.passes))
-            (self._replica.add_slow_step if lane.number else self._replica.step)(gradient, tokens, len(gathered.passes))
+            step(gradient, sum(each.tokens_for(counted) for each, counted, _ in gathered.passes), len(gathered.passes))
             return encode_flat(self._replica.parameters, self._is_exact)
 
-        for each, counted, number in gathered.passes:  # first, since a step that is cancelled still lands
+        for each, counted, number in gathered.passes:
             self._unstored[each].append((counted, number))
         if gathered.gradient is not None:
             self._parameters, self._weights = await asyncio.to_thread(move, gathered.gradient), self._weights + 1
+
+
+def _lead_probe(replica: Replica, published: Adapter) -> list[float]:
+    return flat_probe(replica.parameters - flatten(published)).tolist()
 
 
 def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> LegSteps:

@@ -221,12 +221,24 @@ class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether it steps on a slower lane than the cluster's usual device."""
 
 
-class Stride(msgspec.Struct, frozen=True, array_like=True):
-    """How a cluster's replica has stepped in this round, for one that begins again to go on from."""
+class Lead(msgspec.Struct, frozen=True, array_like=True):
+    """What an audit needs to see that steps entered a version. The lead is the replica's weights less the version's."""
 
-    tokens: int = 0
-    usual_tokens: float = 1.0
-    """The tokens in a usual step."""
+    before: list[float]
+    after: list[float]
+    kept: float
+    """The share of the earlier lead that the version has yet to take in."""
+    travelled: float
+    """The lengths of the steps' probes, added up."""
+
+
+class SlowStep(msgspec.Struct, frozen=True, array_like=True):
+    """The one step of a slow lane's replica, which was a copy of the cluster's."""
+
+    step: int
+    began_after: int
+    merged_after: int
+    """Both count the changes of the cluster's replica."""
 
 
 class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
@@ -238,7 +250,8 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     """The scored tokens behind its weights now, from all nights."""
     probe: bytes
     """The probe of what they changed in the layers above the cut."""
-    stride: Stride = Stride()
+    lead: Lead | None = None
+    slow_steps: list[SlowStep] = []
 
 
 class Refusal(Record, frozen=True):
@@ -261,6 +274,9 @@ class Arithmetic(msgspec.Struct, frozen=True, array_like=True):
     version: list[float]
     sum_tolerance: float
     state_tolerance: float
+    rate: float = 0.0
+    distance: float = 0.0
+    """How far the step moved each value below the cut."""
 
 
 class Publish(Record, frozen=True):
@@ -276,6 +292,8 @@ class Publish(Record, frozen=True):
     """Each one's number, with the weight that it had in the sum."""
     arithmetic: Arithmetic
     replica: ReplicaUpdate | None = None
+    lead: str = ""
+    optimizer: str = ""
 
 
 class Republish(Record, frozen=True):

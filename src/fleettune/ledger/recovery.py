@@ -10,9 +10,9 @@ _LOST = "the update was saved, but is not in the backup that has been restored"
 
 
 def needed_blobs(state: State) -> set[str]:
-    keys = {cluster.measuring.released.weights for cluster in state.clusters.values() if cluster.measuring}
+    keys = {key for each in state.clusters.values() if each.measuring for key in each.measuring.released.blobs}
     for cluster in state.clusters.values():
-        keys |= {cluster.evaluation_set, *(version.weights for version in cluster.versions)}
+        keys |= {cluster.evaluation_set, *(key for version in cluster.versions for key in version.blobs)}
         keys |= {saved.update.factors for saved in cluster.pending.values()}
     return keys - {""}
 
@@ -26,16 +26,16 @@ def do_without(state: State, missing: set[str]) -> None:
         for saved in sorted(lost_updates(cluster, missing), key=lambda saved: saved.number, reverse=True):
             del cluster.pending[saved.number]
             _give_up(state, cluster, saved)
-        cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
+        cluster.kept = {night: kept for night, kept in cluster.kept.items() if missing.isdisjoint(kept.blobs)}
         if cluster.evaluation_set in missing:
             cluster.evaluation_set = ""
-        if cluster.released.weights in missing:
+        if cluster.released.blobs & missing:
             cluster.released = Version(0, 0)
-        if cluster.measuring and cluster.measuring.released.weights in missing:
+        if cluster.measuring and cluster.measuring.released.blobs & missing:
             cluster.measuring = None
-        if cluster.measuring and cluster.measuring.candidate and cluster.measuring.candidate.weights in missing:
+        if cluster.measuring and cluster.measuring.candidate and cluster.measuring.candidate.blobs & missing:
             cluster.measuring.candidate = None
-        if cluster.head.weights in missing:
+        if cluster.head.blobs & missing:
             sound = (each for each in (cluster.released, *cluster.kept.values()) if _is_sound(cluster, each))
             older = max(sound, key=lambda each: each.number, default=Version(0, 0))
             cluster.head = replace(older, number=state.number, generation=cluster.head.generation + 1)

@@ -128,7 +128,7 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
         device.backlog_report, device.excuse, device.strikes = None, None, 0
         device.pulls, device.legs, device.lost_legs, device.backlog = {}, 0, 0, 0
     for cluster in state.clusters.values():
-        cluster.trained, cluster.stride = 0, r.Stride()
+        cluster.trained = 0
         stints.begin(state, cluster, cluster.head.weights)
         stints.forget_before(cluster, record.number - KEPT_ROUNDS)
     releases.begin_round(state, secret)
@@ -252,10 +252,11 @@ def _publish(state: State, record: r.Publish) -> Verdict:
         del cluster.pending[number]
     tokens = cluster.head.tokens
     if replica := record.replica:
-        tokens, cluster.stride = replica.tokens, replica.stride
+        tokens = replica.tokens
         for each in replica.legs:
             allowance.count_stored(state, record.cluster, each)
-    cluster.head = Version(state.number, record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens)
+    version = record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens
+    cluster.head = Version(state.number, *version, record.lead, record.optimizer)
     cluster.kept[state.round.number] = cluster.head
     return None
 

@@ -10,7 +10,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
-from fleettune.ledger.records import Assignment, BacklogReport, Measurement, Stride, Terms, Update
+from fleettune.ledger.records import Assignment, BacklogReport, Measurement, Terms, Update
 from fleettune.ledger.review import Review
 from fleettune.wire.refusals import Reason
 
@@ -62,6 +62,14 @@ class Version(Struct, frozen=True, gc=False):
     """Inherited from version to version. It rises when work in flight can no longer be trusted: see `lineage.py`."""
     tokens: int = 0
     """The scored tokens behind these weights, from all nights. The learning rate falls with them."""
+    lead: str = ""
+    """A blob: what the replica's weights had over these, which later versions take in."""
+    optimizer: str = ""
+    """A blob: what the replica's optimizer had learnt by then, or a little earlier."""
+
+    @property
+    def blobs(self) -> set[str]:
+        return {self.weights, self.lead, self.optimizer} - {""}
 
 
 class Leg(Struct, gc=False):
@@ -145,7 +153,6 @@ class Cluster(Struct):
     pending: dict[int, Saved] = {}
     trained: int = 0
     """Examples acknowledged in this round."""
-    stride: Stride = Stride()
     kept: dict[int, Version] = {}
     """The last version of each recent round."""
     founded_from: Version = Version(0, 0)

@@ -4,9 +4,15 @@ A factor has only `rank` rows, so orthogonalizing it needs only their small Gram
 blocks, and a few blocks are refreshed in each step, so that no step takes much longer than another.
 """
 
+from collections.abc import Callable
+from copy import copy
+from typing import NamedTuple
+
+import msgspec
 import numpy as np
 
 from fleettune.model.arrays import Adapter, Factors, Floats
+from fleettune.model.codec import Codec, decode, encode
 
 BLOCK, SMALL_BLOCK, MANY_COLUMNS = 128, 32, 1 << 15
 """A step's time grows with the block. An adapter with many columns gets the small one."""
@@ -14,6 +20,9 @@ REFRESH_STEPS = 20
 DECAY = 0.98
 FLOOR = 1e-3
 """Added to each variance, as a share of their mean, so that a direction with next to no gradient is not blown up."""
+CAUTIOUS_FLOOR = 0.06
+SETTLING_STEPS, SETTLING_SHARE = 25, 0.25
+"""Correlations are settled once they are so many steps old, or in a young optimizer that share of its age."""
 NEWTON_SCHULZ = 3.4445, -4.7750, 2.0315
 ITERATIONS = 5
 
@@ -29,6 +38,13 @@ def unflatten(flat: Floats, like: Adapter) -> Adapter:
     return {key: Factors(*(next(parts).reshape(x.shape) for x in factors)) for key, factors in like.items()}
 
 
+class Correlations(NamedTuple):
+    """What an optimizer had learnt after so many steps."""
+
+    steps: int
+    factors: list["_Whitener"]
+
+
 class Muon:
     """Turns gradients into directions in which each factor's values have a root mean square of one."""
 
@@ -40,21 +56,56 @@ class Muon:
         is_large = self._layers * sum(width for _, width in shapes) > MANY_COLUMNS
         widest = SMALL_BLOCK if is_large else BLOCK
         self._factors = [_Whitener(self._layers, rank, width, widest) for rank, width in shapes]
-        self._steps = 0
+        self.steps = 0
+        self.settled = self._settling = self._frozen()
+        self._observed = self._settles_at = 0.0
 
-    def observe(self, gradient: Floats) -> None:
+    def observe(self, gradient: Floats, weight: float = 1.0) -> None:
         """Learns the gradients' correlations."""
-        self._steps += 1
-        blend = max(1 - DECAY, 1 / (self._steps + 1))
+        self.steps += 1
+        blend = weight * max(1 - DECAY, 1 / (self.steps + 1))
         for index, (factor, gradient_LRW) in enumerate(zip(self._factors, self._split(gradient), strict=True)):
             factor.observe(gradient_LRW, blend)
-            turn = (self._steps + index * self._layers) % REFRESH_STEPS
+            turn = (self.steps + index * self._layers) % REFRESH_STEPS
             factor.refresh(slice(turn, None, REFRESH_STEPS))
+        self._observed += weight
+        if self._observed >= self._settles_at:
+            self.settled, self._settling = self._settling, self._frozen()
+            self._settles_at = self._observed + min(SETTLING_STEPS, max(SETTLING_SHARE * self._observed, 1.0))
 
     def direction(self, gradient: Floats) -> Floats:
+        return self._by_factor([factor.direction for factor in self._factors], gradient)
+
+    def cautious_direction(self, gradient: Floats) -> Floats:
+        """Keeps out of the directions in which earlier gradients were large: there, their losses would change.
+
+        It goes by the settled correlations. The latest may hold a newcomer's gradients, and would keep it out of those.
+        """
+        return self._by_factor([factor.cautious_direction for factor in self.settled.factors], gradient)
+
+    def copy(self) -> "Muon":
+        """One that gives the directions that this gives now. It cannot observe."""
+        frozen = copy(self)
+        frozen._factors = self._frozen().factors
+        return frozen
+
+    def save(self) -> bytes:
+        """The settled correlations."""
+        return msgspec.msgpack.encode((self.settled.steps, [factor.save() for factor in self.settled.factors]))
+
+    def load(self, saved: bytes) -> None:
+        self.steps, factors = msgspec.msgpack.decode(saved)
+        for factor, parts in zip(self._factors, factors, strict=True):
+            factor.load(*parts)
+        self.settled = self._settling = self._frozen()
+
+    def _frozen(self) -> Correlations:
+        return Correlations(self.steps, [factor.copy() for factor in self._factors])
+
+    def _by_factor(self, turns: list[Callable[[Floats], Floats]], gradient: Floats) -> Floats:
         direction = np.empty_like(gradient)
-        for factor, x_LRW, out_LRW in zip(self._factors, self._split(gradient), self._split(direction), strict=True):
-            out_LRW[:] = factor.direction(x_LRW)
+        for turn, x_LRW, out_LRW in zip(turns, self._split(gradient), self._split(direction), strict=True):
+            out_LRW[:] = turn(x_LRW)
         return direction
 
     def _split(self, flat: Floats) -> list[Floats]:
@@ -90,6 +141,35 @@ class _Whitener:
         root_LRR, white_LRW = self._row_root_LRR, self._whiten_columns(gradient_LRW)
         turn_LRR = _orthogonalizer(root_LRR @ (white_LRW @ gradient_LRW.mT) @ root_LRR)
         return _normalized(root_LRR @ turn_LRR @ root_LRR @ white_LRW)
+
+    def cautious_direction(self, gradient_LRW: Floats) -> Floats:
+        """Divides by higher powers of the covariances than a usual direction does. The powers were found by trial."""
+        floor_L11 = CAUTIOUS_FLOOR * self._rows_LRR.diagonal(axis1=1, axis2=2).mean(1)[:, None, None] + 1e-6
+        inverse_LRR = np.linalg.inv(self._rows_LRR / floor_L11 + np.eye(self._rows_LRR.shape[1], dtype=np.float32))
+        white_LRW = _normalized(gradient_LRW)
+        for _ in range(3):
+            white_LRW = self._whiten_columns(white_LRW)
+        return _normalized(inverse_LRR @ inverse_LRR @ white_LRW)
+
+    def copy(self) -> "_Whitener":
+        frozen = copy(self)
+        frozen._rows_LRR, frozen._row_root_LRR = self._rows_LRR.copy(), self._row_root_LRR.copy()
+        frozen._column_root_LNBB = self._column_root_LNBB.copy()
+        del frozen._columns_LNBB
+        return frozen
+
+    def save(self) -> tuple[bytes, bytes]:
+        """The columns' root, unlike their covariance, survives 16 bits. It is symmetric, so half of it will do."""
+        rows, columns = np.triu_indices(self._block)
+        return encode(self._rows_LRR, Codec.EXACT), encode(self._column_root_LNBB[..., rows, columns], Codec.HALF)
+
+    def load(self, saved_rows: bytes, saved_root: bytes) -> None:
+        (rows, columns), root_LNBB = np.triu_indices(self._block), self._column_root_LNBB
+        half = decode(saved_root, (*root_LNBB.shape[:2], len(rows)), Codec.HALF)
+        root_LNBB[..., rows, columns] = root_LNBB[..., columns, rows] = half
+        self._columns_LNBB = np.linalg.matrix_power(np.linalg.inv(root_LNBB), 2)
+        self._rows_LRR = decode(saved_rows, self._rows_LRR.shape, Codec.EXACT)
+        self._row_root_LRR = _inverse_root(self._rows_LRR, 0.25)
 
     def _whiten_columns(self, x_LRW: Floats) -> Floats:
         white_LRW = np.empty(x_LRW.shape, np.float32)

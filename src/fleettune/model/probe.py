@@ -1,14 +1,15 @@
-"""A small linear checksum of an adapter's product, with which an audit can redo a merge's arithmetic."""
+"""Small linear checksums of adapters, with which an audit can redo a merge's arithmetic."""
 
 import zlib
 from functools import cache
 
 import numpy as np
 
-from fleettune.model.adapter import Adapter
+from fleettune.model.arrays import Adapter, Floats
 
 SIDE = 8
 SIZE = SIDE * SIDE
+FLAT_SIZE = 16
 
 
 def probe(adapter: Adapter) -> np.ndarray:
@@ -18,6 +19,11 @@ def probe(adapter: Adapter) -> np.ndarray:
         left_OS, right_IS = _directions(key, factors.b_RO.shape[1], factors.a_RI.shape[1])
         total_SS += (factors.b_RO @ left_OS).T @ (factors.a_RI @ right_IS)
     return total_SS.ravel()
+
+
+def flat_probe(values: Floats) -> np.ndarray:
+    """`FLAT_SIZE` sums of the factors' own values, laid end to end. So the probes of steps add up."""
+    return values[: len(values) - len(values) % FLAT_SIZE].reshape(FLAT_SIZE, -1).sum(axis=1, dtype=np.float64)
 
 
 @cache

@@ -1,13 +1,20 @@
-"""A cluster's one copy of the layers above the cut: their weights, the optimizer, and the mean that is published."""
+"""A cluster's one copy of the layers above the cut: their weights, the optimizer, and the mean that is published.
+
+The mean holds less noise than the weights, but it follows them late, and a night can end at any time. So part of each
+step enters it at once. The rest is the weights' *lead*, which it takes in as later steps come.
+"""
 
 import math
+from copy import copy
 from itertools import product
+from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
+from fleettune.model.probe import flat_probe
 from fleettune.model.recipe import Recipe
 
 TUNED_WIDTH = 128
@@ -19,80 +26,152 @@ USEFUL_TOKENS = 4096
 """A step of more tokens is no longer than one of so many: beyond that, curvature limits it and not noise."""
 RECENCY_LATELY, RECENCY_EVER = 3, 6
 """The mean forgets at these multiples of a step's share of the recent tokens, and of all tokens so far."""
+LEAST_SHARE = 0.25
+"""Of any step, at least so much enters the mean at once."""
 SLOW_WEIGHT = 0.5
 MIXED_PASSES = 16
 """A step of so many devices' passes is a fair mixture of the fleet's data."""
+CAUTIOUS_LENGTH = 1.75
+"""A cautious direction teaches less than the usual one, so it is followed further."""
+
+
+class Stride(NamedTuple):
+    """What a replica needs beside its published mean, to go on where another stopped."""
+
+    recent_tokens: float
+    """This night's, and a fading share of earlier ones'."""
+    usual_tokens: float
+    """The size of the step that the quick lane's average token was in. A tail of small steps hardly moves it."""
+    usual_passes: float
+    earlier_tokens: float
+    """The recent tokens as this night began."""
+    lead: Floats
+
+
+class Change(NamedTuple):
+    """One step, in two parts. The fewer devices it has, the more of it is cautious."""
+
+    usual: Floats
+    cautious: Floats | None
 
 
 class Replica:
     """A cluster's upper layers and their optimizer. It can be made anew from any published version."""
 
     def __init__(
-        self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: int, rate: float = Recipe.rate
+        self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: float, rate: float = Recipe.rate
     ) -> None:
         self._shapes = {key: version[key] for key in product(range(cut, config.layers), PROJECTIONS)}
         self.parameters = flatten(self._shapes)
         """Laid out as `Stack.parameters`. Steps move them in place."""
         self.tokens = tokens_so_far
         """The scored tokens behind these weights, from all nights."""
+        self.optimizer = Muon(self._shapes)
+        self.faded, self.travelled = 0.0, 0.0
+        """For an audit: the logarithm of how far a lead has shrunk, and the lengths of the steps' probes, added up."""
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
-        self._optimizer = Muon(self._shapes)
-        self._momentum, self._mean = np.zeros_like(self.parameters), self.parameters.copy()
-        self._steps = self._recent_tokens = self._quick_tokens = 0
-        self._usual_tokens = 1.0
-        """The size of the step that the quick lane's average token was in. A tail of small steps hardly moves it."""
-        self._usual_passes = 1.0
+        self._momentum, self._lead = np.zeros_like(self.parameters), np.zeros_like(self.parameters)
+        self._recent_tokens = self._earlier_tokens = 0.0
+        self._usual_tokens = self._usual_passes = 1.0
 
     @property
     def rate(self) -> float:
         """How far a step of the usual size moves each value, for each of its tokens."""
-        age = max(self.tokens, WARM_STEPS * self._usual_tokens)
-        useful = min(1.0, USEFUL_TOKENS / self._usual_tokens)
-        return self._base_rate / math.sqrt(self._usual_tokens) * (useful / age) ** AGE_POWER
+        return self._rate_after(self.tokens)
 
     @property
-    def stride(self) -> tuple[int, float]:
-        """The recent tokens, which are this night's and a fading share of earlier ones', and those of a usual step."""
-        return self._recent_tokens, self._usual_tokens
+    def stride(self) -> Stride:
+        usual = self._usual_tokens, self._usual_passes
+        return Stride(self._recent_tokens, *usual, self._earlier_tokens, self._lead.copy())
 
-    def resume(self, recent_tokens: int, usual_tokens: float) -> None:
-        """Takes up an earlier replica's stride. Otherwise a night's last few devices would count as a whole night."""
-        self._recent_tokens = self._quick_tokens = recent_tokens
-        self._usual_tokens = usual_tokens
+    def resume(
+        self,
+        recent_tokens: float,
+        usual_tokens: float,
+        usual_passes: float = 1.0,
+        earlier_tokens: float = 0.0,
+        lead: Floats | None = None,
+    ) -> None:
+        """Takes up the stride of the replica whose mean this one was made from."""
+        self._recent_tokens, self._earlier_tokens = recent_tokens, earlier_tokens
+        self._usual_tokens, self._usual_passes = usual_tokens, usual_passes
+        if lead is not None:
+            self._lead += lead
+            self.parameters += lead
 
     def begin_night(self) -> None:
         """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
-        self._recent_tokens, self._quick_tokens = self._recent_tokens // 2, 0
+        self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
 
-    def step(self, gradient: Floats, tokens: int, passes: int) -> None:
+    def step(self, gradient: Floats, tokens: float, passes: int) -> None:
         """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""
         if tokens > 0:
-            self._steps, self._quick_tokens = self._steps + 1, self._quick_tokens + tokens
-            self._usual_tokens += tokens / self._quick_tokens * (tokens - self._usual_tokens)
-            self._usual_passes += tokens / self._quick_tokens * (passes - self._usual_passes)
-            self._optimizer.observe(gradient)
+            share = tokens / (self._recent_tokens - self._earlier_tokens + tokens)
+            self._usual_tokens += share * (max(tokens, 1.0) - self._usual_tokens)
+            self._usual_passes += share * (passes - self._usual_passes)
+            self.optimizer.observe(gradient, self._mixing(passes))
             self._momentum *= MOMENTUM
             self._momentum += gradient
-            self._move(gradient + MOMENTUM * self._momentum, tokens, passes, 1.0)
+            self._move(self._change(gradient + MOMENTUM * self._momentum, tokens, passes, 1.0), tokens, passes)
 
-    def add_slow_step(self, gradient: Floats, tokens: int, passes: int) -> None:
-        """Merges the one step of a slow replica, whose gradient was computed at earlier parameters."""
+    def fork(self) -> "Replica":
+        """A slow lane's replica. It takes one step, without momentum, and what this one does meanwhile is not in it."""
+        slow = copy(self)
+        slow.parameters, slow.optimizer = self.parameters.copy(), self.optimizer.copy()
+        del slow._momentum, slow._lead
+        return slow
+
+    def add_slow_step(self, gradient: Floats, tokens: float, passes: int, slow: "Replica | None" = None) -> None:
+        """Has the fork that made this gradient step on it, and merges the change. By default, a fork made just now."""
         if tokens > 0:
-            if not self._quick_tokens:
-                self._usual_tokens = tokens
-            self._move(gradient, tokens, passes, SLOW_WEIGHT)
+            slow = slow or self
+            if slow._recent_tokens == slow._earlier_tokens:
+                slow._usual_tokens, slow._usual_passes = max(tokens, 1.0), passes
+            if self._recent_tokens == self._earlier_tokens:
+                self._usual_tokens, self._usual_passes = slow._usual_tokens, slow._usual_passes
+            self._move(slow._change(gradient, tokens, passes, SLOW_WEIGHT), tokens, passes)
 
     def published(self) -> Adapter:
         """The running mean of the weights. It holds less noise than the latest, so the rate need not decay."""
-        return unflatten(self._mean.copy(), self._shapes)
+        return unflatten(self.parameters - self._lead, self._shapes)
 
-    def _move(self, gradient: Floats, tokens: int, passes: int, weight: float) -> None:
+    def _rate_after(self, tokens: float) -> float:
+        age = max(tokens, WARM_STEPS * self._usual_tokens)
+        useful = min(1.0, USEFUL_TOKENS / self._usual_tokens)
+        return self._base_rate / math.sqrt(self._usual_tokens) * (useful / age) ** AGE_POWER
+
+    def _fullness(self, passes: int) -> float:
+        return min(1.0, passes / min(self._usual_passes, MIXED_PASSES))
+
+    def _mixing(self, passes: int) -> float:
+        """How far a step speaks for the fleet: wholly, if it has half of the usual passes."""
+        return min(1.0, 2 * self._fullness(passes)) ** 2
+
+    def _change(self, gradient: Floats, tokens: float, passes: int, weight: float) -> Change:
+        """A few devices may be thieves, or the only ones to know something, and nothing here can tell which.
+
+        So they move the weights where the rest of the fleet's answers hardly depend on them.
+        """
+        # Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one.
+        length = self._rate_after(self.tokens + tokens) * min(tokens, math.sqrt(tokens * self._usual_tokens))
+        length *= min(1.0, max(self.optimizer.steps, 1) / WARM_STEPS)
+        mixing, optimizer = self._mixing(passes), self.optimizer
+        usual = -length * mixing * weight * optimizer.direction(gradient)
+        if mixing == 1:
+            return Change(usual, None)
+        return Change(usual, -length * (1 - mixing) * CAUTIOUS_LENGTH * optimizer.cautious_direction(gradient))
+
+    def _move(self, change: Change, tokens: float, passes: int) -> None:
+        """The cautious part enters the mean whole. So does the rest, while the mean is still mostly earlier nights'."""
         self.tokens += tokens
         self._recent_tokens += tokens
-        # Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one.
-        length = weight * self.rate * min(tokens, math.sqrt(tokens * self._usual_tokens))
-        self.parameters -= length * min(1.0, max(self._steps, 1) / WARM_STEPS) * self._optimizer.direction(gradient)
-        # A step of few tokens or few devices may be unlike the fleet's data, so it hardly enters the mean.
-        counted = tokens * min(1.0, tokens / self._usual_tokens, passes / min(self._usual_passes, MIXED_PASSES))
+        for part in change:
+            if part is not None:
+                self.parameters += part
+                self.travelled += float(np.linalg.norm(flat_probe(part)))
+        at_once = max(LEAST_SHARE, (self._earlier_tokens / self._recent_tokens) ** RECENCY_LATELY)
+        counted = tokens * min(tokens / self._usual_tokens, self._fullness(passes))
         forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
-        self._mean += -math.expm1(-forgetting) * (self.parameters - self._mean)
+        self._lead += (1 - at_once) * change.usual
+        self._lead *= math.exp(-forgetting)
+        self.faded += forgetting

@@ -138,6 +138,19 @@ def never_step_on_the_sums(script):
             scale(version.arithmetic.step, 0)
 
 
+def step_as_if_for_one_token(script):
+    for each in script.lines:
+        if type(each) is lines.ReplicaUpdate:
+            each.legs[0].pull = each.legs[0].examples
+        elif type(each) is lines.Version and each.arithmetic:
+            each.arithmetic.distance = 0.1 * each.arithmetic.rate
+
+
+def overtake_a_step(script):
+    split_a_step_between_two_updates(script)
+    line(script, lines.ReplicaUpdate).legs[0].steps.append(99)
+
+
 def revoke_and_merge(script):
     script.lines.insert(script.lines.index(merge(script)), replace(line(script, lines.Revoked), device="a"))
 
@@ -172,6 +185,13 @@ FAULTS = [
     (1, "in the server half twice", count_a_batch_twice),
     (1, "the server half of c1 is the same", publish_the_same_server_half),
     (1, "the device half of c1 is the same", never_step_on_the_sums),
+    (1, "leaves no trace", lambda s: change(line(s, lines.ReplicaUpdate), probe=bytes(256))),
+    (1, "does not say how much", lambda s: change(line(s, lines.ReplicaUpdate), lead=None)),
+    (1, "less than 25% of its steps", lambda s: change(line(s, lines.ReplicaUpdate).lead, after=[0.76])),
+    (1, "does not go on from the weights", lambda s: change(line(s, lines.ReplicaUpdate).lead, after=[0.5])),
+    (1, "less than its devices' updates are worth", step_as_if_for_one_token),
+    (3, "to later weights than had produced it", overtake_a_step),
+    (3, "over 2048 steps old", lambda s: change(line(s, lines.ReplicaUpdate), slow_steps=[lines.SlowStep(0, 1, 2050)])),
     (1, "moved with no device's update", lambda s: change(merge(s).arithmetic, step=[1.0] * 64)),
     (1, "a later one had replaced", lambda s: change(line(s, lines.ReplicaUpdate, 1), replica=1)),
     (1, "names no step", lambda s: change(line(s, lines.ReplicaUpdate), legs=[])),

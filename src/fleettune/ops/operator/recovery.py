@@ -105,5 +105,5 @@ def _contents(state: State, taken: backup.Backup) -> Contents:
         devices=len(state.devices),
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
         lost_updates={saved.leg.update_id: saved.leg.assignment.device for saved in lost},
-        lost_versions=sorted({version.number for version in versions if version.weights in missing}),
+        lost_versions=sorted({version.number for version in versions if version.blobs & missing}),
     )

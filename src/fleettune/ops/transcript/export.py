@@ -188,9 +188,12 @@ def _happenings(
             yield lines.Named(cluster or founded[0], label, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
-        case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe)):
+        case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe, lead, slow_steps)):
             steps = [lines.LegSteps(leg.leg, leg.device, leg.examples, list(leg.steps), leg.pull) for leg in legs]
-            yield lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
+            line = lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
+            line.lead = lines.Lead(*msgspec.structs.astuple(lead)) if lead else None
+            line.slow_steps = [lines.SlowStep(*msgspec.structs.astuple(each)) for each in slow_steps]
+            yield line
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)
         case records.NameCluster(cluster, label):

@@ -106,6 +106,24 @@ class LegSteps(msgspec.Struct, gc=False):
     """Its examples times its weight, which count against its device's allowance."""
 
 
+class Lead(msgspec.Struct):
+    """Probes of what the replica's weights had over the parent's, and have over this version's."""
+
+    before: list[float | None]
+    after: list[float | None]
+    kept: float | None
+    """The share of the earlier lead that the version has yet to take in."""
+    travelled: float | None
+    """The lengths of the steps' probes, added up."""
+
+
+class SlowStep(msgspec.Struct):
+    step: int
+    began_after: int
+    merged_after: int
+    """Both count the changes of the cluster's replica."""
+
+
 class ReplicaUpdate(Line, tag="update"):
     """What many legs did to their cluster's replica. Their examples are counted in their own updates."""
 
@@ -116,6 +134,8 @@ class ReplicaUpdate(Line, tag="update"):
     replica: int
     legs: list[LegSteps]
     probe: bytes
+    lead: Lead | None = None
+    slow_steps: list[SlowStep] = []
 
 
 class Refusal(Line):
@@ -138,6 +158,8 @@ class Arithmetic(msgspec.Struct):
     version: list[float | None]
     sum_tolerance: float | None
     state_tolerance: float | None
+    rate: float | None = 0.0
+    distance: float | None = 0.0
 
 
 Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "release"]

@@ -81,6 +81,14 @@ def leave_a_replicas_update_out_of_the_sum():
     Replica._move = lambda *_: None
 
 
+def publish_only_the_lagging_mean():
+    """No part of a step enters it at once."""
+    from fleettune.model import replica
+
+    replica.LEAST_SHARE = 0.0
+    replica.Replica._mixing = lambda *_: 1.0
+
+
 def save_a_replicas_update_twice():
     """The owner names its first steps again in its next version."""
     from fleettune.aggregator.stepper import Stepper

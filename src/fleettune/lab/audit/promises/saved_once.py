@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import pairwise
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.lab.audit.promises import arithmetic, muting, pulls, server_halves
+from fleettune.lab.audit.promises import arithmetic, muting, pulls, server_halves, shares
 from fleettune.lab.runs.history import Event
 from fleettune.ops.transcript import lines
 
@@ -39,6 +39,7 @@ def check_run(evidence: Evidence) -> Findings:
     yield from muting.check_run(evidence)
     yield from pulls.check_run(evidence)
     yield from arithmetic.check_run(evidence)
+    yield from shares.check_run(evidence)
 
 
 def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:

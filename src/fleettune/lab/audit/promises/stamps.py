@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
+from fleettune.lab.audit.promises import slow_replicas
 from fleettune.lab.runs.history import Event
 
 PROMISE = "Gradients apply only to the version that produced them, and stale activations are refused."
@@ -22,6 +23,7 @@ def check_run(evidence: Evidence) -> Findings:
         elif all(account.steps < update.steps for account in accounts):
             yield Breach(f"{update.update} was saved with more steps than its server took", [update, *accounts])
     yield Checked("legs in servers' logs", len(evidence.server_legs))
+    yield from slow_replicas.check_run(evidence)
 
 
 def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:

@@ -1,0 +1,60 @@
+"""Promise 1 in the weights: work that a version names has moved it, and what a replica was ahead by is never dropped.
+
+The limits are those that `docs/learning.md` states. They are repeated, so that no change of the code moves them.
+"""
+
+import numpy as np
+from numpy.linalg import norm
+
+from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings
+from fleettune.ops.transcript import lines
+
+LEAST_SHARE = 0.25
+SPEED, LONGEST_STEP = 0.1, 0.01
+MOVED_FACTORS = 0.5
+"""A factor has no gradient while its partner is zero, so a first step moves only half of the values."""
+ROUNDING, STORED_ROUNDING = 1e-4, 1e-3
+
+_NO_LEAD = np.zeros(1)
+
+
+def check_run(evidence: Evidence) -> Findings:
+    leads: dict[tuple[str, int] | None, np.ndarray] = {None: _NO_LEAD}
+    for line in evidence.ledger.of(lines.Version):
+        inherited = leads.get(line.origin)
+        update = next(filter(None, map(evidence.replica_updates.get, line.updates)), None)
+        if update:
+            yield from _check_steps(line, update, inherited)
+            inherited = np.array(update.lead.after, float) if update.lead else None
+        if inherited is not None:
+            leads[line.cluster, line.version] = inherited
+        if line.arithmetic:
+            yield from _check_devices_layers(evidence, line, line.arithmetic)
+
+
+def _check_steps(line: lines.Version, update: lines.ReplicaUpdate, inherited: np.ndarray | None) -> Findings:
+    if not np.frombuffer(update.probe, "<f4").any():
+        yield Breach(f"{update.update} names steps, and leaves no trace in its version", [update])
+    if (lead := update.lead) is None:
+        yield Breach(f"{update.update} does not say how much of its steps is in its version", [update])
+        return
+    before, after = np.array(lead.before, float), np.array(lead.after, float)
+    if inherited is not None and not norm(before - inherited) <= STORED_ROUNDING * (1 + norm(inherited)):
+        yield Breach(
+            f"{update.update} does not go on from the weights that were acknowledged before it", [line, update]
+        )
+    withheld, travelled = norm(after - (lead.kept or 0) * before), lead.travelled or 0
+    if not withheld <= (1 - LEAST_SHARE) * travelled + ROUNDING * (1 + norm(before)):
+        yield Breach(f"{update.update} has less than {LEAST_SHARE:.0%} of its steps in its version", [update])
+    yield Checked("shares of steps in their versions", 1)
+
+
+def _check_devices_layers(evidence: Evidence, line: lines.Version, sums: lines.Arithmetic) -> Findings:
+    """An example has at least one token."""
+    pull = 0.0
+    for name, weight in zip(line.updates, line.weights, strict=False):
+        if weight and (saved := evidence.updates.get(name)) and (stored := evidence.stored_steps.get(saved.leg)):
+            pull += saved.examples * stored[0][1].pull / max(stored[0][1].examples, 1)
+    due = MOVED_FACTORS * min(SPEED * (sums.rate or 0) * pull, LONGEST_STEP)
+    if pull and not (sums.distance or 0) >= due > 0:
+        yield Breach(f"version {line.version} of {line.cluster} moves less than its devices' updates are worth", [line])

@@ -1,0 +1,170 @@
+"""What an owner publishes is all that the next one needs, and it never takes another's version for its own."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fleettune.aggregator import owner
+from fleettune.aggregator.intake import MAX_WAITING, Intake
+from fleettune.aggregator.stepper import Gathered, SteppingLeg
+from fleettune.aggregator.sweep import garbage
+from fleettune.ledger import lineage
+from fleettune.ledger import records as r
+from fleettune.model.adapter import of_layers
+from fleettune.model.config import ModelConfig
+from fleettune.model.muon import flatten
+from fleettune.model.recipe import Recipe
+from fleettune.store.blobs import key_of
+from fleettune.wire.calls import HAND_IN
+from fleettune.wire.steps import CountedPass
+from tests.support.models import random_adapter
+from tests.support.states import Script
+
+CONFIG = ModelConfig(layers=3, width=32, mlp_width=48, heads=2, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
+CHANGE = of_layers(random_adapter(CONFIG, 4), range(1))
+
+
+class Bench:
+    """Real rules and real owners of c1, with the store's blobs in memory and swept after each version."""
+
+    def __init__(self, *devices: str) -> None:
+        self.script, self.blobs, self.random = Script("ann", *devices), {}, np.random.default_rng(0)
+        self.state, self.cluster = self.script.state, self.script.state.clusters["c1"]
+        self.cache = Mock(capacity=2, has=lambda _: False, take=self.take)
+        self.intake = Intake(Mock(), Mock(state=self.state), Mock(), slots=4)
+
+    def new_owner(self) -> owner.Owner:
+        context = Mock(recipe=Recipe(version_rank=4), base=Mock(config=CONFIG), store=SimpleNamespace(blobs=self))
+        ledger = Mock(state=self.state, propose=self.propose, now=lambda: 1.0)
+        return owner.Owner(context, ledger, self.cache, self.intake, Mock(), "c1", 0)
+
+    async def put(self, label, data):
+        self.blobs[key := await key_of(label, data)] = data
+        return key
+
+    async def get(self, key):
+        return self.blobs[key]
+
+    async def take(self, saved):
+        return CHANGE
+
+    async def propose(self, record):
+        self.script.write(record)
+        for key in garbage(self.state, list(self.blobs)):
+            del self.blobs[key]
+
+    def gradient(self, draft):
+        size = len(draft.replica.parameters)
+        return (self.random.standard_normal(size) * (1 + 9 * (np.arange(size) % 2))).astype(np.float32)
+
+    async def train(self, draft, steps):
+        leg = SteppingLeg(self.script.assign("ann", answer_tokens=4), 0)
+        for step in range(steps):
+            passes = [(leg, CountedPass(leg.leg.number, 1), step)] * 16
+            await draft.stepper._apply(draft.stepper._lanes[0], Gathered(self.gradient(draft), passes))
+
+    async def trained_draft(self):
+        draft = await (first := self.new_owner())._load()
+        for steps in 60, 3:
+            await self.train(draft, steps)
+            assert await first._publish(draft, await draft.stepper.snapshot())
+        return draft
+
+
+def next_night(bench):
+    bench.script.write(r.CloseRound(1, "done"))
+    bench.script.write(r.OpenRound(2, 1000))
+
+
+def rollback(bench):
+    next_night(bench)
+    kept = bench.cluster.head
+    bench.script.write(bench.script.replica_update(bench.script.assign("ann")))
+    bench.script.write(r.Rollback("c1", kept.number))
+
+
+EVENTS = {
+    "a restart": lambda bench: None,
+    "the next night": next_night,
+    "another device's revocation": lambda bench: lineage.begin(bench.state, "c1", bench.cluster.head, "revoked"),
+    "a rollback to it": rollback,
+}
+
+
+@pytest.mark.parametrize("event", EVENTS)
+async def test_a_new_owner_goes_on_from_the_weights_that_were_acknowledged(event):
+    bench = Bench()
+    earlier = (await bench.trained_draft()).replica
+    EVENTS[event](bench)
+    await bench.propose(r.Tick())
+    later = (await bench.new_owner()._load()).replica
+    lead = np.std(earlier.parameters - flatten(earlier.published()))
+    assert np.std(later.parameters - earlier.parameters) < lead / 100
+    assert np.std(flatten(later.published()) - flatten(earlier.published())) < lead / 100
+    assert later.rate == pytest.approx(earlier.rate)
+
+
+async def test_a_lone_devices_steps_do_the_same_under_a_new_owner():
+    """It must know how many passes are usual, and what the fleet's gradients were like."""
+    bench, moves = Bench(), []
+    earlier = await bench.trained_draft()
+    gradient = bench.gradient(earlier)
+    for replica in earlier.replica, (await bench.new_owner()._load()).replica:
+        before = flatten(replica.published())
+        replica.add_slow_step(gradient, 64, 1)
+        moves.append(flatten(replica.published()) - before)
+    assert np.std(moves[1] - moves[0]) < 0.05 * np.std(moves[0])
+
+
+async def test_steps_that_were_never_published_are_not_in_the_next_replica():
+    bench = Bench()
+    draft = await (keeper := bench.new_owner())._load()
+    before = draft.replica.parameters.copy()
+    await bench.train(draft, 3)
+    assert ((await keeper._load()).replica.parameters == before).all()
+
+
+async def test_a_rollback_to_an_untrained_version_is_not_taken_for_the_owners_own():
+    bench = Bench()
+    untrained, keeper = bench.cluster.head, bench.new_owner()
+    await bench.train(draft := await keeper._load(), 3)
+    snapshot = await draft.stepper.snapshot()
+    bench.script.write(r.Rollback("c1", untrained.number))
+    assert not await keeper._publish(draft, snapshot)
+
+
+@pytest.mark.parametrize("is_carried", [False, True])
+async def test_an_update_that_no_step_follows_moves_the_devices_layers_by_its_own_tokens(is_carried):
+    bench = Bench()
+    rate, leg = (await bench.trained_draft()).replica.rate, bench.state.legs[bench.state.devices["ann"].leg]
+    order = [bench.script.update(leg, 48), r.CloseRound(1, "done")]
+    for record in [*reversed(order), r.OpenRound(2, 1000)] if is_carried else order:
+        bench.script.write(record)
+    draft = await (keeper := bench.new_owner())._load()
+    before = flatten(draft.merge.version)
+    await keeper._stack_pending(draft)
+    assert await keeper._publish(draft, await draft.stepper.snapshot())
+    assert np.std(flatten(draft.merge.version) - before) > 0.05 * rate * 48 * 4
+
+
+async def test_a_backlog_of_updates_holds_up_neither_versions_nor_intake(monkeypatch):
+    bench, clock = Bench(*(names := [f"d{number}" for number in range(2 * MAX_WAITING)])), Mock(now=0.0)
+    draft = await (keeper := bench.new_owner())._load()
+    for name in names:
+        bench.script.hand_in(bench.script.assign(name), 0.0)
+
+    async def slow_take(saved):
+        clock.now += 0.1
+        await asyncio.sleep(0)
+        return CHANGE
+
+    bench.cache.take = slow_take
+    monkeypatch.setattr(owner, "time", Mock(monotonic=lambda: clock.now))
+    stacking = asyncio.create_task(keeper._stack_pending(draft))
+    await asyncio.sleep(0)
+    async with bench.intake.admit("ann", HAND_IN):
+        await stacking
+    assert draft.weights and clock.now < 2
