@@ -98,6 +98,7 @@ def test_a_number_is_hidden_as_a_float(number):
 @pytest.mark.parametrize(
     ("before", "secret", "after"),
     [("1. ", "555-0134", ""), ("", "555-0134", ". 12 boxes"), ("2027-01-05 ", "4111 2222 3333 4444", " 08:15"),
+     ("51.507351 ", "555-0134", ""), ("", "415.5550134", ""),
      ("+", "1.4155550134", ""), ("", "555-0134", " 2027-01-05"), ("\u8bf7\u8054\u7cfb", "ann@example", ".com\u8c22")],
 )  # fmt: skip
 def test_what_touches_a_secret_stays(before, secret, after):

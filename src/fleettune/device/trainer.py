@@ -14,6 +14,7 @@ from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.backlog import Progress
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources, with_tasks
+from fleettune.device.former_name import note_name, refuse_a_second_name
 from fleettune.device.joining import join
 from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
@@ -22,7 +23,7 @@ from fleettune.device.state_folder import claim
 from fleettune.errors import UserError
 from fleettune.wire.enrollment import read_token, servers_ca_pem
 from fleettune.wire.files import replace_file
-from fleettune.wire.identity import CERTIFICATE_FILE, SERVERS_CA_FILE, Credentials
+from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE, Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
@@ -195,12 +196,15 @@ class Trainer:
                 f"{self._folder} belongs to another deployment: choose another folder, "
                 f"or remove {keys / CERTIFICATE_FILE} if this one has been given new keys."
             )
+        if not (keys / KEY_FILE).exists():
+            refuse_a_second_name(self._folder, token)
         if (trusted := keys / SERVERS_CA_FILE).exists() and trusted.read_bytes() != servers_ca_pem(token):
             Disk(self._folder).distrust_servers()
         addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"
         if not path.exists() or path.read_text() != addresses:
             replace_file(path, addresses.encode())
-        return known or join(token, keys)
+        note_name(self._folder, known := known or join(token, keys))
+        return known
 
     def _disk_trouble(self, error: OSError) -> str:
         place = error.filename or self._folder

@@ -18,7 +18,12 @@ NAME_DIGITS = 16
 
 
 def write_token(
-    secret: bytes, join_addresses: list[str], coordinators: list[str], servers_ca_pem: bytes, bookmark_key: bytes
+    secret: bytes,
+    join_addresses: list[str],
+    coordinators: list[str],
+    servers_ca_pem: bytes,
+    bookmark_key: bytes,
+    name: str = "",
 ) -> str:
     servers_ca = x509.load_pem_x509_certificate(servers_ca_pem).public_bytes(Encoding.DER)
     body = pb.Token(
@@ -27,6 +32,7 @@ def write_token(
         coordinators=coordinators,
         servers_ca=servers_ca,
         bookmark_key=bookmark_key,
+        name=name,
     ).SerializeToString()
     return _PREFIX + base64.urlsafe_b64encode(body + _check_digits(body)).decode().rstrip("=")
 

@@ -33,11 +33,14 @@ class Token(_message.Message):
     COORDINATORS_FIELD_NUMBER: _builtins.int
     SERVERS_CA_FIELD_NUMBER: _builtins.int
     BOOKMARK_KEY_FIELD_NUMBER: _builtins.int
+    NAME_FIELD_NUMBER: _builtins.int
     secret: _builtins.bytes
     servers_ca: _builtins.bytes
     """DER"""
     bookmark_key: _builtins.bytes
     """never shown to a server"""
+    name: _builtins.str
+    """the device's or the depot's"""
     @_builtins.property
     def join_addresses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """where the coordinators answer Join"""
@@ -52,10 +55,11 @@ class Token(_message.Message):
         coordinators: _abc.Iterable[_builtins.str] | None = ...,
         servers_ca: _builtins.bytes = ...,
         bookmark_key: _builtins.bytes = ...,
+        name: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "join_addresses", b"join_addresses", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "join_addresses", b"join_addresses", "name", b"name", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2,6 +2,7 @@
 
 import hmac
 import re
+from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
@@ -23,8 +24,8 @@ Rule = str | re.Pattern[str] | Finder
 _Search = Callable[[Spelling], Iterator[Span | str]]
 """Gives each secret's place in the plain text, or the secret itself where a rule knows no place."""
 
-MOST_SECRETS = 500
-"""The most secrets in one example. The work grows with their square."""
+MOST_SECRETS, MOST_CHARACTERS = 500, 100_000
+"""The most secrets in one example, and their greatest length together. The work grows with the product."""
 NEAR_MISSES = 20
 """How many times its own length of a text may look like a secret and be none, which bounds the work."""
 _TOO_MANY = "it has too many secrets to replace"
@@ -55,7 +56,7 @@ class Replacer:
         secrets, places = self._search(example)
         if not secrets:
             return example
-        if len(secrets) > MOST_SECRETS:
+        if len(secrets) > MOST_SECRETS or sum(map(len, secrets)) > MOST_CHARACTERS:
             raise Unusable(_TOO_MANY)
         seed = hmac.digest(self._key, b"%d/%d" % (digest_of(example), copy), "sha256")
         essences = {secret: _essence(secret) for secret in sorted(secrets)}
@@ -149,15 +150,20 @@ def _made_up(essences: Iterable[str], seed: bytes) -> dict[str, str]:
 
 def _swap(text: Spelling, spans: list[Span], essences: Mapping[str, str], fakes: Mapping[str, str]) -> str:
     """Replaces each mention of a secret, and what a rule found here even if that is part of a word."""
-    plain, changes = text.plain, dict[int, str]()
-    places = [place for place, character in enumerate(plain) if character.isalnum()]
+    plain, changes = text.plain, bytearray(len(text.plain))
+    places = array("i", (place for place, character in enumerate(plain) if character.isalnum()))
+
+    def change(at: Iterable[int], fake: str) -> None:
+        for place, new in zip(at, fake.encode(), strict=True):
+            changes[place] = new
+
     letters, patience = _essence(plain), NEAR_MISSES * len(plain)
     for secret, essence in reversed(list(essences.items())):
         if essence in letters:
             fake, rest, done, at = fakes[essence], [], 0, 0
             while (at := letters.find(essence, at)) >= 0:
                 if _is_mention(secret, plain, places[at], places[at + len(fake) - 1] + 1):
-                    changes.update(zip(places[at : at + len(fake)], fake, strict=True))
+                    change(places[at : at + len(fake)], fake)
                     rest += [letters[done:at], " " * len(fake)]
                     done = at + len(fake)
                 elif (patience := patience - (places[at + len(fake) - 1] + 1 - places[at])) < 0:
@@ -166,8 +172,8 @@ def _swap(text: Spelling, spans: list[Span], essences: Mapping[str, str], fakes:
             letters = "".join([*rest, letters[done:]])
     for start, stop in spans:
         found = [place for place in range(start, stop) if plain[place].isalnum()]
-        if not all(place in changes for place in found):
-            changes.update(zip(found, fakes[_essence(plain[start:stop])], strict=True))
+        if not all(changes[place] for place in found):
+            change(found, fakes[_essence(plain[start:stop])])
     return text.rewritten(changes)
 
 

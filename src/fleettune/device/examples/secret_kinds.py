@@ -13,8 +13,10 @@ DATE_OR_TIME = re.compile(
 )
 _START = r"(?:(?<![A-Za-z\d])|(?<=\\[nrt]))"
 _NEXT_DIGIT = r"(?:[ .()\[\]-]*+\d)"
-_DECIMAL = r"(?:[1-9]?\d\.\d++|[1-9]\d\d\.\d{5,}+|[1-9]\d*+\.\d{1,3}+)(?!\.?\d)"
-_DECIMALS = rf"(?<!\+)(?:{_DECIMAL}[ ()\[\]-]*+)++(?!\d)"
+_LONG_DECIMAL = r"(?![2-9]\d\d\.\d{7}(?!\d))(?:0|[1-9]\d{0,2})\.\d{5,}+(?![-.]?\d)"
+_SHORT_DECIMAL = r"(?:[1-9]?\d\.\d++|[1-9]\d*+\.\d{1,3}+)(?!\.?\d)"
+_DECIMALS = rf"(?<!\+)(?:{_LONG_DECIMAL}|(?:(?:{_SHORT_DECIMAL}|{_LONG_DECIMAL})[ ()\[\]-]*+)++(?!\d))"
+"""What is passed over. A short decimal among other digits may be part of a phone number, and 415.5550134 is one."""
 _PHONE = re.compile(
     rf"{_START}(?:(?P<whole>\d{{7,}}+)\.0(?!{_NEXT_DIGIT})|{_DECIMALS}|(?P<run>\d{_NEXT_DIGIT}{{6,}}+))"
 )

@@ -3,8 +3,8 @@
 import re
 import unicodedata
 from array import array
-from collections.abc import Mapping
 from functools import lru_cache
+from itertools import compress, count
 
 _ESCAPE = r"\\{1,4}u[dD][89abAB][0-9a-fA-F]{2}\\{1,4}u[dD][c-fC-F][0-9a-fA-F]{2}|\\{1,4}u[0-9a-fA-F]{4}"
 _UNIT = re.compile(rf"{_ESCAPE}|.", re.DOTALL)
@@ -25,11 +25,12 @@ class Spelling:
         self.plain = self.decoded.translate({ord(each): _plain(each) for each in set(self.decoded)})
         """`decoded`, character for character, with one form of each digit, letter, space and dash."""
 
-    def rewritten(self, changes: Mapping[int, str]) -> str:
-        """The written text, with new letters or digits at these places of `plain`."""
+    def rewritten(self, changes: bytearray) -> str:
+        """The written text, given a new letter or digit, or 0, for each place of `plain`."""
         pieces, done = [], 0
-        for place in sorted(changes):
-            pieces += [self.written[done : self._starts[place]], _in_the_form_of(self.decoded[place], changes[place])]
+        for place in compress(count(), changes):
+            new = _in_the_form_of(self.decoded[place], chr(changes[place]))
+            pieces += [self.written[done : self._starts[place]], new]
             done = self._stops[place]
         return "".join([*pieces, self.written[done:]])
 

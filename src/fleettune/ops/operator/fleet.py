@@ -29,7 +29,7 @@ async def invite(deployment: Deployment, ledger: Ledger, name: str, depot_size: 
     await enact(ledger, invitation, "choose another name")
     join_addresses = list(map(deployment.join_address, coordinators))
     own, addresses = Credentials.load(deployment.operator_keys), list(map(deployment.public_address, coordinators))
-    return write_token(secret, join_addresses, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name))
+    return write_token(secret, join_addresses, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name), name)
 
 
 async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:
