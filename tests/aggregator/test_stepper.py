@@ -128,6 +128,19 @@ async def test_a_slow_gradient_is_stepped_on_by_the_replica_that_made_it_unless_
         assert not met and not snapshot.slow_steps and len(set(told)) == 1
 
 
+async def test_a_new_ticket_gains_nothing_from_steps_that_the_ledger_has_yet_to_hear_of():
+    script, replica = Script("eve", "ann"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    first, workers = script.assign("eve", examples=400, allowance=400).number, FlakyWorkers(replica, 0)
+    members = [Member("split", "s0", "", 1)]
+    async with running(Stepper(script.state, "c1", 1, replica, Workers(Mock(alive=lambda: members), workers)).run()):
+        while not replica.tokens:
+            await asyncio.sleep(0.001)
+        second, honest = (script.assign(name, examples=400, allowance=400).number for name in ("eve", "ann"))
+        while len(workers.delivered.get(honest, [])) < 5:
+            await asyncio.sleep(0.01)
+    assert first in workers.delivered and second not in workers.delivered
+
+
 async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector(no_collector):
     replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
     stepper = Stepper(Script().state, "c1", 1, replica, Workers(Mock(), FlakyWorkers(Mock(), 0)))

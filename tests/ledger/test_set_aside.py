@@ -87,6 +87,13 @@ def test_the_operators_release_brings_a_held_night_back():
     assert fleet.reported() == fleet.cluster.set_aside == 0 and fleet.fate(leg) == "merged"
 
 
+def test_a_restore_counts_the_night_whose_version_its_backup_lacks():
+    fleet = Fleet()
+    leg, _ = fleet.night(20)
+    fleet.propose(r.Restored(1, missing=[fleet.cluster.head.weights]))
+    assert fleet.reported() == 20 and fleet.fate(leg) == "set aside"
+
+
 def test_a_revocation_sets_nothing_aside_and_its_muted_update_is_not_called_merged():
     fleet = Fleet()
     fleet.open()

@@ -17,6 +17,7 @@ from statistics import median_low
 from typing import NamedTuple, NoReturn
 
 from fleettune.aggregator import lanes
+from fleettune.ledger.allowance import overdraws
 from fleettune.ledger.records import Lead, LegSteps, SlowStep
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
@@ -47,6 +48,8 @@ class SteppingLeg:
     leg: Leg
     counted: int
     """The number of its passes in this replica, and in the version that this began from."""
+    examples: int
+    """Those in these passes."""
     is_slow: bool = False
 
     def tokens_for(self, counted: CountedPass) -> float:
@@ -109,6 +112,8 @@ class Stepper:
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
         self._lead, self._saved_steps = _lead_probe(replica, replica.published()), replica.optimizer.settled.steps
+        self._pulls: dict[str, float] = {}
+        """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
         self._usual_s, self._overheads_s = lanes.LEAST_TURNAROUND_S, deque([0.0], maxlen=9)
 
@@ -190,7 +195,7 @@ class Stepper:
         new = [*itertools.takewhile(lambda number: number > self._latest_leg, reversed(legs))]
         self._latest_leg = max([self._latest_leg, *new])
         for leg in (legs[number] for number in new if legs[number].assignment.cluster == self._cluster):
-            self._place(SteppingLeg(leg, leg.stored_steps))
+            self._place(SteppingLeg(leg, leg.stored_steps, leg.stored_examples))
             if not self._parameters:
                 self._is_exact = leg.assignment.plan.codec == Codec.EXACT
                 self._parameters = encode_flat(self._replica.parameters, self._is_exact)
@@ -203,7 +208,12 @@ class Stepper:
                 self._place(each)
 
     def _place(self, each: SteppingLeg) -> None:
-        lane = lanes.lane_for(self._turnarounds_s.get(each.leg.assignment.device, 0.0), self._usual_s)
+        """Leaves out a leg whose room an earlier one's last steps have taken. The ledger ends it once it has those."""
+        assignment, device = each.leg.assignment, self._state.devices[each.leg.assignment.device]
+        pull = self._pulls.setdefault(assignment.device, device.pulls.get(self._cluster, 0.0))
+        if overdraws(assignment, pull, each.examples):
+            return
+        lane = lanes.lane_for(self._turnarounds_s.get(assignment.device, 0.0), self._usual_s)
         self._lanes[lane].legs[each.leg.number], each.is_slow = each, lane > 0
 
     async def _gather(self, lane: Lane, gathered: Gathered) -> float:
@@ -274,6 +284,8 @@ class Stepper:
 
         for each, counted, number in gathered.passes:
             self._unstored[each].append((counted, number))
+            self._pulls[each.leg.assignment.device] += each.leg.assignment.weight * counted.examples
+            each.examples += counted.examples
         if gathered.gradient is not None:
             self._parameters, self._weights = await asyncio.to_thread(move, gathered.gradient), self._weights + 1
 

@@ -17,7 +17,7 @@ MOST_LOST_LEGS = 8
 def why_not_assign(device: Device, record: Assignment) -> str | None:
     if not LEAST_WEIGHT <= record.weight <= 1:
         return f"a leg's weight is from {LEAST_WEIGHT} to 1"
-    if _overdraws(device, record, record.examples):
+    if overdraws(record, device.pulls.get(record.cluster, 0.0)):
         return "the leg would take the device past its allowance"
     return None
 
@@ -48,11 +48,12 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
         leg.stored_steps += len(steps.steps)
         leg.stored_examples += steps.examples
         leg.heard_at = state.time
-    elif _overdraws(device, leg.assignment, leg.assignment.examples - leg.stored_examples):
+    elif overdraws(leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples):
         state.void_leg(device)
         why = "the last steps of the device's earlier leg left too little of its allowance"
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
 
 
-def _overdraws(device: Device, assignment: Assignment, examples: int) -> bool:
-    return device.pulls.get(assignment.cluster, 0.0) + assignment.weight * examples > assignment.allowance
+def overdraws(assignment: Assignment, pull: float, trained: int = 0) -> bool:
+    """Whether the rest of a leg would pass the allowance. `pull` includes its `trained` examples."""
+    return pull + assignment.weight * (assignment.examples - trained) > assignment.allowance

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from fleettune.ledger import stints
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.state import Cluster, Saved, State, Version
 from fleettune.wire.refusals import Reason
@@ -38,6 +39,7 @@ def do_without(state: State, missing: set[str]) -> None:
         if cluster.head.blobs & missing:
             sound = (each for each in (cluster.released, *cluster.kept.values()) if _is_sound(cluster, each))
             older = max(sound, key=lambda each: each.number, default=Version(0, 0))
+            stints.begin(state, cluster, older.weights, "the backup that was restored lacked its version")
             cluster.head = replace(older, number=state.number, generation=cluster.head.generation + 1)
 
 
@@ -53,4 +55,5 @@ def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:
     if device.position == assignment.position + examples:
         device.position = assignment.position
     cluster.trained = max(0, cluster.trained - examples)
+    stints.count(cluster, saved.number, -examples)
     state.answers[saved.leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=_LOST)

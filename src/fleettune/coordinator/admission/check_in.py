@@ -1,7 +1,6 @@
 """Answers a device's `Hello` and `CheckIn`, and holds the check-in in the wait queue until the scheduler has a slot."""
 
 import asyncio
-import datetime
 import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
@@ -48,7 +47,7 @@ class CheckInService:
 
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
         await self._catch_up.enrolled(name)
-        state, local = self._ledger.state, datetime.datetime.now()
+        state, local = self._ledger.state, timing.local_now()
         this, is_due = state.round, timing.window_to_open(state, self._settings, self._ledger.now(), local)
         again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
         spread_s = min(again_s, timing.SPREAD_S * timing.crowding(len(state.devices)))

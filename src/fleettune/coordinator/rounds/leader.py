@@ -4,7 +4,6 @@ Two coordinators that both believe they lead do no harm, since the ledger accept
 """
 
 import asyncio
-import datetime
 import logging
 from contextlib import suppress
 from typing import NoReturn
@@ -41,7 +40,7 @@ class Leader:
             with suppress(StoreUnavailable):
                 if timing.why_close(state, self._view.census, now, self._settings.close_at_share):
                     await self._close()
-                elif window_s := timing.window_to_open(state, self._settings, now, datetime.datetime.now()):
+                elif window_s := timing.window_to_open(state, self._settings, now, timing.local_now()):
                     await ledger.propose(OpenRound(state.round.number + 1, window_s))
                 elif now > state.time + QUIET_TICK_S:
                     await ledger.propose(Tick())

@@ -1,4 +1,4 @@
-"""Pure decisions on timing: when to open a round, when to close it, and when to form the first clusters."""
+"""Decisions on timing: when to open a round, when to close it, and when to form the first clusters."""
 
 import datetime
 
@@ -35,6 +35,11 @@ def why_close(state: State, census: FleetCensus, now: float, close_at_share: flo
     tally = f"{done - census.unable:,} of {census.enrolled:,} devices are done"
     tally += f", and {census.unable:,} cannot train" if census.unable else ""
     return f"{tally}, which meets close_at_share" if census.unfinished else tally
+
+
+def local_now() -> datetime.datetime:
+    """With its offset, so that the hour which comes twice in a year is two hours."""
+    return datetime.datetime.now(datetime.UTC).astimezone()
 
 
 def around_opening_time(opens_at: datetime.time, local: datetime.datetime) -> tuple[float, float]:
