@@ -5,7 +5,7 @@
 **Cause.** The median was of those that had called, and of `remaining + pull`, which counts a stored pass twice. Nothing counted lost legs.
 
 **Fix.** `coordinator/rounds/usual.py` takes the least that the median of devices' backlogs can come to, if those that have yet to call or to choose turn out small.
-The same goes for the tokens in a usual answer. Steps that are stored after their leg has ended take the room of the next, in the replica and in the ledger. Nine lost legs in a row end a device's night, with `legs_lost`. An allowance that is fixed at the opening was rejected: nothing is known then.
+The same goes for the tokens in a usual answer. Steps that are stored after their leg has ended take the room of the next, in the replica and in the ledger. Eight lost legs in a row end a device's night, with `legs_lost`. An allowance that is fixed at the opening was rejected: nothing is known then.
 
 **Test.** `tests/ledger/test_allowance.py`, and `tests/lab/audit/test_pulls.py` for the audit's new checks. Check 1k is now for each cluster.
 

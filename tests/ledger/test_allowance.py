@@ -138,7 +138,26 @@ def test_a_device_that_never_hands_in_sits_out_the_night_and_one_that_does_at_la
     while not device.excuse:
         night.store(leg := night.leg("flaky"), 8)
         tried += 1
-        assert tried <= 9
+        assert tried <= 8
     assert device.excuse == Reason.LEGS_LOST and device.unsaved == 3000
     night.write(night.update(leg))
     assert device.excuse is None and device.remaining == 2992
+
+
+def test_legs_that_are_given_up_before_their_steps_are_stored_count_as_lost_too():
+    night = Night("eve")
+    earlier = night.assign("eve")
+    for _ in range(8):
+        later = night.assign("eve")
+        night.store(earlier, 8)
+        earlier = later
+    assert night.state.devices["eve"].excuse == Reason.LEGS_LOST and not night.state.legs
+
+
+def test_legs_that_others_revocations_end_are_not_held_against_a_device():
+    night = Night("ann", *(stolen := [f"d{n}" for n in range(20)]))
+    for name in stolen:
+        night.store(night.assign("ann"), 8)
+        night.assign(name)
+        night.write(r.Revoke(name))
+    assert night.state.devices["ann"].excuse is None

@@ -37,12 +37,13 @@ def test_a_version_that_is_sent_again_counts_once():
 
 def test_a_device_answers_for_the_steps_of_legs_that_it_abandons_until_the_next_round():
     script = Script("a")
-    for _ in range(20):
+    for _ in range(8):
         replaced, _ = script.assign("a"), script.assign("a")
         script.write(script.replica_update(replaced))
-    assert (script.state.devices["a"].position, script.state.devices["a"].pull) == (0, 160)
+    assert (script.state.devices["a"].position, script.state.devices["a"].pull) == (0, 64)
+    assert script.state.devices["a"].excuse == "legs_lost"
     script.write(r.CloseRound(1, "")), script.write(r.OpenRound(2, 1000))
-    assert script.state.devices["a"].pull == 0
+    assert (script.state.devices["a"].pull, script.state.devices["a"].excuse) == (0, None)
 
 
 def test_a_replica_stores_nothing_after_its_round_or_a_revocation():

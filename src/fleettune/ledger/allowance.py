@@ -11,7 +11,7 @@ from fleettune.wire.refusals import Reason
 LEAST_WEIGHT = 0.01
 """Examples that would count for less are given no leg. They stay on their device for a later round."""
 MOST_LOST_LEGS = 8
-"""After so many legs in a row that moved a replica and were not handed in, a device's next is its last chance."""
+"""So many legs in a row that move a replica end a device's night, unless the last is handed in."""
 
 
 def why_not_assign(device: Device, record: Assignment) -> str | None:
@@ -22,16 +22,8 @@ def why_not_assign(device: Device, record: Assignment) -> str | None:
     return None
 
 
-def begin_leg(state: State, device: Device, record: Assignment) -> None:
-    """Called before the device's earlier leg is made void."""
-    device.pulls.setdefault(record.cluster, 0.0)
-    if device.leg is not None and state.legs[device.leg].stored_steps:
-        device.lost_legs += 1
-        if device.lost_legs >= MOST_LOST_LEGS:
-            device.excuse = Reason.LEGS_LOST
-
-
-def count_saved(device: Device) -> None:
+def forgive_lost_legs(device: Device) -> None:
+    """Called when its leg is saved, or is ended by no doing of its own."""
     device.lost_legs = 0
     if device.excuse == Reason.LEGS_LOST:
         device.excuse = None
@@ -42,15 +34,21 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
     if (device := state.devices.get(steps.device)) is None:
         return
     device.pulls[cluster], device.is_slow = device.pulls.get(cluster, 0.0) + steps.pull, steps.is_slow
+    if steps.leg > device.last_stored_leg:
+        device.last_stored_leg, device.lost_legs = steps.leg, device.lost_legs + 1
+        if device.lost_legs >= MOST_LOST_LEGS:
+            device.excuse = Reason.LEGS_LOST
     if (leg := state.legs.get(device.leg or 0)) is None:
         return
     if leg.number == steps.leg:
         leg.stored_steps += len(steps.steps)
         leg.stored_examples += steps.examples
         leg.heard_at = state.time
-    elif overdraws(leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples):
+    elif device.excuse == Reason.LEGS_LOST or overdraws(
+        leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples
+    ):
         state.void_leg(device)
-        why = "the last steps of the device's earlier leg left too little of its allowance"
+        why = "the last steps of the device's earlier leg have left no room for this one"
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
 
 

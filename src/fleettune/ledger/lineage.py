@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from fleettune.ledger import stints
+from fleettune.ledger import allowance, stints
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.state import Saved, State, Version
 from fleettune.wire.refusals import Reason
@@ -48,7 +48,8 @@ def begin(
     """Returns how many acknowledged examples this sets aside."""
     cluster = state.clusters[name]
     for leg in [leg for leg in state.legs.values() if leg.assignment.cluster == name]:
-        state.void_leg(state.devices[leg.assignment.device])
+        state.void_leg(device := state.devices[leg.assignment.device])
+        allowance.forgive_lost_legs(device)
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
     for number in [number for number, saved in cluster.pending.items() if is_muted(saved)]:
         del cluster.pending[number]

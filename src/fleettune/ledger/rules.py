@@ -184,7 +184,7 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     if why := allowance.why_not_assign(device, record):
         return Rejected(why)
 
-    allowance.begin_leg(state, device, record)
+    device.pulls.setdefault(record.cluster, 0.0)
     device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1
     leg = Leg(state.number, record, cluster.head, state.time, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
@@ -224,7 +224,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes = 0
-    allowance.count_saved(device)
+    allowance.forgive_lost_legs(device)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)
 
 

@@ -253,7 +253,8 @@ class Device(Struct, gc=False):
     mean_answer: float = 0.0
     """The scored tokens in one of its examples, when it last said."""
     lost_legs: int = 0
-    """Its legs in a row that moved a replica and were not handed in."""
+    """Its legs in a row that moved a replica and have not been handed in."""
+    last_stored_leg: int = 0
 
     keys: tuple[str, ...] = ()
     """The hashes of the keys that have joined under its name. Each replaces those before it."""

@@ -105,8 +105,8 @@ class CheckInService:
             await self._check_allowance(device, cluster, backlog.total - backlog.position)
             waiting = self._waiting(name, device, cluster, request)
         except Refused as refusal:
-            if device.excuse != refusal.reason:
-                await self._reporter.record(name, request, None, refusal.reason)
+            if device.excuse != refusal.reason and not await self._reporter.record(name, request, None, refusal.reason):
+                return pb.CheckInReply(call_again_s=RATE_LIMITED_S)  # or the round would wait for it all night
             raise
         has_changed = is_news(device, request, cluster)
         if has_changed and not await self._reporter.record(name, request, cluster):

@@ -50,13 +50,17 @@ def _allowances(evidence: Evidence) -> Findings:
 
 
 def _repetitions(evidence: Evidence) -> Findings:
-    """A leg that the ledger refused is not the device's doing."""
+    """A new lineage ends legs by no doing of their devices."""
     in_a_row = Counter[tuple[int, str]]()
-    for leg in evidence.legs.values():
+    for leg in evidence.ledger.lines:
+        if isinstance(leg, lines.Version) and leg.why:
+            in_a_row.clear()
+        if not isinstance(leg, lines.Leg):
+            continue
         key, name = (leg.night, leg.device), f"u{leg.leg}"
         if name in evidence.updates:
             in_a_row[key] = 0
-        elif evidence.stored_steps.get(leg.leg) and name not in evidence.refusals:
+        elif evidence.stored_steps.get(leg.leg):
             in_a_row[key] += 1
             if in_a_row[key] == MOST_UNSAVED_LEGS + 1:
                 yield Breach("it taught the same examples again and again, and saved none", [leg], leg.device)
