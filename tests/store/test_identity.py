@@ -59,6 +59,40 @@ async def test_a_client_of_an_earlier_store_neither_deletes_nor_writes_nor_reads
         assert await store.blobs.get(key) == b"released since" and await store.log.last_sequence() == 1
 
 
+async def test_nor_does_a_client_whose_store_has_gone_back_to_old_disks(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        key = await (sleeper := await trio.connect()).blobs.put("version-c1.1", b"the old disks' head")
+        await trio.wait_until_level()
+        trio.kill(*NODES)
+        old = [trio.copy_disk(index, tmp_path / f"old{index}") for index in NODES]
+        trio.start(*NODES)
+        await trio.wait_until_level()
+        await sleeper.log.append(b"a newer head")
+        await read_log(sleeper)
+        trio.kill(*NODES)
+        for index in NODES:
+            trio.swap_disk(index, old[index])
+        trio.start(*NODES)
+        await trio.wait_until_level()
+
+        deleting = asyncio.create_task(sleeper.blobs.delete(key))
+        await (store := await trio.connect()).log.append(b"another")
+        with pytest.raises(UserError, match="emptied or restored"):
+            await deleting
+        assert await store.blobs.get(key)
+
+
+async def test_a_client_goes_on_after_a_power_cut_though_all_that_it_read_is_trimmed(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await (store := await trio.connect()).log.append(b"read")
+        await read_log(store)
+        await store.log.trim(1)
+        trio.kill(*NODES)
+        trio.start(*NODES)
+        await trio.connect()
+        await store.log.append(b"goes on")
+
+
 def disks(*identities: str) -> list[Report]:
     """The earlier a disk's store, the newer its logs look. An empty word is an empty disk."""
     return [

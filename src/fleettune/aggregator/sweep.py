@@ -6,7 +6,7 @@ from collections.abc import Container, Iterable
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.store.client import Store
-from fleettune.store.labels import HALF, VERSION, Label
+from fleettune.store.labels import EVALUATION, HALF, VERSION, Label
 from fleettune.store.versions import lower_key
 
 AT_ONCE = 16
@@ -20,6 +20,8 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     labels = {key: Label.of(key) for key in keys}
 
     def is_dead(key: str, label: Label) -> bool:
+        if label.kind == EVALUATION:  # no command that began two rounds ago, and no review, can still name it
+            return state.round.open and label.number < state.round.number - 1 and key not in live_keys
         if label.kind == HALF:
             return label.number <= state.number and label.number not in live_legs
         if label.kind.startswith(VERSION) and (cluster := state.clusters.get(label.kind.removeprefix(VERSION))):

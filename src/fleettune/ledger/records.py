@@ -366,6 +366,8 @@ class Restored(Record, frozen=True):
     """Every device that the operator ever revoked, since the backup may be older than that."""
     store: str = ""
     """The identity of the store that the backup was taken from."""
+    rollbacks: list[Rollback] = []
+    """The operator's, since the backup."""
 
 
 AnyRecord = (

@@ -19,6 +19,9 @@ from fleettune.wire.refusals import OWN_LIMITS, Reason
 KEPT_ROUNDS = 14
 MAX_STRIKES = 3
 UNUSED_LEG = 5
+COMMAND_LASTS_S = 600
+"""Less than the time for which the store knows a resent record, so that a copy which comes later still does nothing."""
+_COMMANDS = r.Invite | r.Withdraw | r.Retire | r.Rollback | r.NameCluster | r.Release | r.EvaluationSet | r.Rebase
 
 
 class Rejected(Struct, frozen=True):
@@ -34,6 +37,8 @@ Verdict = Rejected | Leg | Answer | None
 def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) -> Verdict:
     _advance_clock(state, store_time, envelope.at)
     state.sequence = sequence
+    if envelope.at and envelope.at < state.time - COMMAND_LASTS_S and isinstance(envelope.record, _COMMANDS):
+        return Rejected("the command was held up on its way to the store")
     match record := envelope.record:
         case r.Tick():
             return None
@@ -278,5 +283,7 @@ def _restore(state: State, record: r.Restored) -> Verdict:
         state.devices.setdefault(name, Device()).revoked = True
         releases.strike_off(state, name)
     recovery.do_without(state, set(record.missing))
+    for each in record.rollbacks:
+        releases.roll_back(state, each)
     lineage.resume_from_backup(state)
     return None

@@ -10,10 +10,10 @@ from fleettune.errors import UserError
 from fleettune.store.blobs import Blobs
 from fleettune.store.bus import Bus
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.identity import Loyalty
 from fleettune.store.layout import BLOB_STREAM, LOG_STREAM, NODES_PER_GROUP, Address
 from fleettune.store.link import Link
 from fleettune.store.log import Log
+from fleettune.store.loyalty import Loyalty
 from fleettune.store.stream import Stream
 from fleettune.store.tls import tls_context
 
@@ -29,7 +29,7 @@ class Store:
     def __init__(self, log_stream: Stream, blob_streams: Sequence[Stream], loyalty: Loyalty) -> None:
         self._loyalty = loyalty
         self._streams = [log_stream, *blob_streams]
-        self.log = Log(log_stream)
+        self.log = Log(log_stream, loyalty)
         self.blobs = Blobs(blob_streams)
         self.bus = Bus(log_stream.links)
 

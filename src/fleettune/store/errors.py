@@ -4,7 +4,7 @@ from fleettune.errors import UserError
 
 
 class OtherStore(UserError):
-    """The nodes at the store's addresses have begun anew, so nothing that this process has read holds there."""
+    """The store has begun anew or gone back, so what this process has read no longer holds."""
 
     def __init__(self) -> None:
         super().__init__("The store has been emptied or restored since this process began: start it again.")

@@ -6,7 +6,6 @@ the name by which NATS knows the group, and NATS joins no servers whose names di
 
 import secrets
 import time
-from dataclasses import dataclass
 from pathlib import Path
 
 from fleettune.wire.files import replace_file
@@ -33,14 +32,5 @@ def cluster_name(group: int, identity: str) -> str:
     return f"store-{group}-{identity}"
 
 
-@dataclass
-class Loyalty:
-    """Shared by a client's links to one group, which then talk only to the first store that any of them reached."""
-
-    identity: str | None = None
-
-    def admits(self, cluster: str) -> bool:
-        identity = cluster.split("-", 2)[-1]
-        if self.identity is None:
-            self.identity = identity
-        return identity == self.identity
+def identity_in(cluster: str) -> str:
+    return cluster.split("-", 2)[-1]

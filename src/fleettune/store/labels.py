@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+EVALUATION = "evaluation"
+"""Numbered by the latest round when it was given."""
 HALF = "half"
 """Numbered by its leg."""
 RESTORING = "restoring"

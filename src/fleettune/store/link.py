@@ -14,8 +14,8 @@ from nats.aio.client import Client
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
-from fleettune.store.identity import Loyalty
 from fleettune.store.layout import Address
+from fleettune.store.loyalty import History, Loyalty
 from fleettune.store.tls import STORE_NAME
 
 logger = logging.getLogger(__name__)
@@ -169,9 +169,10 @@ class Link:
             error_cb=self._on_error,
         )
         if self._loyalty is not None:
-            self.reaches_another_store = not self._loyalty.admits(client._server_info["cluster"])
-            if self.reaches_another_store:
-                raise ConnectionRefusedError("it belongs to another store")
+            history = await self._loyalty.judge(client)
+            self.reaches_another_store = history is History.OTHER
+            if history is not History.SAME:
+                raise ConnectionRefusedError(history.value)
         for subject, listener in self._listeners:
             await client.subscribe(subject, cb=_as_callback(listener))
         self._client = client

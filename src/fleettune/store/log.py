@@ -20,6 +20,7 @@ from nats.aio.msg import Msg
 from fleettune.store.errors import StoreUnavailable, Trimmed
 from fleettune.store.layout import LARGEST_MESSAGE, LOG_ECHO, LOG_SUBJECT, READ_PREFIX
 from fleettune.store.link import Link, NoAnswer, status_of
+from fleettune.store.loyalty import Loyalty
 from fleettune.store.stream import RETRY_PAUSE_S, SCRUB_TRIES, Stream
 
 logger = logging.getLogger(__name__)
@@ -58,8 +59,9 @@ class _Follower:
 
 
 class Log:
-    def __init__(self, stream: Stream) -> None:
+    def __init__(self, stream: Stream, loyalty: Loyalty) -> None:
         self._stream = stream
+        self._loyalty = loyalty
         self._followers: set[_Follower] = set()
         self._is_listening = False
         self._node = 0
@@ -112,11 +114,13 @@ class Log:
                 while follower.echoes and follower.echoes[0].sequence <= after + 1:
                     if (echo := follower.echoes.popleft()).sequence == after + 1:
                         after += 1
+                        self._loyalty.has_read(after, echo.data)
                         yield echo
                 if may_be_behind or follower.echoes:
                     entries = await self._read(after)
                     for entry in entries:
                         after += 1
+                        self._loyalty.has_read(after, entry.data)
                         yield entry
                     may_be_behind = bool(entries)
                     if not entries and follower.echoes and follower.echoes[0].sequence > after + 1:

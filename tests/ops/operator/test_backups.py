@@ -1,9 +1,11 @@
 """Backups, restores, scrubs and archives against what the ledger needs, on a store with no other server."""
 
 import asyncio
+import math
 import os
 import stat
 import time
+from contextlib import suppress
 from itertools import count
 from types import SimpleNamespace
 
@@ -15,9 +17,11 @@ from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ops.console.archive import archive
 from fleettune.ops.operator import recovery, trimming
-from fleettune.store import backup
+from fleettune.ops.operator.scrubbing import scrub
+from fleettune.store import backup, snapshots
 from fleettune.store.blobs import Blobs
 from fleettune.store.client import Store
+from fleettune.store.errors import StoreFull
 from fleettune.store.follower import Ledger
 from fleettune.store.positions import messages_folder
 from fleettune.store.stream import Stream
@@ -91,8 +95,6 @@ async def test_a_head_that_no_node_has_fails_the_backup_and_the_scrub(tmp_path):
         with pytest.raises(UserError, match="No backup was made"):
             await recovery.back_up(store, folder)
         assert list(folder.iterdir()) == []
-
-        from fleettune.ops.operator.scrubbing import scrub
 
         await trio.wait_until_level()
         assert await scrub(None, store) == [f"{address} cannot supply the blob {head}" for address in trio.addresses]
@@ -192,3 +194,40 @@ async def test_an_archive_takes_no_other_ledgers_records(tmp_path):
                 with pytest.raises(UserError, match="another ledger"):
                     await archive(night.store, tmp_path / "archive")
     assert len(list((tmp_path / "archive").iterdir())) == 1
+
+
+async def test_a_log_that_fills_its_quota_can_be_restored(tmp_path, deployment):
+    async with running_trio(tmp_path / "old", max_bytes=400_000) as trio:
+        head = await Night(store := await trio.connect()).new_version()
+        with pytest.raises(StoreFull):
+            while True:
+                await store.log.append(r.encode(r.Envelope(r.Tick(), 0, 0.0)))
+        await recovery.back_up(store, tmp_path / "backup")
+    async with running_trio(tmp_path / "new", max_bytes=400_000) as trio:
+        _, epoch = await recovery.restore(deployment, store := await trio.connect(), tmp_path / "backup")
+        async with Ledger.following(store) as ledger:
+            assert (ledger.state.epoch, ledger.state.clusters["c1"].head.weights) == (epoch, head)
+
+
+async def test_a_trim_that_is_killed_at_each_write_loses_nothing(tmp_path, monkeypatch):
+    async with running_trio(tmp_path) as trio:
+        night, write, writes_left = Night(store := await trio.connect()), Stream.write, math.inf
+
+        async def write_or_die(stream, subject, data, *rest):
+            nonlocal writes_left
+            writes_left -= subject.startswith("blob") or ("PURGE" in subject and b"nothing" not in data)
+            if writes_left < 0:
+                raise Killed
+            return await write(stream, subject, data, *rest)
+
+        monkeypatch.setattr(Stream, "write", write_or_die)
+        for allowed in count():
+            head, writes_left = await night.new_version(), allowed
+            with suppress(Killed):
+                await trimming.free_store(None, store)
+            was_killed, writes_left = writes_left < 0, math.inf
+            assert (await snapshots.latest_state(store)).clusters["c1"].head.weights == head
+            assert await store.blobs.get(head)
+            if not was_killed:
+                break
+        assert allowed > 3

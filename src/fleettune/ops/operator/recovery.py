@@ -15,8 +15,10 @@ from fleettune.ledger.versioning import RULES, version_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.backing_up import copy_ledger
 from fleettune.ops.operator.fleet import ever_revoked
+from fleettune.ops.operator.rollbacks import rollbacks_since
 from fleettune.store import backup, snapshots
 from fleettune.store.client import Store
+from fleettune.store.errors import StoreFull
 from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.presence import LOST_AFTER_S, Roster
 from fleettune.wire.files import replace_file
@@ -50,8 +52,16 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
     state = _replay(folder, taken := backup.verified(folder))
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(deployment, state)
-    restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store)
-    await backup.restore(store, folder, records.encode(records.Envelope(restored, secrets.randbits(63), None)))
+    restored = records.Restored(
+        epoch, missing, ever_revoked(deployment), taken.store, rollbacks_since(deployment, state)
+    )
+    closing_entry = records.encode(records.Envelope(restored, secrets.randbits(63), None))
+    try:
+        await backup.restore(store, folder, closing_entry)
+    except StoreFull:  # an entry is longer with its old time, so a snapshot stands in for a log that was nearly full
+        await snapshots.save(store, state)
+        await store.log.trim(state.sequence)
+        await backup.restore(store, folder, closing_entry)
     return _contents(state, taken), epoch
 
 

@@ -145,12 +145,13 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
     So is what is on its way. No other cluster changes, and a version that was held is refused.
     """
     from fleettune.ledger.records import Rollback
-    from fleettune.ops.operator import session, versions
+    from fleettune.ops.operator import rollbacks, session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         name, target, *_ = versions.find(ledger.state, task, version)
         before = ledger.state.clusters[name].set_aside
         await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`")
+        rollbacks.note_rollback(deployment, ledger.state, name, target.weights)
         clusters = ledger.state.clusters
         since = [
             ledger.state.title(other)

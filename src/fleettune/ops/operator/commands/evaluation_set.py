@@ -1,5 +1,6 @@
 """`fleettune evaluation-set`."""
 
+import hashlib
 import json
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -33,6 +34,7 @@ def evaluation_set(task: str, file: Path | None, remove: bool, deployment_file: 
     from fleettune.model.shapes import example_of
     from fleettune.model.tokens import Encoder
     from fleettune.ops.operator import session, versions
+    from fleettune.store.labels import EVALUATION, Label
 
     if remove == bool(file):
         raise UserError("Give either a file of examples or --remove.")
@@ -50,7 +52,10 @@ def evaluation_set(task: str, file: Path | None, remove: bool, deployment_file: 
         usable = [example for example in map(example_of, lines) if example and encoder.encode_example(example)]
         if not 1 <= len(usable) <= MOST_EXAMPLES:
             raise UserError(f"{file} has {len(usable):,} usable examples: give from 1 to {MOST_EXAMPLES:,}.")
-        blob = await store.blobs.put("evaluation.0", json.dumps(usable).encode())
+        data, present = json.dumps(usable).encode(), ledger.state.clusters[name].evaluation_set
+        is_unchanged = present.endswith(hashlib.sha256(data).hexdigest())  # so its earlier scores still count
+        label = present.rpartition(".")[0] if is_unchanged else str(Label(EVALUATION, ledger.state.round.number))
+        blob = await store.blobs.put(label, data)
         await session.enact(ledger, EvaluationSet(name, blob), "see `fleettune status`")
         left_out = f" {len(lines) - len(usable):,} lines were left out." if len(lines) > len(usable) else ""
         return f"These {len(usable):,} examples decide the releases of {task} from now on.{left_out}"

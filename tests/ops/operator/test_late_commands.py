@@ -1,0 +1,47 @@
+"""An operator's commands beside a restore, a long delay, and the sweep."""
+
+from copy import deepcopy
+from types import SimpleNamespace
+
+from fleettune.aggregator.sweep import garbage
+from fleettune.ledger import records as r
+from fleettune.ledger import rules
+from fleettune.ledger.state import Version
+from fleettune.ops.operator.rollbacks import note_rollback, rollbacks_since
+from tests.support.states import Script
+
+GOOD, BAD = Version(1, 1, "version-c1.1.good"), Version(2, 2, "version-c1.2.bad")
+
+
+def with_a_bad_release() -> Script:
+    cluster = (script := Script()).state.clusters["c1"]
+    cluster.head = cluster.released = BAD
+    cluster.kept = {-1: GOOD, 0: BAD}
+    return script
+
+
+def test_a_restore_keeps_a_rollback_that_came_after_its_backup(tmp_path):
+    live, deployment = with_a_bad_release(), SimpleNamespace(authority=tmp_path)
+    restored = deepcopy(live)
+    live.write(r.Rollback("c1", GOOD.number))
+    note_rollback(deployment, live.state, "c1", GOOD.weights)
+    assert rollbacks_since(deployment, live.state) == []
+
+    restored.write(r.Restored(1, rollbacks=rollbacks_since(deployment, restored.state)))
+    cluster = restored.state.clusters["c1"]
+    assert cluster.head.weights == cluster.released.weights == GOOD.weights
+
+
+def test_a_copy_of_a_command_that_lands_after_the_store_has_forgotten_it_does_nothing():
+    script, rollback = with_a_bad_release(), r.Rollback("c1", GOOD.number)
+    script.write(rollback, at=1.0)
+    script.write(r.Rollback("c1", BAD.number), at=15 * 60 + 1)
+    verdict = rules.apply(script.state, script.state.sequence + 1, 0.0, r.Envelope(rollback, 0, 1.0))
+    assert isinstance(verdict, rules.Rejected) and script.state.clusters["c1"].released.weights == BAD.weights
+
+
+def test_an_evaluation_set_that_is_no_longer_used_is_deleted():
+    script, (dropped, used, on_its_way) = Script(), ("evaluation.1.a", "evaluation.1.b", "evaluation.2.c")
+    script.write(r.EvaluationSet("c1", used))
+    script.state.round.number = 3
+    assert garbage(script.state, [dropped, used, on_its_way]) == [dropped]
