@@ -47,7 +47,7 @@ async def declare(
     mean_D, count = _mean_of(path, base, deployment.token_limit)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     unnamed = {name: own for name, own in state.centres.items() if not state.clusters[name].label}
-    cluster = named or _nearest(mean_D, unnamed, NEAR_DECLARED)
+    cluster = named or (_only_one_like(mean_D, unnamed) if adapter else _nearest(mean_D, unnamed, NEAR_DECLARED))
     if adapter and named:
         raise UserError(f"{label} has an adapter already: `fleettune retire {label}`, and choose another name.")
     if not cluster and len(state.centres) >= MOST_CENTRES:
@@ -96,6 +96,15 @@ def _nearest(mean_D: np.ndarray, centres: dict[str, list[bytes]], within: float 
         return float(np.linalg.norm(np.vstack([forms_CF, forms_CF.mean(axis=0)]) - mean_D[wire.FORM], axis=1).min())
 
     return min((name for name in centres if distance(name) < within), key=distance, default=None)
+
+
+def _only_one_like(mean_D: np.ndarray, centres: dict[str, list[bytes]]) -> str | None:
+    """The cluster that surely does this task: it is near as a whole, not by one centre, and it has no twin."""
+    near = [name for name, own in centres.items() if _nearest(mean_D, {name: own}, NEAR_DECLARED)]
+    if len(near) != 1:
+        return None
+    gap_D = wire.decode_centres(centres[near[0]]).mean(axis=0) - mean_D
+    return near[0] if np.linalg.norm(gap_D[wire.FORM]) < NEAR_DECLARED else None
 
 
 async def _upload(
