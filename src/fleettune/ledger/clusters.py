@@ -20,15 +20,14 @@ def regroup(state: State, record: Regroup) -> str | None:
 
 
 def declare(state: State, record: Declare) -> str | None:
-    """Drops the centres that were found for declared clusters or taken from retired ones, which may be this task's.
-
-    Their groups are then proposed and judged again.
-    """
+    """Drops the centres that may be this task's: any that were found for a declared cluster, and those that were taken
+    from a retired one which did such work. Their groups are then proposed and judged again."""
     namesakes = [name for name, cluster in state.clusters.items() if cluster.label == record.label]
     is_free = not namesakes and {record.cluster, record.parent} <= {None, *state.clusters}
     if record.grouping != state.grouping or not (is_free or record.cluster in namesakes):
         return "the clusters have changed since"
-    taken = {centre for each in state.clusters.values() if each.ended for centre in each.centres}
+    like = (each for name, each in state.clusters.items() if each.ended and name in (record.cluster, *record.like))
+    freed, taken = {centre for each in like for centre in each.centres}, state.retired_centres
     if record.cluster:
         cluster = state.clusters[record.cluster]
     elif start := record.start:
@@ -36,10 +35,11 @@ def declare(state: State, record: Declare) -> str | None:
         cluster.released = cluster.kept[state.round.merging_in - 1] = cluster.head
     else:
         cluster = _branch(state, record.parent)
-    cluster.label, cluster.centres, cluster.is_declared, cluster.ended = record.label, [record.centre], True, False
-    for each in map(state.clusters.__getitem__, state.centres):
+    cluster.centres = [record.centre, *(centre for centre in cluster.centres if centre in taken)]
+    cluster.label, cluster.is_declared, cluster.ended = record.label, True, False
+    for each in (state.clusters[name] for name in state.centres if state.clusters[name] is not cluster):
         first, *others = each.centres
-        each.centres = [first, *(centre for centre in others if not each.is_declared and centre not in taken)]
+        each.centres = [first, *(c for c in others if c not in freed and (c in taken or not each.is_declared))]
     state.grouping += 1
     return None
 

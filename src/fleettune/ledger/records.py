@@ -142,6 +142,8 @@ class Declare(Record, frozen=True):
     start: Start | None = None
     parent: str | None = None
     """The cluster from whose weights a new one begins, if it has no `start`."""
+    like: list[str] = []
+    """The retired clusters that did such work."""
 
 
 class Retire(Record, frozen=True):

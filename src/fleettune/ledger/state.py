@@ -344,6 +344,11 @@ class State(Struct):
         """Each with its cluster, which is empty for a proposed one. Devices name a centre by its index here."""
         return [(name, centre) for name, own in (self.centres | {"": self.proposed}).items() for centre in own]
 
+    @property
+    def retired_centres(self) -> set[bytes]:
+        """Another cluster may have taken them, so that theirs is not founded again."""
+        return {centre for cluster in self.clusters.values() if cluster.ended for centre in cluster.centres}
+
     def mergeable(self, cluster: Cluster) -> list[Saved]:
         """Its pending updates, less those that are carried into a round which has not opened."""
         return [saved for saved in cluster.pending.values() if saved.round <= self.round.number]

@@ -1,4 +1,4 @@
-"""A fingerprint's bytes, its noise, and the one rule by which both ends match a sketch to a cluster's centre.
+"""A fingerprint's bytes, its noise, and the clusters' centres.
 
 Each example gives one vector. A fingerprint is their sum with Gaussian noise on every value, and how many there were.
 A centre is a mean of many. `device/training/gradient.py` says what the parts are.
@@ -85,21 +85,35 @@ def is_valid(data: bytes) -> bool:
     return len(data) == SIZE
 
 
-def encode_centre(mean_D: np.ndarray) -> bytes:
-    return mean_D.astype("<f2").tobytes()
+def encode_centre(mean_D: np.ndarray, blur: float = 0.0) -> bytes:
+    """`blur` is the square of the distance in form that noise has put between it and its devices' true mean."""
+    return np.append(mean_D, blur).astype("<f2").tobytes()
 
 
 def decode_centres(centres: Iterable[bytes]) -> np.ndarray:
     """C x D."""
-    return np.frombuffer(b"".join(centres), "<f2").reshape(-1, WIDTH).astype(np.float32)
+    return _values(centres)[:, :WIDTH]
 
 
-def nearest(means_ND: np.ndarray, centres_CD: np.ndarray) -> np.ndarray:
+def blurs(centres: Iterable[bytes]) -> np.ndarray:
+    return _values(centres)[:, WIDTH]
+
+
+def _values(centres: Iterable[bytes]) -> np.ndarray:
+    return np.frombuffer(b"".join(centres), "<f2").reshape(-1, WIDTH + 1).astype(np.float32)
+
+
+def nearest(means_ND: np.ndarray, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
     """Each mean's centre: the nearest in form, or whichever of its twins pairs most like it."""
-    by_form_N = squared_distances(means_ND[:, FORM], centres_CD[:, FORM]).argmin(axis=1)
+    by_form_N = (squared_distances(means_ND[:, FORM], centres_CD[:, FORM]) - blurs_C).argmin(axis=1)
     twins_CC = squared_distances(centres_CD[:, FORM], centres_CD[:, FORM]) < SAME_FORM**2
-    pairings_CD = centres_CD[:, PAIRING] / np.maximum(np.linalg.norm(centres_CD[:, PAIRING], axis=1)[:, None], 1e-9)
-    return np.where(twins_CC[by_form_N], means_ND[:, PAIRING] @ pairings_CD.T, -np.inf).argmax(axis=1)
+    return np.where(twins_CC[by_form_N], means_ND[:, PAIRING] @ pairing_directions(centres_CD).T, -np.inf).argmax(
+        axis=1
+    )
+
+
+def pairing_directions(centres_CD: np.ndarray) -> np.ndarray:
+    return centres_CD[:, PAIRING] / np.maximum(np.linalg.norm(centres_CD[:, PAIRING], axis=1)[:, None], 1e-9)
 
 
 def squared_distances(one_ND: np.ndarray, other_MD: np.ndarray) -> np.ndarray:

@@ -53,6 +53,11 @@ def mean_of(group: Points, part: slice | None = None) -> np.ndarray:
     return weights_N @ group.means_ND[:, part] / weights_N.sum()
 
 
+def blur_of(group: Points) -> float:
+    """The square of the distance in form that noise is expected to put between `mean_of` it and the truth."""
+    return _width(FORM) / float(_precisions(group, FORM).sum())
+
+
 def divide(group: Points, fewest: int, most: int) -> list[Points]:
     """Divides by form into at most `most` pieces. A cut leaves at least `fewest` devices on each side."""
     done: list[Points] = []

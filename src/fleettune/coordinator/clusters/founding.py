@@ -19,6 +19,8 @@ OVERLAPPING = 0.2
 """How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
 NEAR_DECLARED = 0.3
 """The distance that counts as near to a declared centre, which is the mean of only a few examples."""
+FREE_TEXT, LABELLED = 0.075, 0.12
+"""The length of a centre's labels if no answer is common, and if some are: that of 28 and of 11 equally likely ones."""
 
 
 class Sighting(NamedTuple):
@@ -45,8 +47,10 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
     reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
     is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
-    is_near_CC = (apart_CC < NEAR) & ~is_twin_C & ~is_twin_C[:, None]
-    joined_CC = is_near_CC | _overlapping(owners, list(current.values()))
+    blurs_C = wire.blurs(centres)
+    is_unlike_CC = _labels_and_free_text(centres_CD, blurs_C)
+    is_near_CC = (apart_CC**2 - blurs_C - blurs_C[:, None] < NEAR**2) & ~is_twin_C & ~is_twin_C[:, None]
+    joined_CC = (is_near_CC & ~is_unlike_CC) | _overlapping(owners, list(current.values()), quorum)
     kept = {name: list(own) for name, own in state.centres.items()}
     founded, founders, proposed = [], [], []
     for group in _connected(joined_CC):
@@ -54,7 +58,8 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
         heard = [name for index in new for name in witnesses[index]]
         if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
             middle_F = forms_CF[[current[name].nearest for name in heard]].mean(axis=0)
-            old = [index for index in owned if np.linalg.norm(forms_CF[index] - middle_F) < reaches_C[index]]
+            is_within_C = np.linalg.norm(forms_CF - middle_F, axis=1) < reaches_C
+            old = [index for index in owned if is_within_C[index] and not is_unlike_CC[index, new].any()]
         if old:
             for index in new:
                 kept[owners[old[apart_CC[index, old].argmin()]]].append(centres[index])
@@ -74,18 +79,30 @@ def _is_only_declared(state: State, name: str) -> bool:
     return bool(name) and state.clusters[name].is_declared and len(state.clusters[name].centres) == 1
 
 
-def _overlapping(owners: Sequence[str], sightings: Sequence[Sighting]) -> np.ndarray:
-    """C x C, by average linkage: beginning with the clusters as they are, joins the two groups that overlap most."""
+def _labels_and_free_text(centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
+    """C x C: whether one's answers repeat and the other's do not. Short answers of both kinds are near in form."""
+    labels_CH = centres_CD[:, wire.LABELS]
+    repeats_C = np.vecdot(labels_CH, labels_CH) - blurs_C * labels_CH.shape[1] / FORM.stop
+    is_unlike_CC = np.outer(repeats_C < FREE_TEXT**2, repeats_C > LABELLED**2)
+    return is_unlike_CC | is_unlike_CC.T
+
+
+def _overlapping(owners: Sequence[str], sightings: Sequence[Sighting], quorum: int) -> np.ndarray:
+    """C x C, by average linkage: beginning with the clusters as they are, joins the two groups that overlap most.
+
+    It takes a quorum of devices to join two, as it does to found one.
+    """
     count = len(owners)
-    seen_CC, asked_CC = np.zeros((2, count, count))
-    for each in (each for each in sightings if each.nearest < count):
-        seen_CC[each.nearest, [other for other in each.overlaps if other < count]] += 1
-        asked_CC[each.nearest] += 1
+    heard = [each for each in sightings if each.nearest < count]
+    homes_NC, seen_NC = np.zeros((2, len(heard), count), np.float32)
+    for row, each in enumerate(heard):
+        homes_NC[row, each.nearest] = seen_NC[row, [other for other in each.overlaps if other < count]] = 1
     names_C = np.array([owner or index for index, owner in enumerate(owners)], str)
     groups_GC = np.unique(names_C)[:, None] == names_C
     while len(groups_GC) > 1:
-        seen_GG, asked_GG = (groups_GC @ each @ groups_GC.T for each in (seen_CC, asked_CC))
-        shares_GG = seen_GG / np.maximum(asked_GG, 1)
+        homes_GN, seen_NG = groups_GC @ homes_NC.T, seen_NC @ groups_GC.T
+        asked_GG, witnesses_GG = np.outer(homes_GN.sum(axis=1), groups_GC.sum(axis=1)), homes_GN @ (seen_NG > 0)
+        shares_GG = np.where(witnesses_GG + witnesses_GG.T >= quorum, homes_GN @ seen_NG / np.maximum(asked_GG, 1), 0)
         np.fill_diagonal(shares_GG, 0)
         if shares_GG.max() < OVERLAPPING:
             break

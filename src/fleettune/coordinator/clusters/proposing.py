@@ -1,14 +1,16 @@
 """Finds the groups of fingerprints that no centre accounts for, and proposes a centre for each. Pure functions.
 
-A centre is a group's mean fingerprint. It stays where it was put, so a group that moves gets another.
+A centre is a group's mean fingerprint. It stays where it was put, so a group that moves gets another. Only one that
+is blurred by noise gives way, to a sharper mean that it could have been.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
-from fleettune.coordinator.clusters.bisection import FAR_FORM, divide, mean_of, twins
+from fleettune.coordinator.clusters.bisection import FAR_FORM, blur_of, divide, mean_of, twins
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
@@ -19,6 +21,10 @@ SAMPLE = 5000
 """Devices that one regrouping looks at."""
 LEAST_SHARE = 0.015
 """The fleet's least share for a centre or a cluster. A new task's 3% pass, and 1% that collude do not."""
+SHARP = 0.005
+"""A centre with less blur never moves."""
+LUCK = 1.75
+"""How many times its expected square the noise between two means may come to. That is four standard deviations."""
 
 
 def quorum(fleet_size: float) -> int:
@@ -28,8 +34,15 @@ def quorum(fleet_size: float) -> int:
 @dataclass(eq=False)
 class _Centre:
     mean_D: np.ndarray
+    blur: float
     cluster: str = ""
     """Empty for a proposed one."""
+    is_fixed: bool = False
+    """Twins must keep the same form, and a centre that was taken from a retired cluster is known by its bytes."""
+
+    @classmethod
+    def of(cls, group: Points) -> "_Centre":
+        return cls(mean_of(group), blur_of(group))
 
 
 def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discovers: bool = True) -> Regroup | None:
@@ -40,14 +53,13 @@ def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discov
     # Equal fingerprints share their noise, as those of cloned devices do, and so are one piece of evidence.
     distinct = list(dict.fromkeys(fingerprints))
     everyone = wire.decode([distinct[index] for index in np.random.default_rng(0).permutation(len(distinct))[:SAMPLE]])
-    found = [_Centre(wire.decode_centres([centre])[0], name) for name, centre in state.all_centres]
-    found = found or [_Centre(mean_of(everyone))]
+    found = _centres_in(state) or [_Centre.of(everyone)]
     if discovers:
         fewest = quorum(fleet_size * len(everyone) / len(distinct))
         found = _with_new_groups(found, everyone[everyone.examples_N >= wire.TELLING], fewest)
 
     def centres_of(name: str) -> list[bytes]:
-        return [wire.encode_centre(centre.mean_D) for centre in found if centre.cluster == name]
+        return [wire.encode_centre(centre.mean_D, centre.blur) for centre in found if centre.cluster == name]
 
     kept = {name: centres_of(name) for name in state.centres}
     proposed = centres_of("") if discovers or not kept else []
@@ -61,17 +73,29 @@ def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discov
     return Regroup(state.grouping, kept, [], why, proposed)
 
 
+def _centres_in(state: State) -> list[_Centre]:
+    names, centres = [name for name, _ in state.all_centres], [centre for _, centre in state.all_centres]
+    means_CD, taken = wire.decode_centres(centres), state.retired_centres
+    forms = Counter(mean_D[FORM].tobytes() for mean_D in means_CD)
+    return [
+        _Centre(mean_D, float(blur), name, centre in taken or forms[mean_D[FORM].tobytes()] > 1)
+        for name, centre, mean_D, blur in zip(names, centres, means_CD, wire.blurs(centres), strict=True)
+    ]
+
+
 def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list[_Centre]:
     if len(centres) >= MOST_CENTRES:
         centres = _without_spares(centres, fleet, fewest)
     if len(centres) == 1 and not centres[0].cluster and len(fleet) >= fewest:  # the whole fleet's mean is no group's
-        centres = [_Centre(mean_of(divide(fleet, fewest, MOST_CENTRES)[0]))]
+        centres = [_Centre.of(divide(fleet, fewest, MOST_CENTRES)[0])]
     room = max(MOST_CENTRES, len(centres))
     for _ in range(2):  # the second mends the first, whose cuts may go through a task
-        for _, members in _members(centres, fleet):
-            for group in divide(members, fewest, MOST_CENTRES) if len(members) >= fewest else ():
+        for centre, members in _members(centres, fleet):
+            groups = divide(members, fewest, MOST_CENTRES) if len(members) >= fewest else []
+            _sharpen(centre, groups)
+            for group in groups:
                 if _is_apart(group, centres) and len(own := _without_strangers(group, centres)) >= fewest:
-                    centres.append(_Centre(mean_of(own)))
+                    centres.append(_Centre.of(own))
     for centre, members in _members(centres, fleet):
         if len(centres) < room:
             centres += _part_twins(centre, members, fewest)
@@ -79,14 +103,28 @@ def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list
 
 
 def _members(centres: list[_Centre], fleet: Points) -> list[tuple[_Centre, Points]]:
-    homes_N = wire.nearest(fleet.means_ND, np.stack([centre.mean_D for centre in centres]))
+    means_CD, blurs_C = np.stack([each.mean_D for each in centres]), np.array([each.blur for each in centres])
+    homes_N = wire.nearest(fleet.means_ND, means_CD, blurs_C)
     return [(centre, fleet[homes_N == index]) for index, centre in enumerate(centres)]
 
 
 def _is_apart(group: Points, centres: list[_Centre]) -> bool:
-    """Whether its mean is further from every centre than its noise explains."""
-    noise = 1 / np.sum(1 / np.sum(group.noise_ND[:, FORM] ** 2, axis=1))
-    return min(_apart(mean_of(group), centre.mean_D, FORM) for centre in centres) ** 2 > FAR_FORM**2 + 2 * noise
+    """Whether its mean is further from every centre than the noise of both explains."""
+    own = _Centre.of(group)
+    return all(
+        _apart(own.mean_D, each.mean_D, FORM) ** 2 > FAR_FORM**2 + LUCK * (own.blur + each.blur) for each in centres
+    )
+
+
+def _sharpen(centre: _Centre, groups: list[Points]) -> None:
+    """Moves a blurred centre to the nearest group that it could be, if that is much sharper or it was a blend."""
+    alike = [_Centre.of(group) for group in groups if not _is_apart(group, [centre])]
+    if not alike or centre.blur < SHARP or centre.is_fixed:
+        return
+    nearest = min(alike, key=lambda each: _apart(each.mean_D, centre.mean_D, FORM) ** 2 - each.blur)
+    was_a_blend = any(_is_apart(group, [nearest]) and not _is_apart(group, [centre]) for group in groups)
+    if nearest.blur < centre.blur / 2 or was_a_blend:
+        centre.mean_D, centre.blur = nearest.mean_D, nearest.blur
 
 
 def _without_strangers(group: Points, centres: list[_Centre]) -> Points:
@@ -101,7 +139,7 @@ def _part_twins(centre: _Centre, members: Points, fewest: int) -> list[_Centre]:
         return []
     means = (np.hstack([centre.mean_D[: PAIRING.start], mean_of(side, PAIRING)]) for side in sides)
     centre.mean_D, other_D = sorted(means, key=lambda mean_D: _apart(mean_D, centre.mean_D, PAIRING))
-    return [_Centre(other_D)]
+    return [_Centre(other_D, centre.blur)]
 
 
 def _without_spares(centres: list[_Centre], fleet: Points, fewest: int) -> list[_Centre]:

@@ -8,6 +8,7 @@ import numpy as np
 
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher, label_directions, labels_of
+from fleettune.device.training.likeness import Likeness
 from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
@@ -15,7 +16,7 @@ from fleettune.wire import fleet_pb2 as pb
 
 log = logging.getLogger(__name__)
 
-SAMPLE = 64
+SAMPLE = 128
 """The examples of a run by which twins are told apart."""
 AT_ONCE = 256
 FAVOURED = 1 / 8
@@ -28,14 +29,15 @@ MOST_WAITS = 12
 """How often a run that fits no cluster waits for one to be founded, before it trains in the nearest."""
 
 
-def nearest_cluster(mean_D: np.ndarray, centres: pb.Centres) -> str:
+def nearest_cluster(likeness: Likeness, centres: pb.Centres) -> str:
     """Proposed centres do not count."""
     owned = [index for index, name in enumerate(centres.clusters) if name]
-    return centres.clusters[owned[wire.nearest(mean_D[None], wire.decode_centres(centres.centres)[owned])[0]]]
+    return centres.clusters[owned[likeness.nearest([centres.centres[index] for index in owned])]]
 
 
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
-    return nearest_cluster(sketcher.mean(examples), centres)
+    pairing_P = sketcher.mean(examples)[wire.PAIRING]
+    return nearest_cluster(Likeness(sketcher.forms(examples), pairing_P, len(examples)), centres)
 
 
 def favouring(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
@@ -45,12 +47,14 @@ def favouring(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
     return np.flatnonzero(is_favourite_LC.any(axis=0)).tolist()
 
 
-def like(rare_EF: np.ndarray, centres_CD: np.ndarray) -> list[int]:
-    """The centres that are near the examples whose answers occur once: free text, beside a few stock answers."""
+def like(rare_EF: np.ndarray, centres: Sequence[bytes]) -> list[int]:
+    """The centres that could be the mean of the examples whose answers occur once: free text, beside stock answers."""
     if len(rare_EF) < wire.TELLING:
         return []
-    apart_C = np.linalg.norm(centres_CD[:, wire.FORM] - rare_EF.mean(axis=0, dtype=np.float32), axis=1)
-    return np.flatnonzero(apart_C < wire.NEAR).tolist()
+    rare_EF = rare_EF.astype(np.float32)
+    chance_C = rare_EF.var(axis=0).sum() / len(rare_EF) + wire.blurs(centres)
+    apart_C = np.linalg.norm(wire.decode_centres(centres)[:, wire.FORM] - rare_EF.mean(axis=0), axis=1)
+    return np.flatnonzero(apart_C**2 - chance_C < wire.SAME_FORM**2).tolist()
 
 
 class Chooser:
@@ -106,10 +110,10 @@ class Chooser:
             request.is_stray = may_wait and not all(centres.clusters)
             self._describe_few(request, centres)
         elif any(centres.clusters):
-            centres_CD, mean_D = wire.decode_centres(centres.centres), self._mean(run, first)
-            request.cluster, own = nearest_cluster(mean_D, centres), int(wire.nearest(mean_D[None], centres_CD)[0])
-            is_far = np.linalg.norm((mean_D - centres_CD[own])[wire.FORM]) > FAR
-            if sighting := self._sighting(run, own, centres_CD):
+            centres_CD, likeness = wire.decode_centres(centres.centres), self._likeness(run, first)
+            request.cluster, own = nearest_cluster(likeness, centres), likeness.nearest(centres.centres)
+            is_far = np.linalg.norm(likeness.form_F - centres_CD[own, wire.FORM]) > FAR
+            if sighting := self._sighting(run, own, centres.centres):
                 request.sighting.CopyFrom(sighting)
             request.is_stray = may_wait and bool(not centres.clusters[own] or (sighting and is_far))
         if run.task and request.cluster and run.task not in self._unknown:
@@ -138,9 +142,10 @@ class Chooser:
         if len(alike_ED) < wire.TELLING:
             request.is_other_work = len(alike_ED) < len(sketches_ED)
         elif any(centres.clusters):
-            request.cluster = nearest_cluster(alike_ED.mean(axis=0), centres)
+            likeness = Likeness(alike_ED[:, wire.FORM], alike_ED[:, wire.PAIRING].mean(axis=0), len(alike_ED))
+            request.cluster = nearest_cluster(likeness, centres)
 
-    def _sighting(self, run: Run, nearest: int, centres_CD: np.ndarray) -> pb.Sighting | None:
+    def _sighting(self, run: Run, nearest: int, centres: Sequence[bytes]) -> pb.Sighting | None:
         """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
         # The examples beside a change may be of the other task.
         start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
@@ -151,11 +156,12 @@ class Chooser:
         if counts_L.max() < FAVOURED * len(labels_E):
             return pb.Sighting(nearest=nearest)
         rare_EF = self._forms_EF[start + firsts_L[counts_L == 1]]
-        return pb.Sighting(nearest=nearest, overlaps={*favouring(labels_L, centres_CD), *like(rare_EF, centres_CD)})
+        return pb.Sighting(
+            nearest=nearest, overlaps={*favouring(labels_L, wire.decode_centres(centres)), *like(rare_EF, centres)}
+        )
 
-    def _mean(self, run: Run, first: int) -> np.ndarray:
+    def _likeness(self, run: Run, first: int) -> Likeness:
         """The form is the whole run's. The pairing is that of the next examples, since no run ends where it changes."""
         start = max(run.start, min(first, run.stop - SAMPLE))
-        mean_D = self._sketcher.mean(self._examples.some(start, min(start + SAMPLE, run.stop)))
-        mean_D[wire.FORM] = self._forms_EF[run.start : run.stop].mean(axis=0, dtype=np.float32)
-        return mean_D
+        paired = self._examples.some(start, min(start + SAMPLE, run.stop))
+        return Likeness(self._forms_EF[run.start : run.stop], self._sketcher.mean(paired)[wire.PAIRING], len(paired))

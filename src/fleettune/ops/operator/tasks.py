@@ -58,7 +58,10 @@ async def declare(
         mean_D, {name: own for name, own in state.centres.items() if state.clusters[name].has_own_release}
     )
     replaced, cluster = (cluster, None) if start else (None, cluster)
-    await session.enact(ledger, Declare(grouping, label, wire.encode_centre(mean_D), cluster, start, parent), _ADVICE)
+    retired = {name: each.centres for name, each in state.clusters.items() if each.ended}
+    like = [name for name, own in retired.items() if _nearest(mean_D, {name: own}, NEAR_DECLARED)]
+    record = Declare(grouping, label, wire.encode_centre(mean_D), cluster, start, parent, like)
+    await session.enact(ledger, record, _ADVICE)
     name = versions.resolve(state, label)
     if replaced:
         await session.enact(ledger, Retire(replaced, f"{label} has taken its place", name), "retire it yourself")

@@ -1,0 +1,11 @@
+# 42. One device denied a new task its cluster
+
+**Showed.** One device, which said that it was in an absent cluster and overlapped the proposed centre, outweighed 60 witnesses.
+
+**Cause.** An overlap was a share of the devices that had spoken, and one of one is all.
+
+**Fix.** Joining two groups takes the same quorum of devices as founding a cluster: 1.5% of the fleet, and two.
+
+**Test.** `test_one_device_cannot_give_a_new_task_to_a_cluster_whose_devices_are_away`.
+
+**Cost.** None was found: 30 fleets of twelve devices that favour seven labels each stayed one cluster. A quorum that colludes can still do it.

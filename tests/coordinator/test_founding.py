@@ -1,0 +1,80 @@
+"""Noise and lone voices neither found a cluster nor deny one, and what the operator has decided stands."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from fleettune.coordinator.clusters import founding
+from fleettune.coordinator.clusters.fingerprints import Report
+from fleettune.coordinator.clusters.founding import Sighting
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.training.choosing import Chooser
+from fleettune.lab.workloads import kestrel
+from fleettune.ledger import records
+from fleettune.wire import fingerprint as wire
+from fleettune.wire import fleet_pb2 as pb
+from tests.coordinator.test_clustering import day_of, days, declare, tokens
+from tests.support.fleets import ENCODER, SKETCHER, Fleet, noised
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_few_devices_of_one_task_stay_in_one_cluster_night_after_night(seed):
+    fleet = Fleet()
+    for night in range(7):
+        fleet.night({f"{seed}.{row}": day_of("damage", 60 + 10 * night, 10 * night + row) for row in range(2)})
+    assert len(fleet.state.clusters) == 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_first_callers_noise_neither_cuts_its_task_in_two_nor_joins_it_to_another(seed):
+    fleet = Fleet()
+    fleet.reports["first"] = Report(noised(tokens(day_of("damage", 40)), seed))
+    fleet.regroup()
+    night = fleet.night(days(seed=seed))
+    assert night.largest("damage") == "c1" and len(fleet.state.clusters) == 3 and night.misplaced < 0.01
+
+
+def test_one_device_cannot_give_a_new_task_to_a_cluster_whose_devices_are_away():
+    declare(fleet := Fleet(), "chat", day_of("chat", 20))
+    centre = wire.encode_centre(SKETCHER.mean(tokens(day_of("damage", 100))))
+    fleet.write(records.Regroup(fleet.state.grouping, {}, [], "a new task", [centre]))
+    witnesses = {f"van{row}": Sighting(fleet.state.grouping, 1, []) for row in range(60)}
+    for nearest, heard in (0, witnesses), (1, dict(list(witnesses.items())[:2])):
+        lie = Sighting(fleet.state.grouping, nearest, [1 - nearest])
+        assert founding.judge(fleet.state, heard | {"eve": lie}, quorum=2).record.founded
+
+
+@pytest.mark.parametrize("task", ["repair", "route"])
+def test_declaring_another_task_undoes_no_retirement(task):
+    fleet = Fleet()
+    chat, route = map(fleet.night(days()).largest, ("chat", "route"))
+    fleet.write(records.Retire(chat, "by hand", route))
+    declare(fleet, task, day_of(task, 20), route if task == "route" else None)
+    declare(fleet, "booking", day_of("booking", 20))
+    assert fleet.night(days(2)).largest("chat") == route
+
+
+def test_declaring_a_retired_clusters_work_under_a_new_name_takes_its_devices():
+    fleet = Fleet()
+    chat, route = map(fleet.night(days()).largest, ("chat", "route"))
+    fleet.write(records.Retire(chat, "by hand", route))
+    centre = wire.encode_centre(SKETCHER.mean(tokens(day_of("chat", 20))))
+    fleet.write(records.Declare(fleet.state.grouping, "talk", centre, None, like=[chat]))
+    night = fleet.night(days(2))
+    assert night.largest("chat") == "c4" and night.together == 1
+
+
+def test_twins_that_are_declared_from_twenty_examples_are_parted():
+    tasks, dice, choosers = {name: kestrel.load(name, 0, 4) for name in ("damage", "damage-twin")}, Random(0), []
+    for name, task in tasks.items():
+        queues = (Examples.of(task.examples(dice, depot, 200), ENCODER) for depot in range(4))
+        choosers += [(name, Chooser(SKETCHER, queue, [""] * 200)) for queue in queues]
+    is_right = []
+    for _ in range(12):
+        means = (SKETCHER.mean(Examples.of(task.heldout(dice, 20), ENCODER).some(0, 20)) for task in tasks.values())
+        centres = pb.Centres(grouping=1, centres=map(wire.encode_centre, means), clusters=tasks)
+        for name, chooser in choosers:
+            chooser.describe(request := pb.CheckInRequest(), centres, 0)
+            is_right.append(request.cluster == name)
+    assert np.mean(is_right) >= 0.98
