@@ -101,3 +101,17 @@ def test_an_example_enters_no_second_fingerprint_when_its_tokens_change(tmp_path
         return Fingerprints(SKETCHER, tmp_path / "fingerprint").latest(examples, 0, len(pairs))
 
     assert sent_at(192) == sent_at(12)
+
+
+@pytest.mark.xfail(strict=True, reason="A coordinator that makes up centres can read the choice, which has no noise.")
+def test_made_up_centres_tell_one_example_from_another_no_better_than_a_fingerprint():
+    others, right = made_up(Random(6), 63), []
+    for seed in range(20):
+        queues = [[*others[:30], secret, *others[30:]] for secret in made_up(Random(100 + seed), 2)]
+        means_2D = np.stack([SKETCHER.mean(queue) for queue in queues])
+        means_2D[:, wire.PAIRING] = 0
+        centres = pb.Centres(grouping=1, centres=map(wire.encode_centre, means_2D), clusters=["c1", "c2"])
+        for name, queue in zip(centres.clusters, queues, strict=True):
+            Chooser(SKETCHER, held(queue), [""] * len(queue)).describe(request := pb.CheckInRequest(), centres, 0)
+            right.append(request.cluster == name)
+    assert np.mean(right) < 0.8

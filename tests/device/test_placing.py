@@ -9,6 +9,8 @@ import pytest
 from fleettune.coordinator.clusters import clustering
 from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.servers import Servers
+from fleettune.device.training import choosing
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from tests.support.fleets import ENCODER, SKETCHER
@@ -19,14 +21,18 @@ def chats(count: int, first: int = 0) -> list[tuple[str, str]]:
     return [(f"Is van {n} late?", f"No, van {n} is at the gate and leaves soon.") for n in range(first, first + count)]
 
 
+async def declare(servers, label: str, pairs: list) -> None:
+    centre = wire.encode_centre(SKETCHER.mean(Examples.of(pairs, ENCODER).some(0, len(pairs))))
+    await servers.ledger.propose(records.Declare(servers.ledger.state.grouping, label, centre, None))
+
+
 @asynccontextmanager
 async def two_tasks(folder, **settings):
     """Sums are c1's, and chats c2's."""
     async with running_servers(folder) as servers:
         await servers.start_all(discover_tasks=False, **settings)
-        for label, pairs in ("sums", sums(20)), ("chats", chats(20)):
-            centre = wire.encode_centre(SKETCHER.mean(Examples.of(pairs, ENCODER).some(0, 20)))
-            await servers.ledger.propose(records.Declare(servers.ledger.state.grouping, label, centre, None))
+        await declare(servers, "sums", sums(20))
+        await declare(servers, "chats", chats(20))
         yield servers
 
 
@@ -67,4 +73,25 @@ async def test_a_few_last_examples_of_another_task_are_not_held_back_as_the_firs
         (held,) = Disk(tmp_path / "van").held_back.nights
         assert held.cluster == servers.ledger.state.devices["van"].cluster == "c1" and len(held.examples) == 8
         assert all("kilos" in ENCODER.decode(ids) for ids, *_ in held.examples)
-        assert count < 8 or trained == {"c1": 152, "c2": 8}
+        assert count == 1 or trained == {"c1": 152, "c2": count}
+
+
+async def test_a_new_tasks_first_caller_waits_for_the_fleet_to_call_before_it_trains_in_another_task(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
+    answers, check_in = [], Servers.check_in
+
+    def noting(self, request):
+        answers.append((reply := check_in(self, request)).WhichOneof("answer"))
+        return reply
+
+    monkeypatch.setattr(Servers, "check_in", noting)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(idle_call_s=250)
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["first", "second"])
+        first = asyncio.create_task(asyncio.to_thread(servers.device("first", chats(200)).night))
+        await servers.until(lambda: answers.count("stray_wait_s") > 2 or "ticket" in answers)
+        await asyncio.gather(first, asyncio.to_thread(servers.device("second", chats(200, 500)).night))
+        assert {name: each.trained for name, each in servers.ledger.state.clusters.items()} == {"c1": 0, "c2": 400}

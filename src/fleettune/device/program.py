@@ -226,8 +226,8 @@ class Device:
         most = 0 if held.has(self._night) else self._most_held_back
         backlog = self._queue(sources, most)
         newest = backlog.held_back.some(0, most)
-        runs = self._chooser.runs_with(newest, backlog.held_back_tasks) if newest else []
-        if len(runs) > 1 or (newest and backlog.first + len(backlog.examples) < backlog.total):
+        runs = self._chooser.sure_runs(newest, backlog.held_back_tasks) if newest else []
+        if newest and runs != [range(backlog.total - backlog.first + len(newest))]:
             places = places_in_runs(runs, most)  # only a reading shows that the newest may be of another task
             del backlog, self._chooser
             backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
@@ -283,7 +283,8 @@ class Device:
             elif reply.HasField("centres"):
                 self._centres = reply.centres
             elif reply.HasField("stray_wait_s"):
-                self._chooser.has_waited(self._inventory.position - backlog.first)
+                if not reply.others_are_coming:
+                    self._chooser.has_waited(self._inventory.position - backlog.first)
                 self._servers.rest(reply.stray_wait_s)
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)

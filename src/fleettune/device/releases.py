@@ -27,6 +27,7 @@ class Subscription:
         self._servers, self._disk, self._folder, self._limits = servers, disk, folder, limits
         self._adapters = AdapterFolder(folder)
         self._given_up: set[tuple[int, str, int]] = set()
+        self._warned: dict[str, int] = {}
 
     def follow(self, cluster: str, night: int) -> None:
         notes = self._disk.notes
@@ -72,12 +73,24 @@ class Subscription:
                     notes.spending = self._limits.booked
                     self._disk.save_notes()
                     self._disk.record(hello.round, "rested", **self._limits.traffic.report())
+        self._warn_of_failing(hello)
         if hello.cluster in followed:
             with suppress(UserError):  # the application has put something of its own in the link's place
                 self._adapters.prefer(hello.cluster)
 
     def drop_undone(self, hello: pb.HelloReply) -> None:
         self._adapters.drop_undone(self._servers, hello.era)
+
+    def _warn_of_failing(self, hello: pb.HelloReply) -> None:
+        for cluster in hello.failing:
+            if self._warned.get(cluster) != (version := hello.released[cluster]):
+                self._warned[cluster] = version
+                log.warning(
+                    "Version %d of %s gets this device's own examples wrong. They may be of another task: "
+                    "ask the operator to declare it, and name it with --task.",
+                    version,
+                    cluster,
+                )
 
     def _followed(self, hello: pb.HelloReply) -> set[str]:
         """The ledger remembers its cluster even if its own notes are lost."""

@@ -43,13 +43,15 @@ class Review(msgspec.Struct, frozen=True):
     """The loss of `all` examples that count, of `tonight`, `earlier` nights, `slow` devices, and each `kind:`."""
     scores: Scores | None = None
     dissent: str = ""
-    """How the devices' measurements disagree with the evaluation set."""
+    """How the devices' measurements disagree with the evaluation set, or some with the rest."""
     is_noise: bool = False
     """Whether it is held because the night's answers had no link with their prompts."""
     set_aside: int = 0
     """Acknowledged examples that a hold keeps out of later versions. The rules count them."""
     drift: float = 0.0
     """How far releases have slipped from the best of them, which counts against the next one's tolerance."""
+    failed: list[str] = []
+    """The devices whose own examples the version that they will use gets wrong."""
 
     @property
     def is_release(self) -> bool:

@@ -673,6 +673,7 @@ class HelloReply(_message.Message):
     RELEASED_FIELD_NUMBER: _builtins.int
     FETCH_IN_S_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
+    FAILING_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -703,6 +704,10 @@ class HelloReply(_message.Message):
     def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """the secrets to replace in its examples: kinds by name, or regular expressions"""
 
+    @_builtins.property
+    def failing(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the clusters whose release gets this device's own examples wrong"""
+
     def __init__(
         self,
         *,
@@ -720,10 +725,11 @@ class HelloReply(_message.Message):
         released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
         fetch_in_s: _builtins.float = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
+        failing: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -954,6 +960,7 @@ class CheckInReply(_message.Message):
     CENTRES_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
+    OTHERS_ARE_COMING_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     position: _builtins.int
@@ -968,6 +975,8 @@ class CheckInReply(_message.Message):
     """a cluster may be founded for it: wait so long, and check in again"""
     why: _builtins.str
     """with a ticket: why it has that cut, rank and batch"""
+    others_are_coming: _builtins.bool
+    """with a stray's wait: the fleet has yet to call, so this wait does not count"""
     bookmark: _builtins.bytes
     """with a position: that of the last acknowledged update"""
     @_builtins.property
@@ -993,11 +1002,12 @@ class CheckInReply(_message.Message):
         centres: Global___Centres | None = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
+        others_are_coming: _builtins.bool = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "others_are_coming", b"others_are_coming", "position", b"position", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "fetch_layers", "token_limit", "stray_wait_s", "centres"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015

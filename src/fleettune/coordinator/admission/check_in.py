@@ -84,7 +84,8 @@ class CheckInService:
             self._view.fingerprints.note(name, Report.of(request))
         if first := clustering.centres_for(request, state):
             return first
-        if wait := clustering.wait_for_founding(request, state, self._settings.discover_tasks):
+        is_waking = timing.is_fleet_waking(state, self._settings, self._ledger.now())
+        if wait := clustering.wait_for_founding(request, state, self._settings.discover_tasks, is_waking):
             return wait
         cluster = clustering.cluster_for(request, state.centres, device.cluster)
         if backlog.total == backlog.position:
@@ -97,7 +98,7 @@ class CheckInService:
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
-        if is_early := self._is_too_early_to_place(device, request):
+        if is_early := self._is_too_early_to_place(device, request, is_waking):
             cluster = None
         try:
             if state.centres and not (cluster or is_early):
@@ -121,12 +122,12 @@ class CheckInService:
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return await self._hold(waiting)
 
-    def _is_too_early_to_place(self, device: Device, request: pb.CheckInRequest) -> bool:
+    def _is_too_early_to_place(self, device: Device, request: pb.CheckInRequest, is_waking: bool) -> bool:
         """A new device that cannot choose takes the only cluster, once it is clear that there is only one."""
         state = self._ledger.state
         if device.cluster or not (self._settings.discover_tasks and len(state.centres) == 1):
             return False
-        is_unsettled = timing.may_find_more_tasks(state, self._view.census, self._ledger.now())
+        is_unsettled = is_waking or timing.may_find_more_tasks(state, self._view.census, self._ledger.now())
         return is_unsettled and clustering.has_too_few_to_tell(request)
 
     async def _check_allowance(self, device: Device, cluster: str | None, left: int) -> None:

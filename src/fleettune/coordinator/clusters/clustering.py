@@ -45,11 +45,15 @@ def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | N
     return pb.CheckInReply(centres=centres_message(state)) if is_stale else None
 
 
-def wait_for_founding(request: pb.CheckInRequest, state: State, discovers: bool) -> pb.CheckInReply | None:
+def wait_for_founding(
+    request: pb.CheckInRequest, state: State, discovers: bool, is_early: bool
+) -> pb.CheckInReply | None:
     """The wait of a device that fits no cluster. One may be founded soon, and a leg can be a whole night."""
     if not (discovers and request.is_stray):
         return None
-    return pb.CheckInReply(stray_wait_s=STRAY_WAIT_S + len(state.devices) / STRAY_CALLS_PER_S)
+    return pb.CheckInReply(
+        stray_wait_s=STRAY_WAIT_S + len(state.devices) / STRAY_CALLS_PER_S, others_are_coming=is_early
+    )
 
 
 def centres_message(state: State) -> pb.Centres:

@@ -31,6 +31,8 @@ class AdapterDownloads:
         if hello.reviewed or state.round.open:
             live = ((name, cluster.released) for name, cluster in state.clusters.items() if not cluster.ended)
             hello.released.update({name: version.number for name, version in live if version.weights})
+            latest = (review for name in hello.released for review in state.clusters[name].reviews[-1:])
+            hello.failing.extend(review.cluster for review in latest if device in review.failed)
         if hello.released and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
             turn_s = zlib.crc32(device.encode()) / 2**32 * len(state.devices) * size / (mb_s * 2**20)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fleettune.coordinator.releases import outliers
 from fleettune.coordinator.releases.evaluation_set import Marks
 from fleettune.coordinator.releases.evidence import Evidence, Sample
 from fleettune.coordinator.releases.votes import TOLERANCE, Rise, badness, consensus, rise
@@ -66,8 +67,10 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
         if devices.outcome == "changed" and verdict.outcome == "released":
             verdict = verdict._replace(outcome="changed")
     head, (outcome, why, is_noise, drift) = cluster.head, verdict
-    about = name, night, head.number, head.weights
-    return Review(*about, outcome, why, len(evidence.reports), evidence.losses, scores, dissent, is_noise, drift=drift)
+    failed = outliers.failed_devices(evidence.reports, night, outcome in ("released", "changed"))
+    dissent = "; and ".join(filter(None, [dissent, outliers.in_words(failed) if failed else ""]))
+    about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
+    return Review(*about, scores, dissent, is_noise, drift=drift, failed=failed)
 
 
 def _by_evaluation_set(evaluated: Evaluated, trusted: Sequence[Review]) -> Verdict:

@@ -79,6 +79,11 @@ def may_regroup(state: State, census: FleetCensus, now: float) -> bool:
     return census.round == state.round.number and (enough or now > census.grew_at + QUIET_S)
 
 
+def is_fleet_waking(state: State, settings: Settings, now: float) -> bool:
+    """Whether devices that were waiting for the round may still not have heard that it is open."""
+    return now < state.round.opened_at + 2 * settings.idle_call_s
+
+
 def may_find_more_tasks(state: State, census: FleetCensus, now: float) -> bool:
     """Whether the round's first callers are still coming, or have had no time to found their clusters."""
     if census.round != state.round.number:

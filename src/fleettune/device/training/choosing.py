@@ -9,6 +9,7 @@ import numpy as np
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher, label_directions, labels_of
 from fleettune.device.training.likeness import Likeness
+from fleettune.device.training.recent import KEPT
 from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
@@ -76,13 +77,13 @@ class Chooser:
         self._waits = dict.fromkeys(self._runs, 0)
         self._unknown: set[str] = set()
 
-    def runs_with(self, more: Sequence[Tokens], tasks: Sequence[str]) -> list[range]:
-        """The runs as they would be with these examples after its own. However few of another task end one."""
+    def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> list[range]:
+        """The runs that are surely of one task each, or else the longest, if these examples came after its own."""
         forms_EF = np.vstack([self._forms_EF, self._sketcher.forms(more)])
         *runs, last = runs_of(forms_EF, [*self._tasks, *tasks])
-        stop = last.stop if last.task else last.stop - odd_ending(forms_EF[last.start :])
-        ends = *((run.start, run.stop) for run in runs), (last.start, stop), (stop, last.stop)
-        return [range(*each) for each in ends if each[0] < each[1]]
+        runs.append(last if last.task else last._replace(stop=last.stop - odd_ending(forms_EF[last.start :])))
+        spans = {range(run.start, run.stop): run.task for run in runs}
+        return [span for span, task in spans.items() if task or len(span) >= wire.TELLING] or [max(spans, key=len)]
 
     def latest_sketches(self, most: int) -> np.ndarray:
         """E x D, of its last examples. Each has its own form, and the rest of its run's mean."""
@@ -136,14 +137,15 @@ class Chooser:
         return max(each.stop for each in (run, *takewhile(belongs, following)))
 
     def _describe_few(self, request: pb.CheckInRequest, centres: pb.Centres) -> None:
-        """Too few examples to tell are taken together with the earlier ones, as far back as those are like them."""
-        sketches_ED = np.vstack([self._earlier_ED, self.latest_sketches(len(self._examples))])
-        alike_ED = sketches_ED[runs_of(sketches_ED[:, wire.FORM], [""] * len(sketches_ED))[-1].start :]
-        if len(alike_ED) < wire.TELLING:
-            request.is_other_work = len(alike_ED) < len(sketches_ED)
+        if len(alike_ED := self._latest_alike()) < wire.TELLING:
+            request.is_other_work = len(alike_ED) < len(self._earlier_ED) + len(self._examples)
         elif any(centres.clusters):
-            likeness = Likeness(alike_ED[:, wire.FORM], alike_ED[:, wire.PAIRING].mean(axis=0), len(alike_ED))
-            request.cluster = nearest_cluster(likeness, centres)
+            request.cluster = nearest_cluster(Likeness.of_sketches(alike_ED), centres)
+
+    def _latest_alike(self) -> np.ndarray:
+        """E x D: a quiet day's sketches after the earlier ones, as far back as those are like them."""
+        sketches_ED = np.vstack([self._earlier_ED, self.latest_sketches(len(self._examples))])
+        return sketches_ED[runs_of(sketches_ED[:, wire.FORM], [""] * len(sketches_ED))[-1].start :][-KEPT:]
 
     def _sighting(self, run: Run, nearest: int, centres: Sequence[bytes]) -> pb.Sighting | None:
         """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
@@ -162,6 +164,12 @@ class Chooser:
 
     def _likeness(self, run: Run, first: int) -> Likeness:
         """The form is the whole run's. The pairing is that of the next examples, since no run ends where it changes."""
+        if (
+            len(self._runs) == 1
+            and len(self._examples) < KEPT
+            and len(alike_ED := self._latest_alike()) > len(self._examples)
+        ):
+            return Likeness.of_sketches(alike_ED)
         start = max(run.start, min(first, run.stop - SAMPLE))
         paired = self._examples.some(start, min(start + SAMPLE, run.stop))
         return Likeness(self._forms_EF[run.start : run.stop], self._sketcher.mean(paired)[wire.PAIRING], len(paired))

@@ -29,6 +29,10 @@ class Likeness:
         chance = wire.NORMS_D[PAIRING.start] ** 2 / paired
         self._pairing_P = pairing_P * PAIRING_WEIGHT * max(FAINTEST, 1 - chance / max(pairing_P @ pairing_P, chance))
 
+    @classmethod
+    def of_sketches(cls, sketches_ED: np.ndarray) -> "Likeness":
+        return cls(sketches_ED[:, FORM], sketches_ED[:, PAIRING].mean(axis=0), len(sketches_ED))
+
     def nearest(self, centres: Sequence[bytes]) -> int:
         centres_CD = wire.decode_centres(centres)
         apart_CF = centres_CD[:, FORM] - self.form_F

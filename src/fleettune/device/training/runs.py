@@ -9,6 +9,7 @@ import numpy as np
 from fleettune.wire.fingerprint import SAME_FORM
 
 SHORTEST = 8
+"""A change must show between so many examples on each side. It may then turn out to lie nearer the end."""
 CERTAINTY = 20
 """How many variances a change must exceed. The best of a thousand cuts through one task reaches about 12."""
 
@@ -34,7 +35,7 @@ def runs_of(forms_EF: np.ndarray, tasks: Sequence[str]) -> list[Run]:
 def odd_ending(forms_EF: np.ndarray) -> int:
     """How many of a run's last examples are unlike it, though too few to be a run."""
     count = len(forms_EF)
-    before = _change_in(forms_EF.astype(np.float32), np.arange(max(SHORTEST, count - SHORTEST), count))
+    before = _change_in(forms_EF, np.arange(max(SHORTEST, count - SHORTEST), count))
     return before and count - before
 
 
@@ -43,8 +44,12 @@ def _changes(forms_EF: np.ndarray, start: int, stop: int) -> list[int]:
     cuts, todo = [], [(start, stop)]
     while todo:
         start, stop = todo.pop()
-        befores_K = np.arange(SHORTEST, stop - start - SHORTEST + 1)
-        if before := _change_in(forms_EF[start:stop].astype(np.float32), befores_K):
+        some_EF, last = forms_EF[start:stop], stop - start - SHORTEST
+        if before := _change_in(some_EF, np.arange(SHORTEST, last + 1)):
+            nearer_an_end_K = np.arange(
+                1 if before == SHORTEST else before, len(some_EF) if before == last else before + 1
+            )
+            before = _change_in(some_EF, nearer_an_end_K) or before
             cuts.append(start + before)
             todo += [(start, start + before), (start + before, stop)]
     return sorted(cuts)
@@ -54,7 +59,7 @@ def _change_in(forms_EF: np.ndarray, befores_K: np.ndarray) -> int:
     """Which of these numbers of examples comes before the surest change, or 0 if there is none."""
     if not len(befores_K):
         return 0
-    forms_EF -= forms_EF.mean(axis=0)
+    forms_EF = forms_EF - forms_EF.mean(axis=0, dtype=np.float32)
     count, sums_KF = len(forms_EF), np.cumsum(forms_EF, axis=0)[befores_K - 1]
     evidence_K = np.vecdot(sums_KF, sums_KF) * count / (befores_K * (count - befores_K))
     before = int(befores_K[evidence_K.argmax()])
