@@ -49,4 +49,4 @@ def test_it_keeps_tonights_and_the_last_three_trusted_nights(tmp_path):
 def test_each_of_a_nights_tasks_has_its_share():
     runs = [range(200), range(200, 209), range(209, 400), range(400, 600)]
     assert places_in_runs(runs, 8) == {runs[0]: range(100, 102), runs[2]: range(304, 306), runs[3]: range(500, 502)}
-    assert places_in_runs(runs[:2], 8) == {runs[0]: range(100, 108)}
+    assert places_in_runs([runs[0], range(200, 204)], 8) == {runs[0]: range(100, 108)}

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from fleettune.ledger.records import Declare, Regroup, Retire
-from fleettune.ledger.state import Cluster, State, Version
+from fleettune.ledger.state import Cluster, Device, State, Version
 from fleettune.ledger.witnesses import former_cluster
 
 
@@ -42,6 +42,12 @@ def declare(state: State, record: Declare) -> str | None:
         each.centres = [first, *(c for c in others if c not in freed and (c in taken or not each.is_declared))]
     state.grouping += 1
     return None
+
+
+def go_home(state: State, device: Device) -> None:
+    """A few last examples of another task do not move a device. The round may close before it can call to say so."""
+    if (seen := device.backlog_report) and seen.home and not device.remaining and seen.home in state.centres:
+        device.cluster = seen.home
 
 
 def next_name(state: State) -> str:

@@ -104,6 +104,8 @@ class BacklogReport(Record, frozen=True):
     """Whether it holds examples back, and will stay to measure the night's last version."""
     mean_answer: float = 0.0
     """The scored tokens in one of its examples."""
+    home: str = ""
+    """The cluster of its work, if only a few last examples are left, which are another's."""
 
 
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):

@@ -230,6 +230,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes = 0
     allowance.forgive_lost_legs(device)
+    clusters.go_home(state, device)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)
 
 

@@ -43,6 +43,7 @@ class BacklogReporter:
             request.pause,
             request.measures,
             request.backlog.mean_answer if math.isfinite(request.backlog.mean_answer) else 0.0,
+            request.home if request.home in self._ledger.state.clusters else "",
         )
         try:
             await self._ledger.propose(backlog_report)

@@ -104,6 +104,9 @@ class Chooser:
         """Fills in the cluster for the examples from `first` on, and what the device sees of the centres."""
         run, request.grouping = self.run_at(first), centres.grouping
         may_wait = first < run.stop and self._waits[run] < MOST_WAITS
+        if run.start > self.run_at(end := len(self._examples)).start:
+            self.describe(at_the_end := pb.CheckInRequest(), centres, end)
+            request.home = at_the_end.cluster
         if run.task in centres.labels:
             request.cluster = centres.labels[run.task]
             return

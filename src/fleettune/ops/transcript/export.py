@@ -201,7 +201,8 @@ def _happenings(
         case records.Reviewed(Review(cluster)):
             facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
             yield lines.Review(
-                **{name: facts[name] for name in facts.keys() - {"round", "weights", "is_noise", "drift"}}, **place
+                **{name: facts[name] for name in facts.keys() - {"round", "weights", "is_noise", "drift", "failed"}},
+                **place,
             )
         case records.Release(cluster, version):
             yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
