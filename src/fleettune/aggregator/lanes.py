@@ -10,6 +10,10 @@ from collections.abc import Collection
 
 LEAST_TURNAROUND_S = 0.1
 """Devices that are all quicker than this are not told apart."""
+MOST_TURNAROUND_S = 7.0
+"""No slower device counts as usual. A step takes no newcomer, so those who have a cluster to themselves could
+otherwise make it wait for as long as they liked."""
+MOST_WINDOW_S, MOST_PATIENCE_S = 60.0, 600.0
 SLOW_TIMES = 3
 LANE_TIMES = 8
 """How much longer each lane waits than the one before."""
@@ -22,7 +26,8 @@ WINDOW_TIMES = 1.5
 
 def usual_turnaround_s(turnarounds_s: Collection[float]) -> float:
     """The lower third's, since slow devices stay longer in their legs and so are seen too often."""
-    return max(sorted(turnarounds_s)[len(turnarounds_s) // 3] if turnarounds_s else 0.0, LEAST_TURNAROUND_S)
+    usual_s = sorted(turnarounds_s)[len(turnarounds_s) // 3] if turnarounds_s else 0.0
+    return min(max(usual_s, LEAST_TURNAROUND_S), MOST_TURNAROUND_S)
 
 
 def lane_for(turnaround_s: float, usual_s: float) -> int:
@@ -31,7 +36,7 @@ def lane_for(turnaround_s: float, usual_s: float) -> int:
 
 def patience_s(lane: int, usual_s: float) -> float:
     """How long a step waits for a gradient. It ends sooner if all are in."""
-    return SLACK * SLOW_TIMES * usual_s * LANE_TIMES**lane
+    return min(SLACK * SLOW_TIMES * usual_s * LANE_TIMES**lane, MOST_PATIENCE_S)
 
 
 def window_s(lane: int, usual_s: float, overhead_s: float) -> float:
@@ -40,4 +45,4 @@ def window_s(lane: int, usual_s: float, overhead_s: float) -> float:
     Those are the devices' turnaround, and the overhead of summing, stepping and sending out the weights. A slow
     lane steps seldom, so each of its steps must take more.
     """
-    return max(WINDOW_TIMES * usual_s, overhead_s) * SLOW_TIMES**lane
+    return min(max(WINDOW_TIMES * usual_s, overhead_s) * SLOW_TIMES**lane, MOST_WINDOW_S)

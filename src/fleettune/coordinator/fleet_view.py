@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections import deque
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -11,6 +12,9 @@ from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.usual import UNKNOWN, Usual
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member, Roster
+
+TICKETS_OUTLAST_S = 10.0
+"""How long after a revocation earlier tickets still serve, so that other devices seldom need a new one."""
 
 
 @dataclass
@@ -23,6 +27,8 @@ class FleetView:
     fingerprints: FingerprintCache = field(default_factory=FingerprintCache)
     servers: list[Member] = field(default_factory=list)
     """The split servers that take new legs."""
+    revocations: int = 0
+    _revocations_due: deque[tuple[float, int]] = field(default_factory=lambda: deque([(0.0, 0)]))
     _counted: int = 0
     _count_again_at: float = 0.0
 
@@ -50,7 +56,20 @@ class FleetView:
         started, state = time.thread_time(), self.ledger.state
         if state.sequence != self._counted and time.monotonic() >= self._count_again_at:
             self.census, self._counted = FleetCensus.of(state, self.census), state.sequence
+            self._count_revocations()
             self._count_again_at = time.monotonic() + 50 * (time.thread_time() - started)
+
+    def _count_revocations(self) -> None:
+        if (count := sum(each.revoked for each in self.ledger.state.devices.values())) != self.revocations:
+            self.revocations = count
+            self._revocations_due.append((time.monotonic() + TICKETS_OUTLAST_S, count))
+
+    def enforced_revocations(self) -> int:
+        """The count of a little while ago. Split servers, which read no ledger, refuse tickets that have less."""
+        due = self._revocations_due
+        while len(due) > 1 and due[1][0] <= time.monotonic():
+            due.popleft()
+        return due[0][1]
 
     def aggregator_addresses(self, owner: str | None = None) -> list[str]:
         """A device tries the first, and then the others at random."""

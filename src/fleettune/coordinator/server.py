@@ -52,6 +52,7 @@ async def run(context: Context, settings: Settings) -> None:
             return context.member(
                 ledger_time=ledger.now(),
                 terms=ledger.state.terms,
+                revocations=view.enforced_revocations(),
                 waiting=len(queue.devices),
                 unreached=sorted(scheduler.vacancies.unreached)[:MOST_NAMED],
             )

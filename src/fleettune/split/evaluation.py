@@ -45,7 +45,8 @@ class EvaluationSession:
     version: pb.FixedVersion
     codec: Codec
     examples_left: int
-    heard_at: float
+    revocations: int
+    heard_at: float = 0.0
 
     @contextmanager
     def being_answered(self) -> Iterator[None]:
@@ -81,7 +82,7 @@ class Evaluator:
         self._used_at: dict[str, float] = {}
 
     def session_of(self, device: str) -> EvaluationSession:
-        if (session := self._sessions.get(device)) is None:
+        if (session := self._sessions.get(device)) is None or session.revocations < self._coordinators.revocations():
             raise Refused(Reason.NO_SLOT, "this device is evaluating no version here")
         return session
 
@@ -89,7 +90,8 @@ class Evaluator:
         ticket = self._context.seal.verify(request.ticket, pb.EvaluationTicket, device)
         if (now := self._coordinators.ledger_time()) is None:
             raise TryAgain("no coordinator has been heard yet")
-        if ticket.server != self._context.name or now > ticket.expires_at:
+        has_expired = now > ticket.expires_at or ticket.revocations < self._coordinators.revocations()
+        if ticket.server != self._context.name or has_expired:
             raise Refused(Reason.EXPIRED, "this ticket has expired, or is for another server")
         version = next((each for each in ticket.versions if each.number == request.version), None)
         if version is None or not 1 <= request.examples <= MOST_EXAMPLES:
@@ -97,7 +99,7 @@ class Evaluator:
         self._sessions.pop(device, None)
         if len(self._sessions) >= MOST_SESSIONS or not self._has_room_for(version):
             raise Crowded("too many devices are evaluating")
-        self._sessions[device] = EvaluationSession(version, Codec(ticket.codec), request.examples, 0.0)
+        self._sessions[device] = EvaluationSession(version, Codec(ticket.codec), request.examples, ticket.revocations)
         with self._sessions[device].being_answered():
             return pb.EvaluateReply(adapter=(await self._loaded(version)).first_layer)
 

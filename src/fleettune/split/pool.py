@@ -29,6 +29,7 @@ class EndedLeg(NamedTuple):
     leg: int
     forget_at: float
     receipt: pb.Sealed | None
+    has_idled: bool
 
 
 class SlotPool:
@@ -71,16 +72,18 @@ class SlotPool:
             raise Refused(Reason.EXPIRED, "this ticket has been used, or a later one has")
         if slot:
             self.release(slot, "replaced by a later leg")
+            ended = self.ended[ticket.device]
         if len(self.slots) >= self.capacity:
             raise Crowded("every slot is taken")
-        slot = self.slots[ticket.device] = self.by_leg[ticket.leg] = Slot(ticket)
+        slot = self.slots[ticket.device] = self.by_leg[ticket.leg] = Slot(ticket, bool(ended and ended.has_idled))
         return slot
 
     def release(self, slot: Slot, outcome: str, receipt: pb.Sealed | None = None) -> None:
         ticket = slot.ticket
         if self.slots.get(ticket.device) is slot:
             del self.slots[ticket.device], self.by_leg[ticket.leg]
-            self.ended[ticket.device] = EndedLeg(ticket.leg, ticket.expires_at + REMEMBER_S, receipt)
+            has_idled = slot.has_idled or not slot.steps
+            self.ended[ticket.device] = EndedLeg(ticket.leg, ticket.expires_at + REMEMBER_S, receipt, has_idled)
             slot.end()
             facts = {"leg": ticket.leg, "device": ticket.device, "version": ticket.version, "steps": slot.steps}
             log.info("a leg ended", extra=facts | {"outcome": outcome})

@@ -120,7 +120,7 @@ class SplitServer:
             raise Refused(Reason.NO_SLOT, "this ticket is for another server, or from before this one restarted")
         if (now := self._coordinators.ledger_time()) is None:
             raise TryAgain("no coordinator has been heard yet")
-        if now > ticket.expires_at:
+        if now > ticket.expires_at or ticket.revocations < self._coordinators.revocations():
             raise Refused(Reason.EXPIRED, "this ticket has expired")
         slot = self.pool.admit(ticket)
         self._opened_at[ticket.leg] = slot.opened_at
@@ -137,6 +137,8 @@ class SplitServer:
 
         def accept() -> Coroutine[Any, Any, pb.ForwardReply]:
             work = slot.check_forward(request, self._context.token_limit)
+            if len(work.hidden) != encoded_size((work.layout.positions, self._config.width), work.codec):
+                raise Refused(Reason.MALFORMED, "the activations are not of the size that the lengths give")
             if slot.steps and self._context.stopping.is_set():
                 raise Refused(Reason.OVER_TICKET, "this server is stopping, so the leg may only close")
             return self._ending_on_a_lie(slot, slot.predict(work))
@@ -216,6 +218,7 @@ class SplitServer:
         gradient_AD = decode(request.gradient, (work.layout.answer_positions, self._config.width), work.codec)
         if not is_possible_gradient(gradient_AD, self._hardware.longest_head_row):
             raise Refused(Reason.IMPOSSIBLE_GRADIENT, "no label gives a gradient so large")
+        slot.note_gradient(exchange)
         if exchange.gradient.done():
             raise Refused(Reason.LATE_GRADIENT, "the replica's step has closed: send the activations again")
         exchange.gradient.set_result(gradient_AD)

@@ -1,6 +1,7 @@
 """One leg as its split server sees it: which request is due next, the work counted, and the last reply."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine
@@ -25,6 +26,8 @@ T = TypeVar("T")
 UNLISTED_S = 15.0
 """A leg ends when no step or roll call has named it for so long: it is void, or its round or its replica is gone."""
 SILENT_S = 30.0
+MOST_TRIES = 16
+"""The most times in a row that steps take a leg's pass and get no gradient for it. A real device gives up sooner."""
 
 
 @dataclass(eq=False)
@@ -38,20 +41,25 @@ class Exchange:
     result: asyncio.Future[bytes | Refused] = field(default_factory=asyncio.Future)
     """The gradient at the cut."""
     arrived_at: float = field(default_factory=time.monotonic)
-    predicted_at: float = 0.0
+    predicted_at: float | None = None
+    """Set while its gradient has yet to come."""
     was_left_behind: bool = False
     """Whether it waited through a whole window that had no room for it."""
 
 
 class Slot:
-    def __init__(self, ticket: pb.Ticket) -> None:
+    def __init__(self, ticket: pb.Ticket, has_idled: bool = False) -> None:
         self.ticket = ticket
+        self.has_idled = has_idled
+        """Whether its device has lately had a leg here that took no step."""
         self.begun = self.is_closing = False
         self.waiting: Exchange | None = None
         """A batch that no step has taken yet."""
         self.stirred = asyncio.Event()
         """The event of the latest step to name this leg. It is set when the step has something new to look at."""
-        self.opened_at = self.heard_at = time.monotonic()
+        self.opened_at = self.moved_at = time.monotonic()
+        """When the leg last moved on. A repeat, or a request that is refused at once, is no movement."""
+        self._tries = 0
         self._listed_until = self.opened_at + UNLISTED_S
         self._listed = asyncio.Event()
         self._progress, self._latest_step = LegProgress(ticket.leg, 0, 0), (0, 0)
@@ -73,13 +81,23 @@ class Slot:
 
     @property
     def turnaround_s(self) -> float:
-        """The recent time from a prediction to its gradient; 0 until known. One late gradient is forgiven."""
-        return median_low(self._turnarounds_s or [0.0])
+        """The recent time from a prediction to its gradient; 0 until known. One late gradient is forgiven.
+
+        One that has missed its step counts from then on, whether or not it ever comes.
+        """
+        recent, exchange = [*self._turnarounds_s], self._in_flight
+        if exchange and exchange.predicted_at and exchange.gradient.done():
+            recent = [*recent[-2:], time.monotonic() - exchange.predicted_at]
+        return median_low(recent or [0.0])
 
     @property
     def receipt(self) -> pb.Receipt:
         """The receipt for the steps that are stored."""
         return self._receipts[min(self._progress.stored, self.steps)]
+
+    @property
+    def waiting_since(self) -> float:
+        return self.waiting.arrived_at if self.waiting else math.inf
 
     @property
     def working(self) -> bool:
@@ -90,7 +108,6 @@ class Slot:
 
         `accept` checks the request and may refuse it; the work that it returns goes on even if the caller hangs up.
         """
-        self.heard_at = time.monotonic()
         if self._reply is None or type(request) is not type(self._request) or request != self._request:
             if self.working:
                 raise TryAgain("the last request is still being worked on")
@@ -106,6 +123,8 @@ class Slot:
             raise Refused(Reason.STALE_STAMP, f"step {self.steps} has gone forward with other activations")
         if self.steps and self._is_slow and ticket.codec == Codec.INT8:
             raise Refused(Reason.OVER_TICKET, "this device has proved slow: it may close, and ask for the light plan")
+        if self._tries >= MOST_TRIES:
+            raise Refused(Reason.OVER_TICKET, "too many steps have had no gradient from this leg: it may only close")
         if len(request.lengths) > min(ticket.batch, ticket.max_examples - self._receipts[-1].examples):
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
         if not request.lengths or len(request.lengths) != len(request.answers):
@@ -125,9 +144,13 @@ class Slot:
         if (exchange := self._in_flight) is None:
             raise Refused(Reason.STALE_STAMP, f"step {self.steps} has not gone forward")
         check_stamp(request.stamp, exchange.prediction.result().stamp)
-        if not self._was_late:
-            self._turnarounds_s.append(time.monotonic() - exchange.predicted_at)
         return exchange
+
+    def note_gradient(self, exchange: Exchange) -> None:
+        """A sound one has come, in time or not."""
+        if exchange.predicted_at:
+            self._turnarounds_s.append(time.monotonic() - exchange.predicted_at)
+            exchange.predicted_at = None
 
     async def predict(self, work: Pass) -> pb.ForwardReply:
         self.waiting = Exchange(work)  # not a local, which a refusal's traceback would keep in a cycle
@@ -166,6 +189,7 @@ class Slot:
         """Takes the pass that waits. If the replica lacks earlier ones, sends the device back to the first instead."""
         exchange, self.waiting = self.waiting, None
         if exchange is None or self._progress.counted == self.steps:
+            self._tries += exchange is not None
             return exchange
         if self._progress.counted > self.steps:
             exchange.prediction.set_exception(Refused(Reason.LEG_VOID, "the replica has steps that this leg gave up"))
@@ -193,24 +217,24 @@ class Slot:
         receipt.answer_tokens += layout.answer_positions
         receipt.seconds = time.monotonic() - self.opened_at
         self._receipts.append(receipt)
-        self._in_flight = None
+        self._in_flight, self._tries = None, 0
 
     def is_queued(self, now: float) -> bool:
         """Its first pass is waiting or may soon come, or a later one has found no room in a step.
 
         A slow lane's passes wait long for their steps however idle the server is, so they do not count.
         """
-        is_first = not (self.steps or self._in_flight)
+        is_first = not (self.steps or self._tries)
         if self.waiting:
             return not self._is_slow and (is_first or self.waiting.was_left_behind)
-        return is_first and not self._is_slow and now < self.opened_at + UNLISTED_S
+        return is_first and not (self._is_slow or self.has_idled) and now < self.opened_at + UNLISTED_S
 
     def is_unlisted(self, now: float) -> bool:
         return now > self._listed_until
 
     def is_abandoned(self, now: float, is_wanted: bool) -> bool:
-        """A silent device costs only memory, so it keeps its slot until that is wanted for another."""
-        return self.is_unlisted(now) or (is_wanted and not self.working and now > self.heard_at + SILENT_S)
+        """A leg that stands still costs only memory, so it keeps its slot until that is wanted for another."""
+        return self.is_unlisted(now) or (is_wanted and not self.working and now > self.moved_at + SILENT_S)
 
     def end(self) -> None:
         """Answers the calls that are waiting for a step."""
@@ -221,8 +245,10 @@ class Slot:
 
     def _answered(self, asked: Message | None, before: asyncio.Task[Any] | None, reply: asyncio.Task[Any]) -> None:
         """A request that fails leaves the slot as it was. After a late gradient the same activations are new again."""
-        self.heard_at = time.monotonic()
-        if reply is self._reply and (reply.cancelled() or (error := reply.exception())):
-            self._request, self._reply = asked, before
-            if not reply.cancelled() and isinstance(error, Refused) and error.reason == Reason.LATE_GRADIENT:
-                self._request, self._reply, self._was_late = None, None, True
+        error = asyncio.CancelledError() if reply.cancelled() else reply.exception()
+        is_late = isinstance(error, Refused) and error.reason == Reason.LATE_GRADIENT
+        if error is None or (is_late and not self._was_late):
+            self.moved_at = time.monotonic()
+        if error and reply is self._reply:
+            self._request, self._reply = (None, None) if is_late else (asked, before)
+            self._was_late |= is_late

@@ -73,7 +73,7 @@ class WorkerStep:
         return slot.waiting is not None and (self._step.lane > 0 or slot.turnaround_s <= self._step.patience_s)
 
     def _is_expected(self, slot: Slot, now: float) -> bool:
-        return not (slot.waiting or slot.is_closing) and now < slot.heard_at + self._step.patience_s
+        return not (slot.waiting or slot.is_closing) and now < slot.moved_at + self._step.patience_s
 
     async def _wait_for_passes(self) -> bool:
         """False once the window has closed, which is early if nobody else is about to come."""
@@ -91,7 +91,7 @@ class WorkerStep:
     def _take_group(self, most_positions: int) -> Group:
         """Those that have waited longest first."""
         group, positions = {}, 0
-        for slot in sorted(filter(self._is_ready, self._unserved), key=lambda slot: slot.heard_at):
+        for slot in sorted(filter(self._is_ready, self._unserved), key=lambda slot: slot.waiting_since):
             if positions < most_positions and (exchange := slot.take_waiting()):
                 group[slot], positions = exchange, positions + exchange.work.layout.positions
                 self._unserved.remove(slot)

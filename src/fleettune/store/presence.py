@@ -30,6 +30,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """From a coordinator, for split servers, which do not read the ledger."""
     terms: Terms | None = None
     """The ledger's, likewise."""
+    revocations: int = 0
+    """Likewise. A ticket that knows of fewer may be a revoked device's."""
     waiting: int = 0
 
     unreached: list[str] = []
@@ -89,6 +91,9 @@ class Roster:
     def ledger_time(self) -> float | None:
         now = time.monotonic()
         return max((member.ledger_time + now - heard_at for heard_at, member in self._heard.values()), default=None)
+
+    def revocations(self) -> int:
+        return max((member.revocations for member in self.alive()), default=0)
 
     def check_rules(self) -> None:
         """Compares rules with coordinators, for a server that does not read the ledger. They are heard once they do."""

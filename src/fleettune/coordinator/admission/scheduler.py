@@ -128,6 +128,7 @@ class Scheduler:
             max_examples=assignment.examples,
             seconds=max(0.0, state.round.last_call - self._ledger.now()),
             expires_at=leg.assigned_at + TICKET_S,
+            revocations=self._view.revocations,
         )
         aggregators = self._view.aggregator_addresses(state.clusters[assignment.cluster].owner)
         return pb.CheckInReply(ticket=self._context.seal.sign(ticket), aggregators=aggregators, why=plan.why)

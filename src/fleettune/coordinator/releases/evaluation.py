@@ -26,5 +26,6 @@ def evaluation_ticket(context: Context, view: FleetView, device: str, versions: 
         server_address=server.address,
         codec=int(Codec.INT8),
         expires_at=view.ledger.now() + LIFETIME_S,
+        revocations=view.revocations,
     )
     return context.seal.sign(ticket)
