@@ -4,6 +4,8 @@ kind: Service
 metadata: { name: proxy }
 spec:
   type: LoadBalancer
+  # Keeps callers' addresses, among which servers share their places.
+  externalTrafficPolicy: Local
   selector: { app: proxy }
   ports: [{ port: 443, targetPort: 8443 }]
 ---

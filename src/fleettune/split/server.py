@@ -75,7 +75,7 @@ async def run(context: Context, settings: Settings) -> None:
     async with (
         running(reach.watch(), server.watch_thread(settings.gpu)),
         serving_steps(context.peer_listen, context.credentials, server.worker.step),
-        serving(context.listen, context.credentials, handlers, limits, admit),
+        serving(context.listen, context.credentials, handlers, limits, admit, server.has_business),
         running(server.tidy(), announce(context.store, server.describe), coordinators.keep_checking_rules()),
     ):
         await context.stopping.wait()
@@ -113,6 +113,9 @@ class SplitServer:
             self.evaluator.session_of(device)
         async with self._thread.unless_stuck():
             yield
+
+    def has_business(self, device: str) -> bool:
+        return device in self.pool.slots
 
     async def open(self, device: str, request: pb.OpenRequest) -> pb.OpenReply:
         ticket = self._context.seal.verify(request.ticket, pb.Ticket, device)

@@ -6,6 +6,8 @@ It elects nobody, and never changes a Raft log that holds anything. The reasonin
 import asyncio
 import json
 import logging
+import os
+import socket
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, closing, suppress
@@ -36,6 +38,7 @@ from fleettune.store.server import DATA_FOLDER, StoreNode
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
 from fleettune.store.transfer import receive_folder, send_folder
+from fleettune.wire.door import Door
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +47,7 @@ _SYNC_TIME = "sync time"
 _QUICKEST_POLL_S, _SLOWEST_POLL_S = 0.1, 1.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 2.0, 6.0
 _REQUEST_S = 10.0
+_MAX_STRANGERS = 32
 _LEADER_ANSWERS_S = 3.0
 
 
@@ -65,9 +69,18 @@ class Gate:
         self._patience_s = _LEAST_PATIENCE_S  # for a peer's answer; it grows, since the peer may only be busy
         self._stalls = 0  # since the server last worked
 
-    async def listen(self) -> asyncio.Server:
-        tls = tls_context(self._node.credentials_folder, listening=True)
-        return await asyncio.start_server(self._answer, self._node.listen_host, self._node.address.gate_port, ssl=tls)
+    @asynccontextmanager
+    async def listening(self) -> AsyncIterator[None]:
+        tls, door = tls_context(self._node.credentials_folder, listening=True), Door(_MAX_STRANGERS)
+
+        async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            door.trust(os.fsdecode(writer.get_extra_info("peername") or ""))
+            await self._answer(reader, writer)
+
+        (inside := socket.socket(socket.AF_UNIX)).bind(f"\0{door.inside}")
+        server = await asyncio.start_unix_server(answer, sock=inside, ssl=tls)
+        with closing(server), closing(door), door.open(f"{self._node.listen_host}:{self._node.address.gate_port}"):
+            yield
 
     async def wait_for_leave_to_start(self) -> None:
         """Call while the server is stopped. On return the peers are told that it runs."""

@@ -5,7 +5,6 @@ import fcntl
 import logging
 import shutil
 import socket
-from contextlib import closing
 from typing import IO
 
 from fleettune.errors import UserError
@@ -31,12 +30,13 @@ async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None
         _check_ports(node)
         check_place(node)
         gate = Gate(node, disk := disk or DiskProbe(node.folder))
-        with disk.running(), closing(await gate.listen()):
-            while True:
-                await _wait_for_room(node)
-                await gate.wait_for_leave_to_start()
-                await _serve(node, gate, lock)
-                gate.fall_silent()
+        async with gate.listening():
+            with disk.running():
+                while True:
+                    await _wait_for_room(node)
+                    await gate.wait_for_leave_to_start()
+                    await _serve(node, gate, lock)
+                    gate.fall_silent()
 
 
 async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:

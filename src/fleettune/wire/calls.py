@@ -46,6 +46,8 @@ CLOSE = Call("split", "Close", pb.CloseRequest, pb.CloseReply)
 EVALUATE = Call("split", "Evaluate", pb.EvaluateRequest, pb.EvaluateReply)
 PREDICT = Call("split", "Predict", pb.PredictRequest, pb.PredictReply)
 HAND_IN = Call("aggregator", "HandIn", pb.HandInRequest, pb.HandInReply)
+UPLOADS = FORWARD, BACKWARD, PREDICT, HAND_IN
+"""The calls whose requests may be long in arriving."""
 
 PIECE_BYTES = 256 << 10
 """The most of a download in one reply."""

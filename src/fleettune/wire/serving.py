@@ -11,10 +11,10 @@ from typing import Any, NamedTuple
 import grpc
 from google.protobuf.message import DecodeError
 
-from fleettune.errors import UserError
 from fleettune.wire import meters
 from fleettune.wire.caller import identify
-from fleettune.wire.calls import Call
+from fleettune.wire.calls import SLOWEST_BYTES_PER_S, UPLOADS, Call
+from fleettune.wire.door import Door
 from fleettune.wire.identity import Credentials
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 
@@ -35,6 +35,8 @@ UNREAD_BYTES = 128 << 10
 """How much a caller may send ahead of its admission."""
 MAX_STRANGERS = 256
 STRANGER_S = 10
+YOUNG_S = 60.0
+"""An older connection has no claim to its place between calls, so calling again and again does not keep one."""
 
 
 class Limits(NamedTuple):
@@ -42,7 +44,7 @@ class Limits(NamedTuple):
     read_s: float
     """The time for a request to arrive, once it is admitted."""
     connections: int
-    """Any more are closed before their handshake, so that a flood costs no memory."""
+    """Any more wait before their handshake, and are soon closed, so that a flood costs little memory."""
     idle_s: float
     """The time before a connection with no call is closed."""
 
@@ -54,14 +56,13 @@ async def serving(
     handlers: Handlers,
     limits: Limits,
     admit: Admission = lambda device, call: nullcontext(),
+    has_business: Callable[[str], bool] = lambda device: False,
 ) -> AsyncIterator[None]:
     server = grpc.aio.server(
         options=[
-            ("grpc.so_reuseport", 0),
             ("grpc.max_receive_message_length", limits.request_bytes),
             ("grpc.compression_enabled_algorithms_bitset", 1),
             ("grpc.max_concurrent_streams", CALLS_AT_ONCE),
-            ("grpc.max_allowed_incoming_connections", limits.connections),
             ("grpc.max_connection_idle_ms", round(limits.idle_s * 1000)),
             ("grpc.server_handshake_timeout_ms", 30_000),
             ("grpc.server.max_pending_requests", 50_000),
@@ -91,7 +92,7 @@ async def serving(
         if not calling[device]:
             del calling[device]
 
-    async with _started(server, listen, tls, handlers, admit_few, limits.read_s):
+    async with _started(server, listen, tls, handlers, admit_few, limits, has_business):
         yield
 
 
@@ -99,13 +100,12 @@ async def serving(
 async def serving_strangers(listen: str, credentials: Credentials, handlers: Handlers) -> AsyncIterator[None]:
     """Serves callers with no certificate, with tight limits on connections, time and request size. Their name is
     empty."""
+    limits = Limits(request_bytes=512, read_s=STRANGER_S, connections=MAX_STRANGERS, idle_s=0)
     server = grpc.aio.server(
         options=[
-            ("grpc.so_reuseport", 0),
-            ("grpc.max_receive_message_length", 512),
+            ("grpc.max_receive_message_length", limits.request_bytes),
             ("grpc.compression_enabled_algorithms_bitset", 1),
             ("grpc.max_concurrent_streams", 1),
-            ("grpc.max_allowed_incoming_connections", MAX_STRANGERS),
             ("grpc.server_handshake_timeout_ms", STRANGER_S * 1000),
             ("grpc.max_connection_age_ms", STRANGER_S * 1000),
             ("grpc.max_connection_age_grace_ms", STRANGER_S * 1000),
@@ -114,7 +114,7 @@ async def serving_strangers(listen: str, credentials: Credentials, handlers: Han
         ]
     )
     tls = grpc.ssl_server_credentials([(credentials.key_pem, credentials.certificate_pem)])
-    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext(), STRANGER_S):
+    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext(), limits):
         yield
 
 
@@ -125,39 +125,53 @@ async def _started(
     tls: grpc.ServerCredentials,
     handlers: Handlers,
     admit: Admission,
-    read_s: float,
+    limits: Limits,
+    has_business: Callable[[str], bool] = lambda device: False,
 ) -> AsyncIterator[None]:
+    door = Door(limits.connections, has_business)
     for call, handler in handlers.items():
         # On the wire a stream of one request is a unary call. Served as a stream, it is read only when asked for.
-        method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit, read_s))
+        method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit, limits, door))
         server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(call.service, {call.name: method})])
-    async with listening(server, listen, tls):
+    async with listening(server, listen, tls, door):
         yield
 
 
 @asynccontextmanager
-async def listening(server: grpc.aio.Server, listen: str, tls: grpc.ServerCredentials) -> AsyncIterator[None]:
-    try:
-        server.add_secure_port(listen, tls)
-    except RuntimeError:
-        raise UserError(f"cannot listen on {listen}: stop what is using that port, or choose another") from None
+async def listening(
+    server: grpc.aio.Server, listen: str, tls: grpc.ServerCredentials, door: Door
+) -> AsyncIterator[None]:
+    server.add_secure_port(f"unix-abstract:{door.inside}", tls)
     await server.start()
     try:
-        yield
+        with door.open(listen):
+            yield
     finally:
-        await server.stop(grace=2)
+        try:
+            await server.stop(grace=2)
+        finally:
+            door.close()
 
 
-def _answerer(call: Call, handler: Handler, admit: Admission, read_s: float) -> Callable[..., Awaitable[bytes]]:
+def _answerer(
+    call: Call, handler: Handler, admit: Admission, limits: Limits, door: Door
+) -> Callable[..., Awaitable[bytes]]:
     meter = meters.CallMeter(call)
 
     async def answer(_requests: object, context: Any) -> bytes:
         started = time.perf_counter()
         device = identify(context.auth_context())
+        guest = door.guest(context.peer(), device)
         try:
-            async with admit(device, call):
-                reply = await handler(device, _parse(call, await _read(context, read_s), meter))
-            data = reply.SerializeToString()
+            # Any device may hold back a short request, but only one with a slot or an update is waited for at length.
+            with guest.being_served() if call in UPLOADS else nullcontext():
+                async with admit(device, call):
+                    request = _parse(call, await _read(context, limits.read_s), meter)
+                    with guest.being_served():
+                        data = (await handler(device, request)).SerializeToString()
+            now = time.monotonic()
+            idle_s = limits.idle_s if now < guest.came_at + YOUNG_S else 0
+            guest.kept_until = now + idle_s + len(data) / SLOWEST_BYTES_PER_S
             meter.bytes_out.inc(len(data))
             meter.seconds.observe(time.perf_counter() - started)
             return data

@@ -17,6 +17,7 @@ import grpc
 import msgspec
 from msgspec.structs import replace
 
+from fleettune.wire.door import Door
 from fleettune.wire.identity import Credentials, dns_name, role_and_name
 from fleettune.wire.serving import listening
 from fleettune.wire.steps import Step, Sum, Worker
@@ -30,6 +31,8 @@ HUNG_S = 1800.0
 """A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
 CUT_OFF_S = 5.0
 IDLE_S = 30.0
+MAX_STRANGERS = 128
+"""Connections that have yet to call a step."""
 _SERVICE, _METHOD = "fleettune.Worker", "Step"
 _OPTIONS = [
     ("grpc.max_receive_message_length", -1),
@@ -124,16 +127,18 @@ async def serving_steps(
     listen: str, credentials: Credentials, work: Callable[[Step], Awaitable[Sum]]
 ) -> AsyncIterator[None]:
     """Takes calls only from aggregators and split servers."""
+    door = Door(MAX_STRANGERS)
 
     async def answer(request: bytes, context: Any) -> bytes:
         role, _ = role_and_name(context.auth_context()["x509_common_name"][0].decode())
         if role not in ("aggregator", "split"):
             await context.abort(grpc.StatusCode.PERMISSION_DENIED, f"a {role} may not call a step")
+        door.trust(context.peer())
         return msgspec.msgpack.encode(await work(msgspec.msgpack.decode(request, type=Step)))
 
-    server = grpc.aio.server(options=[*_OPTIONS, ("grpc.so_reuseport", 0)])
+    server = grpc.aio.server(options=_OPTIONS)
     method: Any = grpc.unary_unary_rpc_method_handler(answer)
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(_SERVICE, {_METHOD: method})])
     own = [(credentials.key_pem, credentials.certificate_pem)]
-    async with listening(server, listen, grpc.ssl_server_credentials(own, credentials.servers_ca_pem, True)):
+    async with listening(server, listen, grpc.ssl_server_credentials(own, credentials.servers_ca_pem, True), door):
         yield

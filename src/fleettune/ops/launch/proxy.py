@@ -23,12 +23,18 @@ defaults
     timeout server 15m
     timeout client-fin 10s
     timeout server-fin 10s
+    # Servers share their places among callers' addresses, so each is told the true one.
+    default-server send-proxy
 
 resolvers system
     parse-resolv-conf
 
 frontend devices
     bind "${{FLEETTUNE_BIND-:{port}}}"
+    # More than any carrier's devices use from one address, and far fewer than there are.
+    stick-table type ipv6 size 1m expire 1m store conn_cur
+    tcp-request connection track-sc0 src,ipmask(32,64)
+    tcp-request connection reject if {{ sc0_conn_cur gt 8192 }}
     tcp-request inspect-delay 10s
     tcp-request content accept if {{ req.ssl_hello_type 1 }}
     tcp-request content reject

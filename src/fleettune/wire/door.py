@@ -1,0 +1,166 @@
+"""A server's port. It gives a bounded number of places, and when they are wanted, takes them from those who do no work.
+
+gRPC can bound its connections, but not choose among them. So the server listens on a Unix socket of its own, and the
+door splices each caller to that. It holds no key and decrypts nothing. It runs on the server's event loop, so a server
+whose loop has hung shows no sign of life, and its callers go elsewhere.
+"""
+
+import asyncio
+import itertools
+import math
+import secrets
+import socket
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from functools import partial
+
+from fleettune.errors import UserError
+from fleettune.wire.lobby import Caller, Lobby
+from fleettune.wire.splice import Splice
+
+FIRST_CALL_S = 3.0
+"""How long a place is sure for a caller that has yet to be served, from the server's answer to its hello."""
+LOOK_EVERY_S = 0.1
+_ACCEPTS_AT_ONCE = 64
+"""A flood must leave the event loop time for its other work."""
+_UNACKNOWLEDGED_MS = 120_000
+
+
+@dataclass(eq=False)
+class Guest:
+    """A connection that has a place."""
+
+    splice: Splice | None = None
+    name: str = ""
+    came_at: float = field(default_factory=time.monotonic)
+    kept_until: float = 0.0
+    calls: int = 0
+
+    @contextmanager
+    def being_served(self) -> Iterator[None]:
+        self.calls += 1
+        try:
+            yield
+        finally:
+            self.calls -= 1
+
+
+class Door:
+    def __init__(self, places: int, has_business: Callable[[str], bool] = lambda name: False) -> None:
+        """A device that `has_business` here keeps its place between calls, however long."""
+        self.inside = f"fleettune-{secrets.token_hex(8)}"
+        """The abstract name on which the server is to listen."""
+        self._places, self._has_business = places, has_business
+        self._loop, self._numbers, self._lobby = asyncio.get_running_loop(), itertools.count(), Lobby(self._let_in)
+        self._guests: dict[str, Guest] = {}
+        self._trusted: dict[str, Guest] = {}
+        self._latest: dict[str, Guest] = {}
+        """Each device's. Its other connections have no claim to a place."""
+
+    def guest(self, peer: str, name: str) -> Guest:
+        """The connection on which a device has called. `peer` is the other end of the server's own socket."""
+        if (guest := self._guests.get(_number_of(peer))) is None:
+            return Guest()
+        if name:
+            guest.name, self._latest[name] = name, guest
+        return guest
+
+    def trust(self, peer: str) -> None:
+        """The caller has proved to be a server, and takes up no place."""
+        if guest := self._guests.pop(number := _number_of(peer), None):
+            self._trusted[number] = guest
+            self._let_in()
+
+    @contextmanager
+    def open(self, listen: str) -> Iterator[None]:
+        """Connections are left open at the end, for the server to finish its calls. Then call `close`."""
+        with _listener(listen) as listener:
+            self._look(listener)
+            try:
+                yield
+            finally:
+                self._timer.cancel()
+                self._loop.remove_reader(listener.fileno())
+                self._lobby.send_away(math.inf)
+
+    def close(self) -> None:
+        for guest in [*self._guests.values(), *self._trusted.values()]:
+            if guest.splice:
+                guest.splice.close()
+
+    def _look(self, listener: socket.socket) -> None:
+        self._timer = self._loop.call_later(LOOK_EVERY_S, self._look, listener)
+        self._loop.add_reader(listener.fileno(), self._accept, listener)
+        self._lobby.send_away(now := time.monotonic())
+        if wanted := self._lobby.queued:
+            idle = [each for each in self._guests.values() if not self._has_claim(each, now)]
+            for guest in sorted(idle, key=lambda each: each.kept_until)[:wanted]:
+                if guest.splice:
+                    guest.splice.close()
+
+    def _has_claim(self, guest: Guest, now: float) -> bool:
+        if guest.name and self._latest.get(guest.name) is not guest:
+            return False
+        is_new = guest.splice is not None and now < guest.splice.answered_at + FIRST_CALL_S
+        return is_new or guest.calls > 0 or now < guest.kept_until or self._has_business(guest.name)
+
+    def _accept(self, listener: socket.socket) -> None:
+        for _ in range(_ACCEPTS_AT_ONCE):
+            try:
+                outer, (host, *_) = listener.accept()
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError:  # out of files, until the next look
+                self._loop.remove_reader(listener.fileno())
+                return
+            outer.setblocking(False)
+            self._lobby.enter(Caller(outer, host))
+
+    def _let_in(self) -> None:
+        while self._lobby.queued and len(self._guests) < self._places:
+            caller, number = self._lobby.take(), str(next(self._numbers))
+            try:
+                inner = self._dial_inside(number)
+            except OSError:
+                caller.socket.close()
+            else:
+                self._guests[number] = Guest(Splice(caller.socket, inner, caller.hello, partial(self._left, number)))
+
+    def _dial_inside(self, number: str) -> socket.socket:
+        inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        try:
+            inner.bind(f"\0{self.inside}-{number}")
+            inner.connect(f"\0{self.inside}")
+        except OSError:
+            inner.close()
+            raise
+        return inner
+
+    def _left(self, number: str) -> None:
+        guest = self._guests.pop(number, None) or self._trusted.pop(number)
+        if self._latest.get(guest.name) is guest:
+            del self._latest[guest.name]
+        self._let_in()
+
+
+def _number_of(peer: str) -> str:
+    return peer.rpartition("-")[2]
+
+
+def _listener(listen: str) -> socket.socket:
+    """Its connections inherit its options. Every address means those of IPv6 too, where there are any."""
+    host, _, port = listen.rpartition(":")
+    is_dual = host in ("0.0.0.0", "[::]") and socket.has_dualstack_ipv6()
+    host = "::" if is_dual else host.strip("[]")
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        listener = socket.create_server((host, int(port)), family=family, backlog=4096, dualstack_ipv6=is_dual)
+    except OSError:
+        raise UserError(f"cannot listen on {listen}: stop what is using that port, or choose another") from None
+    listener.setblocking(False)
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    with suppress(OSError):
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_MS)
+    return listener

@@ -1,0 +1,112 @@
+"""Where a connection waits, at the cost of a bare socket, until it has said hello and a server has a place for it.
+
+Addresses take turns. So one that holds a thousand sockets delays another by one place, and one that many honest
+devices share still gets every place that nobody else wants.
+"""
+
+import asyncio
+import ipaddress
+import socket
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+ROOM = 1024
+"""For those that have yet to say hello, and again for those that have."""
+HELLO_S = 10.0
+QUEUE_S = 5.0
+"""Less than a device waits for a handshake, so that it takes the server for crowded and not for dead."""
+_LONGEST_HELLO = 8192
+_HANDSHAKE_RECORD, _RECORD_HEAD, _MESSAGE_HEAD = 0x16, 5, 4
+
+
+@dataclass(eq=False)
+class Caller:
+    socket: socket.socket
+    host: str
+    hello: bytes = b""
+    since: float = field(default_factory=time.monotonic)
+
+
+class Lobby:
+    def __init__(self, on_hello: Callable[[], None]) -> None:
+        self._loop, self._on_hello = asyncio.get_running_loop(), on_hello
+        self._silent: dict[Caller, None] = {}
+        self._queues: dict[str, list[Caller]] = {}
+        """By address, the next in turn first."""
+        self.queued = 0
+
+    def enter(self, caller: Caller) -> None:
+        if len(self._silent) >= ROOM:
+            self._stop_hearing(next(iter(self._silent))).socket.close()
+        self._silent[caller] = None
+        self._loop.add_reader(caller.socket.fileno(), self._hear, caller)
+
+    def take(self) -> Caller:
+        caller, *rest = self._queues.pop(address := next(iter(self._queues)))
+        if rest:
+            self._queues[address] = rest
+        self.queued -= 1
+        return caller
+
+    def send_away(self, now: float) -> None:
+        """Closes those that have waited too long."""
+        for caller in [each for each in self._silent if now > each.since + HELLO_S]:
+            self._stop_hearing(caller).socket.close()
+        for address, queue in list(self._queues.items()):
+            while queue and now > queue[0].since + QUEUE_S:
+                queue.pop(0).socket.close()
+                self.queued -= 1
+            if not queue:
+                del self._queues[address]
+
+    def _hear(self, caller: Caller) -> None:
+        try:
+            data = caller.socket.recv(_LONGEST_HELLO)
+            caller.hello += data
+            if data and not _has_said_hello(caller):
+                return
+            address = _address_of(caller.host)
+        except BlockingIOError:
+            return
+        except (OSError, ValueError):
+            data = b""
+        self._stop_hearing(caller)
+        if not data or self.queued >= (ROOM if address in self._queues else 2 * ROOM):
+            return caller.socket.close()
+        caller.since = time.monotonic()
+        self._queues.setdefault(address, []).append(caller)
+        self.queued += 1
+        self._on_hello()
+
+    def _stop_hearing(self, caller: Caller) -> Caller:
+        del self._silent[caller]
+        self._loop.remove_reader(caller.socket.fileno())
+        return caller
+
+
+def _has_said_hello(caller: Caller) -> bool:
+    """Whether TLS's first message is all there, so that the server must answer it. `ValueError` if it never will be.
+
+    A proxy may first say whose connection it is. That is believed only from a private address.
+    """
+    if caller.hello.startswith(b"PROXY ") and b"\r\n" in caller.hello:
+        line, _, caller.hello = caller.hello.partition(b"\r\n")
+        if len(words := line.decode().split()) > 2 and not _ip(caller.host).is_global:
+            caller.host = words[2]
+    hello = caller.hello
+    if len(hello) < _RECORD_HEAD + _MESSAGE_HEAD or (hello.startswith(b"PROXY ") and len(hello) < _LONGEST_HELLO):
+        return False
+    record, message = int.from_bytes(hello[3:5]), int.from_bytes(hello[6:9])
+    if hello[0] != _HANDSHAKE_RECORD or not _MESSAGE_HEAD + message == record < _LONGEST_HELLO:
+        raise ValueError("not the start of a TLS handshake")
+    return len(hello) >= _RECORD_HEAD + record
+
+
+def _address_of(host: str) -> str:
+    """One subscriber has a whole IPv6 network."""
+    return _ip(host).packed[:8].hex()
+
+
+def _ip(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
+    return ipaddress.ip_address(host.removeprefix("::ffff:") if "." in host else host)

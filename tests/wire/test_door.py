@@ -1,0 +1,148 @@
+"""Nobody keeps a server's connections from those who have work for it."""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import ExitStack, asynccontextmanager, suppress
+
+import pytest
+
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.identity import Authority
+from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.serving import Limits, serving
+from fleettune.wire.steps import Step, Sum, Worker
+from fleettune.wire.tree import Tree, serving_steps
+from tests.support.light import Light, framed
+from tests.support.store import reserve_ports, running_trio
+
+PLACES = 8
+
+
+@pytest.fixture
+def authority(tmp_path) -> Authority:
+    return Authority.create(tmp_path / "keys")
+
+
+@pytest.fixture
+def port():
+    with ExitStack() as claims:
+        yield reserve_ports(claims)
+
+
+def client_hello() -> bytes:
+    sent = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        (tls := ssl.create_default_context()).set_alpn_protocols(["h2"])
+        tls.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="stranger").do_handshake()
+    return sent.read()
+
+
+async def hold(port: int, greeting: bytes, source: str = "127.0.0.1") -> None:
+    """Until the server hangs up."""
+    with suppress(OSError):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, local_addr=(source, 0))
+        try:
+            writer.write(greeting)
+            await reader.read()
+        finally:
+            writer.close()
+
+
+async def hoard(port: int, greeting: bytes, source: str = "127.0.0.1") -> None:
+    while True:
+        await hold(port, greeting, source)
+        await asyncio.sleep(0.01)
+
+
+@asynccontextmanager
+async def besieged(authority: Authority, port: int, hoarders: list[Coroutine]) -> AsyncIterator[None]:
+    async def hello(device: str, _) -> pb.HelloReply:
+        if device.startswith("revoked"):
+            raise Refused(Reason.NOT_ENROLLED, "it is revoked")
+        return pb.HelloReply(round=7)
+
+    own, limits = authority.issue("coordinator", "coordinator"), Limits(4096, 600, PLACES, 600)
+    async with serving(f"127.0.0.1:{port}", own, {calls.HELLO: hello}, limits):
+        tasks = [*map(asyncio.create_task, hoarders)]
+        await asyncio.sleep(1)
+        try:
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
+
+
+async def is_answered(authority: Authority, port: int) -> bool:
+    link = GrpcLink(authority.issue("device", "honest"))
+    for _ in range(5):
+        with suppress(TryAgain):
+            return bool(await asyncio.to_thread(link.call, f"127.0.0.1:{port}", calls.HELLO, pb.HelloRequest(), 30))
+    return False
+
+
+@pytest.mark.parametrize(
+    ("greeting", "count", "source"),
+    [
+        (b"", 20 * PLACES, "127.0.0.1"),
+        (client_hello()[:100], 20 * PLACES, "127.0.0.1"),
+        (client_hello(), PLACES + 2, "127.0.0.1"),
+        (client_hello(), 40 * PLACES, "127.0.0.2"),
+        (b"PROXY TCP4 203.0.113.9 10.0.0.1 1 443\r\n" + client_hello(), 40 * PLACES, "127.0.0.1"),
+    ],
+    ids=["silent", "half a hello", "a hello from the same address", "from another", "from another through a proxy"],
+)
+async def test_strangers_keep_no_device_out(authority, port, greeting, count, source):
+    async with besieged(authority, port, [hoard(port, greeting, source) for _ in range(count)]):
+        assert await is_answered(authority, port)
+
+
+@pytest.mark.parametrize("manner", ["one device", "revoked devices", "requests that never end"])
+async def test_devices_that_do_no_work_keep_no_other_out(authority, port, manner):
+    async def call_for_ever(number: int) -> None:
+        name = {"one device": "eve", "revoked devices": f"revoked-{number}"}.get(manner, f"eve-{number}")
+        device = Light(authority.issue("device", name), "")
+        request = framed(b"x", 100) if manner == "requests that never end" else framed(b"")
+        while True:
+            with suppress(OSError):
+                line = await device.dial(f"127.0.0.1:{port}", "coordinator")
+                while line.is_open:
+                    await line.send(calls.HELLO.path, request, whole=len(request) == 5)
+                    await asyncio.sleep(0.2)
+            await asyncio.sleep(0.01)
+
+    async with besieged(authority, port, [call_for_ever(number) for number in range(PLACES + 2)]):
+        assert await is_answered(authority, port)
+
+
+async def count_greeted(port: int, callers: int) -> int:
+    """How many of those that say hello at once the server begins a handshake with."""
+    lines, hello = [await asyncio.open_connection("127.0.0.1", port) for _ in range(callers)], client_hello()
+    for _, writer in lines:
+        writer.write(hello)
+    answered, waiting = await asyncio.wait([asyncio.create_task(reader.read(1)) for reader, _ in lines], timeout=2)
+    for each in waiting:
+        each.cancel()
+    for _, writer in lines:
+        writer.close()
+    return sum(not each.exception() and bool(each.result()) for each in answered)
+
+
+async def test_a_peer_port_shakes_hands_with_few_strangers_at_once_and_still_serves_its_peers(authority, port):
+    async def work(_: Step) -> Sum:
+        return Sum(workers=1)
+
+    workers, step = [Worker("split-1", f"127.0.0.1:{port}", [])], Step("c1", 1, 0, 1, 0, bytes(3 << 20), True, 1, 1)
+    async with serving_steps(workers[0].address, authority.issue("split", "split-1"), work):
+        tree = Tree(authority.issue("aggregator", "owner"))
+        assert await tree.gather(step, workers) == [Sum(workers=1)]
+        assert await count_greeted(port, 300) < 300
+        assert await tree.gather(step, workers) == [Sum(workers=1)]
+
+
+async def test_a_gate_shakes_hands_with_few_strangers_at_once(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await trio.connect()
+        assert await count_greeted(trio.nodes[0].address.gate_port, 300) < 300
