@@ -1,0 +1,17 @@
+# 44. A stranger or a revoked device can take all of a server's connections
+
+**Showed.** 392 silent sockets stopped every hand-in, and one revoked device every check-in. Peer and gate ports took any number, at 60 KB each.
+
+**Cause.** gRPC gives its connections to whoever comes first, and cannot be told which to drop.
+
+**Fix.** Every such port has a door (`wire/door.py`), which splices callers to the server's own Unix socket. A caller has no place until its TLS hello is
+all there. When places are short, addresses take turns, and a place is taken from whoever has not been served: a stranger after 3 s, a refused device, or any
+but a device's latest connection. The proxy passes on each caller's address, and bounds one address's share of its own connections. `connections.nft`, which
+would have shut out a carrier's devices, is gone.
+
+**Test.** `tests/wire/test_door.py`.
+
+**Cost.** COST A connection takes three file descriptors. A crowded server holds a caller for up to 5 s before it hangs up. The proxy's
+configuration has changed, so `fleettune keys` must write it again.
+
+**Not tried.** A higher bound with a sweep of idle sockets: a caller that redials at once would take every place that the sweep freed.

@@ -1,0 +1,12 @@
+# 58. A revoked device is still given a version's first layer
+
+**Showed.** 20 s after its revocation, its ticket to measure still worked. It would have for 15 minutes.
+
+**Cause.** Split servers do not read the ledger.
+
+**Fix.** Every ticket says how many devices had been revoked, and coordinators' heartbeats say how many had been 10 s ago. A split server refuses a ticket that
+says fewer, and ends a measurement that began with one. A short ticket would have timed out slow devices that were making progress.
+
+**Test.** `test_no_ticket_outlasts_its_devices_revocation`, in `tests/split/test_idlers.py`.
+
+**Cost.** A new field in both tickets and in a heartbeat. A measurement that is still going on 10 s after any revocation begins again.
