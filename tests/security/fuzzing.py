@@ -113,7 +113,8 @@ class Fuzzer:
         await self._send(device, address, calls.OPEN, leg.opening, is_opening, FOR_EACH_SLOT)
 
     async def _opened(self) -> Leg:
-        leg = await (await self._enrolled()).get_ticket(check_in())
+        leg = await (await self._enrolled()).get_ticket(check_in(cluster="c1"))
+        assert leg.ticket.cluster == "c1"
         leg.examples = 2
         await leg.ask(calls.OPEN, leg.opening)
         return leg
@@ -136,7 +137,7 @@ class Fuzzer:
     async def _aggregator(self, each: int) -> None:
         for _ in range(each // FOR_EACH_RECEIPT):
             device = await self._enrolled()
-            await self._receipt(device, await self._rig.trained_leg(device.name))
+            await self._receipt(device, await self._rig.trained_leg(device.name, "c2"))
             device.hang_up()
 
     async def _receipt(self, device: Light, good: pb.HandInRequest) -> None:
@@ -210,7 +211,7 @@ def _decodes(decoder: Callable, *arguments) -> bool:
 async def fuzz(rig: Rig, each: int, seed: int = 0) -> dict:
     """Memory is read after each tenth of the messages."""
     await rig.open_round(["absent"])
-    await rig.create_cluster()
+    await rig.create_cluster(count=2)  # real legs are in the first, and made-up ones in the second
     fuzzer, readings = Fuzzer(rig, seed), []
     for _ in range(10):
         await asyncio.gather(*(fuzzer.run(each // 10 // LANES) for _ in range(LANES)))

@@ -51,21 +51,24 @@ class Rig:
         assert await self.ledger.propose(records.OpenRound(self.ledger.state.round.number + 1, window_s)) is None
         return self.ledger.state.round.number
 
-    async def create_cluster(self) -> None:
-        """Its name is c1."""
+    async def create_cluster(self, count: int = 1) -> None:
+        """Its name is c1, and any others follow it."""
         centre = encode_centre(mean_of(decode([fingerprint_of(seed) for seed in range(64)])))
-        await self.ledger.propose(records.Regroup(0, {}, [records.NewCluster(centre, None)], "by hand"))
+        await self.ledger.propose(records.Regroup(0, {}, [records.NewCluster(centre, None)] * count, "by hand"))
 
-    async def trained_leg(self, device: str) -> pb.HandInRequest:
-        """Stands in for a coordinator, a split server and a replica, and so makes updates faster than training can."""
+    async def trained_leg(self, device: str, name: str = "c1") -> pb.HandInRequest:
+        """Stands in for a coordinator, a split server and a replica, and so makes updates faster than training can.
+
+        It publishes over the cluster's owner, which then begins again without any real leg's unstored passes.
+        """
         state, plan = self.ledger.state, records.Plan(1, 4, 8, 768, Codec.INT8.value, "by hand")
-        where = device, state.round.number, "c1", state.devices[device].position, 0
+        where = device, state.round.number, name, state.devices[device].position, 0
         leg = await self.ledger.propose(records.Assignment(*where, plan, "nobody", 0, "rig", state.sequence))
-        cluster, steps = state.clusters["c1"], [records.LegSteps(leg.number, device, 8, (0,), 8)]
+        cluster, steps = state.clusters[name], [records.LegSteps(leg.number, device, 8, (0,), 8)]
         while not leg.stored_steps:
             head, sums = cluster.head, records.Arithmetic([], [], [], 0, 0)
             replica = records.ReplicaUpdate(state.number, steps, head.tokens, b"")
-            same = records.Publish("c1", cluster.term, head.generation, head.weights, head.rank, {}, sums, replica)
+            same = records.Publish(name, cluster.term, head.generation, head.weights, head.rank, {}, sums, replica)
             await self.ledger.propose(same)
         work = {"steps": 1, "examples": 8, "tokens": 200, "answer_tokens": 32, "seconds": 0.1}
         receipt = Seal(self.authority.seal_key).sign(pb.Receipt(leg=leg.number, device=device, **work))

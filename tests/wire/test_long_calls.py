@@ -1,11 +1,14 @@
 """A long step's call outlives short ones to the same worker, and no duty ends unseen."""
 
 import asyncio
+import ssl
 from contextlib import ExitStack
 
 import pytest
 
 from fleettune.store.context import running
+from fleettune.store.layout import Address
+from fleettune.store.link import Link
 from fleettune.wire import tree
 from fleettune.wire.identity import Authority
 from fleettune.wire.steps import Step, Sum, Worker
@@ -43,3 +46,18 @@ async def test_a_duty_that_is_cancelled_from_within_takes_its_server_down():
     with pytest.raises(ExceptionGroup, match="unhandled"):
         async with running(duty()):
             await asyncio.sleep(5)
+
+
+async def test_a_link_to_the_store_is_dialled_again_after_any_failure(monkeypatch):
+    tries = []
+
+    async def dial(*_):
+        tries.append(True)
+        raise KeyError("nobody foresaw this")
+
+    monkeypatch.setattr(Link, "_dial", dial)
+    link = Link(Address("127.0.0.1", 1), ssl.create_default_context())
+    async with asyncio.timeout(10):
+        while len(tries) < 2:
+            await asyncio.sleep(0.01)
+    await link.close()

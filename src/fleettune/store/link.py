@@ -146,6 +146,8 @@ class Link:
                     await asyncio.sleep(_WATCH_S)
             except (NatsError, OSError) as error:
                 await self._on_error(error)
+            except Exception:  # nothing awaits this task, so the link would stay down unseen
+                logger.exception("the link to %s failed, and is dialled again", self.address)
             finally:
                 self._client = None
                 self.give_up_waiting()
