@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from fleettune.errors import UserError
-from fleettune.wire.lobby import Caller, Lobby
+from fleettune.wire.lobby import Arrival, Lobby
 from fleettune.wire.splice import Splice
 
 FIRST_CALL_S = 3.0
@@ -116,7 +116,7 @@ class Door:
                 self._loop.remove_reader(listener.fileno())
                 return
             outer.setblocking(False)
-            self._lobby.enter(Caller(outer, host))
+            self._lobby.enter(Arrival(outer, host))
 
     def _let_in(self) -> None:
         while self._lobby.queued and len(self._guests) < self._places:

@@ -409,12 +409,15 @@ class EvaluationTicket(_message.Message):
     SERVER_ADDRESS_FIELD_NUMBER: _builtins.int
     CODEC_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
+    REVOCATIONS_FIELD_NUMBER: _builtins.int
     device: _builtins.str
     server: _builtins.str
     server_address: _builtins.str
     codec: _builtins.int
     expires_at: _builtins.float
     """on the ledger's clock"""
+    revocations: _builtins.int
+    """as in a Ticket"""
     @_builtins.property
     def versions(self) -> _containers.RepeatedCompositeFieldContainer[Global___FixedVersion]: ...
     def __init__(
@@ -426,10 +429,11 @@ class EvaluationTicket(_message.Message):
         server_address: _builtins.str = ...,
         codec: _builtins.int = ...,
         expires_at: _builtins.float = ...,
+        revocations: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["codec", b"codec", "device", b"device", "expires_at", b"expires_at", "server", b"server", "server_address", b"server_address", "versions", b"versions"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["codec", b"codec", "device", b"device", "expires_at", b"expires_at", "revocations", b"revocations", "server", b"server", "server_address", b"server_address", "versions", b"versions"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1123,6 +1127,7 @@ class Ticket(_message.Message):
     MAX_EXAMPLES_FIELD_NUMBER: _builtins.int
     SECONDS_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
+    REVOCATIONS_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
     cluster: _builtins.str
@@ -1149,6 +1154,8 @@ class Ticket(_message.Message):
     """until the round takes no more steps"""
     expires_at: _builtins.float
     """on the ledger's clock: it must be opened by then"""
+    revocations: _builtins.int
+    """how many devices had been revoked: it also expires soon after another is"""
     def __init__(
         self,
         *,
@@ -1171,10 +1178,11 @@ class Ticket(_message.Message):
         max_examples: _builtins.int = ...,
         seconds: _builtins.float = ...,
         expires_at: _builtins.float = ...,
+        revocations: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

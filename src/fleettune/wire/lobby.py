@@ -21,7 +21,7 @@ _HANDSHAKE_RECORD, _RECORD_HEAD, _MESSAGE_HEAD = 0x16, 5, 4
 
 
 @dataclass(eq=False)
-class Caller:
+class Arrival:
     socket: socket.socket
     host: str
     hello: bytes = b""
@@ -31,18 +31,18 @@ class Caller:
 class Lobby:
     def __init__(self, on_hello: Callable[[], None]) -> None:
         self._loop, self._on_hello = asyncio.get_running_loop(), on_hello
-        self._silent: dict[Caller, None] = {}
-        self._queues: dict[str, list[Caller]] = {}
+        self._silent: dict[Arrival, None] = {}
+        self._queues: dict[str, list[Arrival]] = {}
         """By address, the next in turn first."""
         self.queued = 0
 
-    def enter(self, caller: Caller) -> None:
+    def enter(self, caller: Arrival) -> None:
         if len(self._silent) >= ROOM:
             self._stop_hearing(next(iter(self._silent))).socket.close()
         self._silent[caller] = None
         self._loop.add_reader(caller.socket.fileno(), self._hear, caller)
 
-    def take(self) -> Caller:
+    def take(self) -> Arrival:
         caller, *rest = self._queues.pop(address := next(iter(self._queues)))
         if rest:
             self._queues[address] = rest
@@ -60,7 +60,7 @@ class Lobby:
             if not queue:
                 del self._queues[address]
 
-    def _hear(self, caller: Caller) -> None:
+    def _hear(self, caller: Arrival) -> None:
         try:
             data = caller.socket.recv(_LONGEST_HELLO)
             caller.hello += data
@@ -79,13 +79,13 @@ class Lobby:
         self.queued += 1
         self._on_hello()
 
-    def _stop_hearing(self, caller: Caller) -> Caller:
+    def _stop_hearing(self, caller: Arrival) -> Arrival:
         del self._silent[caller]
         self._loop.remove_reader(caller.socket.fileno())
         return caller
 
 
-def _has_said_hello(caller: Caller) -> bool:
+def _has_said_hello(caller: Arrival) -> bool:
     """Whether TLS's first message is all there, so that the server must answer it. `ValueError` if it never will be.
 
     A proxy may first say whose connection it is. That is believed only from a private address.
