@@ -6,8 +6,10 @@ was up. Devices were told that they were not enrolled, and erased their held-bac
 **Cause.** A node's folder is named after its host, and nothing looked at the folders that no node claimed.
 
 **Fix.** `up` refuses to start a store node empty beside a store's disk that the file gives to no node, and says to
-rename the folders or to move them away.
+rename the folders or to move them away. However else a store comes to be empty, a ledger that has no device and was
+never restored tells callers to try again, so they erase nothing and go on once it is put back.
 
-**Test.** `tests/ops/operator/test_devices_after_a_restore.py`, which also follows that advice.
+**Test.** `tests/ops/operator/test_devices_after_a_restore.py`, which also follows that advice. The empty ledger's is in
+`tests/device/test_state_folder.py`.
 
 **Cost.** None.

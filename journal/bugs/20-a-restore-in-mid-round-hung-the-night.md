@@ -7,7 +7,7 @@ for it until the window ended.
 
 **Fix.** `CheckIn` and `Measure` name the era in which the device's night began. In a later one they are refused as
 `new_era`, and the device begins its night again. It notes the new epoch only once that night is done, so a failure in
-between does not make it skip the round.
+between does not make it skip the round. One that stays for the releases of its last night takes part once more.
 
 **Test.** `tests/ops/operator/test_devices_after_a_restore.py`.
 

@@ -7,6 +7,7 @@ application's own writes failed.
 
 **Fix.** Before each piece of an adapter or of the model, the disk must have room for the rest and 64 MB to spare, or a
 tenth of a smaller disk. If a write of an adapter fails all the same, its draft and any half-made folder are removed.
+Older copies and abandoned drafts go before a download begins.
 
 **Test.** `tests/device/test_state_folder.py`.
 

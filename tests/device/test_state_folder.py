@@ -2,20 +2,24 @@
 
 import errno
 import shutil
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
+from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.device import adapter
 from fleettune.device.adapter import Adapters
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
+from fleettune.device.releases import Subscription
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
-from fleettune.ledger.state import Cluster, Version
+from fleettune.ledger.state import Cluster, State, Version
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Refused, TryAgain
 from tests.device.test_adapter import CONFIG, Coordinator, in_use, subscribed
 
 
@@ -83,6 +87,29 @@ def test_a_download_that_fills_the_disk_all_the_same_gives_the_room_back(coordin
     with pytest.raises(OSError, match="No space"):
         coordinator.fetch()
     assert sorted(coordinator.folder.rglob("*")) == before and in_use(coordinator) == 5
+
+
+def test_an_abandoned_download_does_not_take_the_room_of_the_next(coordinator, monkeypatch):
+    stale = plant(coordinator.folder / "adapters/c1.0123456789abcdef.draft")
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (1 << 30, 0, 0 if stale.exists() else 1 << 30))
+    coordinator.release("c1", 5)
+    assert coordinator.fetch() == 5
+
+
+def test_a_device_on_its_last_night_does_not_stay_for_a_round_that_a_restore_has_undone(coordinator):
+    subscription = Subscription(Mock(), Disk(coordinator.folder), coordinator.folder, Limits())
+    subscription.follow("c1", 1)
+    hellos = [pb.HelloReply(round=1, open=True, held_back=8, epoch=epoch) for epoch in (0, 7)]
+    assert subscription.stay_for(1, Mock(side_effect=hellos), CONFIG, in_turn=True) is False
+
+
+async def test_an_empty_ledger_tells_no_device_that_it_is_not_enrolled():
+    ledger = AsyncMock(state=State(), now=lambda: 0.0)
+    with pytest.raises(TryAgain, match="empty"):
+        await LedgerCatchUp(ledger).enrolled("van")
+    ledger.state.epoch = 1
+    with pytest.raises(Refused, match="not_enrolled"):
+        await LedgerCatchUp(ledger).enrolled("van")
 
 
 def test_a_device_that_has_lost_its_notes_fetches_its_clusters_release(coordinator):

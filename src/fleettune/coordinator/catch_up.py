@@ -30,6 +30,8 @@ class LedgerCatchUp:
 
     async def enrolled(self, name: str) -> Device:
         await self._catch_up_if(name, lambda: name not in self._ledger.state.devices)
+        if not (self._ledger.state.devices or self._ledger.state.epoch):  # so its certificate is from another ledger
+            raise TryAgain("the ledger is empty: its disks or its backup have yet to be put back")
         if (device := self._ledger.state.devices.get(name)) is None or device.is_shut_out(caller_key()):
             raise Refused(
                 Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked or replaced: give it a new token"

@@ -107,6 +107,8 @@ class Adapters:
         draft = folder.with_name(f"{folder.name}.draft")
         try:
             if not Facts.read(folder):
+                with self._folder.alone():
+                    self._folder.make_way_for(offer)
                 self._limits.require(self._bytes_to_come(offer, draft))
             on_offer(offer)
             while not Facts.read(folder) and (reply := self._fetch_piece(offer, draft)):

@@ -73,11 +73,16 @@ class AdapterFolder:
         """Call `alone`, once the weights are in their place."""
         link, place = self.link_of(offer.cluster), self.place_for(offer)
         Facts.of(offer).write(place)
-        if (before := link.resolve()) != place.resolve():
+        if link.resolve() != place.resolve():
+            self.make_way_for(offer)
             _point(link, Path(place.name))
-            for path in self._own().get(offer.cluster, []):
-                if path.name not in (link.name, place.name, before.name):  # an application may be reading the last one
-                    remove(path)
+
+    def make_way_for(self, offer: pb.AdapterReply) -> None:
+        """Call `alone`. Of the cluster's other downloads it leaves the latest, which an application may be reading."""
+        link, place = self.link_of(offer.cluster), self.place_for(offer)
+        for path in self._own().get(offer.cluster, []):
+            if path.name.removesuffix(".draft") not in (link.name, link.resolve().name, place.name):
+                remove(path)
 
     def prefer(self, cluster: str) -> None:
         """Points `adapter` at this cluster's, if there is one."""

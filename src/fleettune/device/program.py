@@ -4,7 +4,7 @@ import logging
 import random
 import time
 from collections.abc import Callable, Collection, Iterator, Sequence
-from itertools import chain, groupby, takewhile
+from itertools import chain, takewhile
 from pathlib import Path
 
 from fleettune.device.disk import Disk, PendingUpdate
@@ -88,21 +88,18 @@ class Device:
 
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
-        try:
-            with self._disk.erasing_if_revoked():
-                return self._take_part_through_restores(after)
-        except Stopped:
-            self._settle()
-            raise
-
-    def _take_part_through_restores(self, after: int) -> int:
         while True:
             try:
-                return self._take_part(after)
+                with self._disk.erasing_if_revoked():
+                    return self._take_part(after)
+            except Stopped:
+                self._settle()
+                raise
             except Refused as refusal:
                 if refusal.reason != Reason.NEW_ERA:
                     raise
                 log.warning("Round %d: beginning again, since %s.", self._night, refusal.why)
+                self.progress = None
 
     def _take_part(self, after: int) -> int:
         self._settle()  # a disk that is still full fails here, at no cost to the link
@@ -142,12 +139,13 @@ class Device:
             self._disk.save_notes()
         return self._night
 
-    def morning(self, in_turn: bool = True) -> None:
-        """Stays for the last round's releases and fetches them, on a device that will wait for no other."""
+    def morning(self, in_turn: bool = True) -> bool:
+        """Stays for the last round's releases, on a device that will wait for no other. False if a restore undid it."""
+        if not hasattr(self, "_base"):
+            return True
         try:
-            if hasattr(self, "_base"):
-                with self._disk.erasing_if_revoked():
-                    self._subscription.stay_for(self._night, self._hello, self._base.config, in_turn)
+            with self._disk.erasing_if_revoked():
+                return self._subscription.stay_for(self._night, self._hello, self._base.config, in_turn)
         finally:
             self._link.hang_up()
 
@@ -340,7 +338,7 @@ class Device:
         batches = self._while_allowed(next(batches), batches, ticket)
         request = leg.run(batches) if self._accept(ticket, reply.why, waited_s) else None
         self._link.hang_up()
-        self._record_steps(leg)
+        self._disk.record(self._night, "trained", **leg.summary(), **self._limits.traffic.report())
         if isinstance(failure := leg.failure, Refused):
             self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
         self._failed_server = ticket.server if failure else ""
@@ -381,27 +379,6 @@ class Device:
         self._notes.highest_version = ticket.version
         self._save_notes()
         return True
-
-    def _record_steps(self, leg: Leg) -> None:
-        runs = []
-        for (number, version, _), group in groupby(
-            enumerate(leg.applied), lambda at: (at[1].leg, at[1].version, at[1].step - at[0])
-        ):
-            steps = [stamp.step for _, stamp in group]
-            runs.append([number, version, steps[0], len(steps)])
-        self._disk.record(
-            self._night,
-            "trained",
-            leg=leg.ticket.leg,
-            version=leg.ticket.version,
-            steps=len(leg.applied),
-            seconds=round(sum(leg.step_s), 3),
-            applied=runs,
-            replica_steps=[[stamp.replica, stamp.replica_step] for stamp in leg.applied],
-            late=leg.late,
-            step_ms=[round(1000 * seconds) for seconds in leg.step_s],
-            **self._limits.traffic.report(),
-        )
 
     def _deliver(self) -> None:
         """Sends the outbox until it is answered. Only an acknowledgement moves the device past those examples."""

@@ -36,14 +36,19 @@ class Subscription:
             notes.clusters = recent | {cluster: night}
             self._disk.save_notes()
 
-    def stay_for(self, night: int, say_hello: Callable[[], pb.HelloReply], config: ModelConfig, in_turn: bool) -> None:
-        """Fetches once that round has been reviewed. Where nobody measures, no device is kept until the close."""
-        while self._followed(hello := say_hello()):
+    def stay_for(self, night: int, say_hello: Callable[[], pb.HelloReply], config: ModelConfig, in_turn: bool) -> bool:
+        """Fetches once that round has been reviewed. Where nobody measures, no device is kept until the close.
+
+        False if a backup is restored meanwhile, since the round may then be waiting for this device.
+        """
+        while (hello := say_hello()).epoch <= self._disk.notes.epoch and self._followed(hello):
             if (hello.reviewed or hello.round != night) and not (in_turn and hello.fetch_in_s):
-                return self.fetch(hello, config)
+                self.fetch(hello, config)
+                break
             if not hello.held_back:
                 break
             self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_REST_S))
+        return hello.epoch <= self._disk.notes.epoch
 
     def fetch(self, hello: pb.HelloReply, config: ModelConfig) -> None:
         """Oldest first, so that versions only move forward. What the cap does not allow waits for the next round's."""

@@ -2,7 +2,6 @@
 
 import errno
 import fcntl
-import os
 import shutil
 from pathlib import Path
 from typing import IO
@@ -40,5 +39,5 @@ def claim(folder: Path) -> IO[str]:
 def require_room(folder: Path, size: int, spare: int = SPARE_BYTES) -> None:
     """Fails as a full disk does, while the application can still write."""
     total, _, free = shutil.disk_usage(folder)
-    if free < size + min(spare, total // 10):
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(folder))
+    if free < (needed := size + min(spare, total // 10)):
+        raise OSError(errno.ENOSPC, f"No space: {needed / 2**20:.1f} MB must be free", str(folder))

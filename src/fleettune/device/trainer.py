@@ -156,7 +156,7 @@ class Trainer:
                 nights -= 1
                 if not nights:
                     with suppress(Refused, Stopped):
-                        device.morning()
+                        nights = 0 if device.morning() else 1
 
     def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool) -> tuple[int, Device]:
         try:

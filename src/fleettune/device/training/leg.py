@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Iterator
+from itertools import groupby
 from statistics import fmean
 
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
@@ -47,6 +48,25 @@ class Leg:
         """Why it ended early."""
         self._losses: dict[int, float] = {}
         self._receipt: pb.Sealed | None = None
+
+    def summary(self) -> dict[str, object]:
+        """Its steps, for the device's history."""
+        runs = []
+        for (number, version, _), group in groupby(
+            enumerate(self.applied), lambda at: (at[1].leg, at[1].version, at[1].step - at[0])
+        ):
+            steps = [stamp.step for _, stamp in group]
+            runs.append([number, version, steps[0], len(steps)])
+        return {
+            "leg": self.ticket.leg,
+            "version": self.ticket.version,
+            "steps": len(self.applied),
+            "seconds": round(sum(self.step_s), 3),
+            "applied": runs,
+            "replica_steps": [[stamp.replica, stamp.replica_step] for stamp in self.applied],
+            "late": self.late,
+            "step_ms": [round(1000 * seconds) for seconds in self.step_s],
+        }
 
     def run(self, batches: Iterator[Batch]) -> pb.HandInRequest | None:
         """The update, if any step is stored. Examples that its receipt does not count are left for a later leg."""

@@ -28,6 +28,7 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
     if record.terms == ledger.state.terms and not ledger.state.clusters:
         await _delete_old_blobs(store)  # which an interrupted rebase has left
+        raise UserError("The deployment has this model already, and nothing of another is left: run `fleettune up`.")
     if why := rebase(copy(ledger.state), record):
         raise UserError(f"Nothing was done, since {why}: {_ADVICE}.")
     await back_up(store, backup_folder)
