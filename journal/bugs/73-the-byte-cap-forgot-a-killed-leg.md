@@ -11,3 +11,6 @@ back when the night ends or the device is stopped. A retry in the same process k
 
 **Cost.** Under a cap, up to fifty more small writes a night. A kill costs what was booked and not spent: a step and an
 update, or the rest of an adapter's download, and a fiftieth of the cap.
+
+Counting alone was not enough: a device that could not write its update trained the same leg until its cap was spent. After
+a failed write it now tries one of the same size before it begins a leg.

@@ -68,6 +68,14 @@ async def test_no_leg_is_trained_whose_update_the_disk_has_no_room_for(tmp_path,
         assert not history(servers, "a", "trained")
 
 
+def test_after_an_update_could_not_be_written_no_leg_begins_until_one_can(tmp_path):
+    (draft := tmp_path / "outbox.draft").symlink_to("/dev/full")
+    with pytest.raises(OSError, match="No space"):
+        Disk(tmp_path).require_room(1000)
+    draft.unlink(), draft.touch(), Disk(tmp_path).require_room(1000)
+    assert not list(tmp_path.iterdir())
+
+
 def test_a_device_looks_at_its_full_disk_again_within_seconds(tmp_path, monkeypatch):
     (tmp_path / "coordinators").touch(), (tmp_path / "fleettune.lock").touch()
     monkeypatch.setattr(Trainer, "_identify", Mock())

@@ -134,6 +134,9 @@ class Disk:
     def require_room(self, update_bytes: int) -> None:
         """An update that cannot be written cannot be handed in, and its leg would be trained again and again."""
         require_room(self._outbox.parent, update_bytes, spare=0)
+        if self._outbox.with_suffix(".draft").exists():  # a write has failed, and a quota does not show in the room
+            replace_file(self._outbox, bytes(update_bytes))
+            self.clear_pending()
 
     def put_pending(self, pending: PendingUpdate) -> None:
         heading = {name: value for name, value in vars(pending).items() if name != "request"}
