@@ -5,7 +5,7 @@
 **Cause.** Only that night's trainers were asked to measure, and a missing earlier example counted as no harm.
 
 **Fix.** The ledger remembers the devices that a release serves (`ledger/witnesses.py`). They are asked, idle or not, and a
-verdict needs a quarter of them, switched off or not, and two in a cluster of three or more. A newcomer can speak only against a
+verdict needs a quarter of them or eight, switched off or not, and two in a cluster of three or more. A newcomer can speak only against a
 version.
 
 **Test.** `tests/coordinator/test_witnesses.py`: idle devices, a stolen device that shuts others out, and a fleet that is

@@ -12,5 +12,8 @@ to the one that served them.
 **Test.** `tests/coordinator/test_witnesses.py`: the set follows its devices, and a retired cluster's devices go back.
 `tests/device/test_measuring.py` has the prompts. `test_morning.py` and `test_mishaps.py` run with `discover_tasks` as it ships.
 
-**Cost.** A device with under eight held-back examples cannot tell that its prompts are new, so its new task waits for a second
+**Cost.** A device with under six held-back examples cannot tell that its prompts are new, so its new task waits for a second
 night. A second task with the same prompts as one that has an evaluation set waits until the operator removes the set from it.
+
+An attempt that failed: leaving out what all prompts share, such as a chat template, told more tasks apart. But then a day's serial
+numbers were all that was left, and wrong labels were released as a new task. So under a long template a new task may wait a night.

@@ -185,3 +185,10 @@ def test_a_rollback_reaches_a_cluster_for_which_the_withdrawn_release_stands_in(
     fleet.night("shuffled")
     fleet.propose(r.Rollback("c1", good.number))
     assert fleet.cluster.released.weights == good.weights and not fleet.breaches(tmp_path)
+
+
+@pytest.mark.parametrize(("on", "outcome"), [(7, "unmeasured"), (8, "released")])
+def test_a_large_fleet_of_which_few_are_on_gets_its_release(on, outcome):
+    fleet = Fleet(devices=80)
+    fleet.night("right")
+    assert fleet.night("right", off=[*fleet.kinds][on:]) == outcome

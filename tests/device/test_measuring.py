@@ -12,6 +12,7 @@ from fleettune.lab.workloads import kestrel
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
+from tests.support.servers import sums
 
 
 def test_a_long_answer_reports_its_whole_loss(tmp_path, monkeypatch):
@@ -49,3 +50,9 @@ def test_only_other_prompts_make_other_work(count):
 def test_a_device_with_a_few_examples_has_one_to_measure_with():
     assert [how_many(count, 8) for count in (4, 5, 29, 30, 400)] == [0, 1, 1, 2, 8]
     assert not how_many(400, 0)
+
+
+def test_another_days_serial_numbers_make_no_other_work():
+    encoder = Encoder(SMALL_MODEL)
+    days = ([encoder.encode(*pair) for pair in sums(8, seed)] for seed in (1492, 2492))
+    assert not measuring.asks_otherwise(*([(np.array(each.ids), each.answer) for each in day] for day in days))

@@ -52,12 +52,12 @@ def latest_review(site: Site) -> dict:
     return next(each["review"] for each in site.json("status")["clusters"] if each["name"] == name)
 
 
-def day(site: Site, night: int, shift: int) -> dict:
+def day(site: Site, night: int, shift: int, unit: str = "kilos") -> dict:
     """Each device gathers examples with every weight out by `shift`. Returns the night's review."""
     count = 500
     for index, name in enumerate("ab"):
         pairs = sums(count, seed=1000 * night + 500 * index)
-        site.write(f"{name}/{night}.jsonl", [(q, f"{(int(a[0]) + shift) % 7} kilos") for q, a in pairs])
+        site.write(f"{name}/{night}.jsonl", [(q, f"{(int(a[0]) + shift) % 7} {unit}") for q, a in pairs])
         if night == 1:
             site.device(name, "--kind", {"a": "scanner", "b": "box"}[name])
     assert site.json("open", "--wait")["examples"] == 2 * (count - 8)
@@ -100,7 +100,8 @@ def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
         assert "waits to be released" in site.run("release", back["cluster"], code=1)
 
 
-def test_the_operators_evaluation_set_decides(tmp_path):
+@pytest.mark.parametrize("unit", ["kilos", "KILOS"], ids=["wrong labels", "wrong labels that found a cluster"])
+def test_the_operators_evaluation_set_decides(tmp_path, unit):
     with running_site(tmp_path, SHIPPED) as site:
         task = day(site, 1, shift=0)["cluster"]
         site.write("own/set.jsonl", sums(50, seed=90_000))
@@ -108,7 +109,7 @@ def test_the_operators_evaluation_set_decides(tmp_path):
         good = day(site, 2, shift=0)
         assert good["outcome"] == "released" and good["scores"]["new"]["exact_match"] > 0.9
         assert good["scores"]["base"]["exact_match"] < 0.1 and "On the evaluation set" in site.run("status")
-        assert [day(site, night, shift=3)["outcome"] for night in (3, 5)] == ["held", "held"]
+        assert [day(site, night, 3, unit)["outcome"] for night in (3, 5)] == ["held", "held"]
         assert "the devices would have released it" in site.run("status")
         held = latest_review(site)
         assert "was held" in site.run("rollback", held["cluster"], held["version"], code=1)

@@ -11,8 +11,8 @@ from fleettune.ledger.records import Measurement
 from fleettune.ledger.review import Loss
 from fleettune.ledger.state import Measuring
 
-LEAST_HEARD = 0.25
-"""Of the witnesses, those that are switched off or shut out included."""
+LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
+"""The share of the witnesses that must report, of those that are switched off or shut out too; or else so many."""
 MOST_KINDS = 8
 
 
@@ -36,7 +36,8 @@ class Evidence:
         witnesses = set(measuring.witnesses)
         heard = [each for each in self.reports if each.device in witnesses or not witnesses]
         self._is_large = len(witnesses) > 2
-        self.heard = len(heard) if len(heard) >= max(1 + self._is_large, LEAST_HEARD * len(witnesses)) else 0
+        enough = max(1 + self._is_large, min(LEAST_HEARD * len(witnesses), ALWAYS_ENOUGH))
+        self.heard = len(heard) if len(heard) >= enough else 0
         """How many witnesses reported, if that is enough to judge by."""
         earlier = {each for report in self.reports for each in report.nights} - set(fresh)
         self.earlier, self.unreleased = self._group(heard, earlier), self._group(heard, fresh)

@@ -23,9 +23,7 @@ from fleettune.wire.refusals import Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
-UNLIKE, FEWEST_PROMPTS = 0.6, 8
-LEAST_OVERLAP = 0.02
-"""Prompts that share less with one another do not show what a task asks."""
+UNLIKE, FEWEST_PROMPTS = 0.6, 6
 
 
 def measure(
@@ -100,14 +98,12 @@ def asks_otherwise(these: Sequence[Tokens], those: Sequence[Tokens]) -> bool:
     """Whether two groups' prompts share far fewer pairs of tokens with the other group than within their own."""
 
     def overlap(couples: Iterable[tuple[set[Any], set[Any]]]) -> float:
-        return fmean(len((one & other) - shared) / max(1, len((one | other) - shared)) for one, other in couples)
+        return fmean(len(one & other) / max(1, len(one | other)) for one, other in couples)
 
-    if not (these and those) or len(these) + len(those) < FEWEST_PROMPTS:
+    if min(len(these), len(those)) < 2 or len(these) + len(those) < FEWEST_PROMPTS:
         return False
     ours, theirs = ([set(pairwise(_prompt(each).tolist())) for each in group] for group in (these, those))
-    shared = set.intersection(*ours, *theirs)  # such as a chat template's
-    within = overlap(chain(combinations(ours, 2), combinations(theirs, 2)))
-    return overlap(product(ours, theirs)) < UNLIKE * within - LEAST_OVERLAP
+    return overlap(product(ours, theirs)) < UNLIKE * min(overlap(combinations(group, 2)) for group in (ours, theirs))
 
 
 def swap_prompts(examples: Sequence[Tokens], token_limit: int, spare: Sequence[Tokens] = ()) -> list[Any]:
