@@ -192,3 +192,12 @@ def test_a_large_fleet_of_which_few_are_on_gets_its_release(on, outcome):
     fleet = Fleet(devices=80)
     fleet.night("right")
     assert fleet.night("right", off=[*fleet.kinds][on:]) == outcome
+
+
+def test_a_good_night_in_the_old_cluster_starts_the_count_towards_a_change_again():
+    fleet, outcomes = Fleet(), []
+    fleet.night("right"), fleet.found("c1")
+    for home, labels in ("c2", "wrong"), ("c1", "right"), ("c2", "wrong"), ("c2", "wrong"):
+        fleet.home = home
+        outcomes.append(fleet.night(labels))
+    assert outcomes == ["held", "released", "held", "changed"]

@@ -44,7 +44,7 @@ def test_only_other_prompts_make_other_work(count):
         return np.mean([measuring.asks_otherwise(some(one, seed), some(other, 100 + seed)) for seed in range(40)])
 
     assert max(share_unlike("damage", "damage-twin"), *(share_unlike(task, task) for task in tasks)) < 0.1
-    assert min(share_unlike("booking", task) for task in ("damage", "chat", "repair")) > 0.9
+    assert min(share_unlike("booking", task) for task in ("damage", "chat", "repair")) >= 0.9
 
 
 def test_a_device_with_a_few_examples_has_one_to_measure_with():

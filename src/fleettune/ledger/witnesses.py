@@ -90,7 +90,7 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
         awaited=done if 2 * len(done) >= len(asked) else asked,
         released=in_use(state, state.clusters[home] if home and not cluster.released.number else cluster),
         witnesses=witnesses or drawn,
-        candidate=_candidate(state.clusters[home] if home and not cluster.reviews else cluster, cluster.head),
+        candidate=_candidate(cluster, state.clusters[home] if home else cluster),
         home=home,
     )
 
@@ -104,6 +104,9 @@ def _home(state: State, cluster: Cluster) -> str | None:
     return home if 2 * shared[home] >= len(cluster.unreviewed) else None
 
 
-def _candidate(cluster: Cluster, head: Version) -> Version | None:
-    waiting = cluster.reviews[-1].weights if cluster.is_unreleased else head.weights
-    return next((each for each in cluster.kept.values() if each.weights == waiting != head.weights), None)
+def _candidate(cluster: Cluster, home: Cluster) -> Version | None:
+    """Of the latest night that these devices trained, whether here or in the cluster that they came from."""
+    last = max(cluster, home, key=lambda each: each.reviews[-1].round if each.reviews else 0)
+    if not last.is_unreleased or (waiting := last.reviews[-1].weights) == cluster.head.weights:
+        return None
+    return next((each for each in last.kept.values() if each.weights == waiting), None)
