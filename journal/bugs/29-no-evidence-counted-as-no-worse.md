@@ -15,3 +15,15 @@ be measured on it.
 
 **Cost.** Some honest nights reach devices a night late. A device holds one example back from five, where it was from ten; a
 fleet in which none has five needs an evaluation set or `fleettune release`.
+
+Honest fleets, ten nights each, with two quiet days and three devices in ten idle. The first two rows are real
+(`benchmarks.quality.honest_nights`). The rest are made-up losses through the real rules, near a plateau, where chance matters most.
+
+| Fleet | Before: held, unmeasured, set aside | After |
+| --- | --- | --- |
+| 2 devices, labels and chat, 19 nights that trained | 0, 0, none | 0, 0, none |
+| 20 devices, labels, 10 nights | 0, 0, none | 0, 0, none |
+| 2, made-up labels, 30 fleets | 3 and 0 of 275, 0.1% | 2 and 71 of 288, 0.9% |
+| 2, made-up prose, 30 fleets | 21 and 0 of 278, 2.2% | 6 and 12 of 280, 0.7% |
+| 20, both kinds, 20 fleets | 5 and 0 of 200, 1.3% | 0 and 1 of 200, none |
+| 200, both kinds, 6 fleets | 0 and 0 of 60, none | 0 and 1 of 60, none |

@@ -16,7 +16,7 @@ from tests.coordinator.test_releases import Fleet
 
 def service(fleet: Fleet) -> MeasurementService:
     ledger = Mock(state=fleet.state, now=lambda: fleet.now, propose=AsyncMock(side_effect=fleet.propose))
-    view = Mock(ledger=ledger, census=FleetCensus.of(fleet.state), servers=[Mock(address="there")])
+    view = Mock(ledger=ledger, census=FleetCensus.of(fleet.state), servers=[Mock(address="there")], revocations=0)
     view.servers[0].name = "split-1"
     context = Mock(seal=Seal(b"key"), recipe=Mock(version_rank=32))
     return MeasurementService(context, view, AsyncMock(side_effect=fleet.state.devices.get))

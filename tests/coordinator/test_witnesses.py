@@ -95,8 +95,20 @@ def test_a_fleet_that_has_been_replaced_gets_its_releases_again():
     fleet = Fleet()
     fleet.night("right")
     gone = [*fleet.kinds]
-    fleet.join("a"), fleet.join("b")
+    fleet.join("a"), fleet.join("b"), fleet.join("c")
     assert [fleet.night("right", off=gone) for _ in range(8)] == ["unmeasured"] * 6 + ["changed", "released"]
+
+
+def test_one_device_does_not_inherit_a_cluster_whose_others_are_switched_off():
+    fleet = Fleet()
+    fleet.night("right")
+    assert {fleet.night("wrong", off=["d1", "d2"]) for _ in range(10)} == {"unmeasured"}
+
+
+@pytest.mark.xfail(strict=True, reason="with no evaluation set, nothing tells this from a true change of the answers")
+def test_a_fleet_that_is_wrong_in_the_same_way_on_two_nights_is_not_believed():
+    fleet = Fleet()
+    assert [fleet.night(labels) for labels in ("right", "wrong", "wrong")] == ["released", "held", "held"]
 
 
 def test_small_losses_on_the_devices_do_not_add_up():

@@ -32,14 +32,19 @@ def in_use(state: State, cluster: Cluster) -> Version:
 
 
 def take_attendance(state: State, name: str) -> None:
-    """A device that has moved still relies on this cluster's release, until its new one has its own."""
+    """A device that has moved still relies on this cluster's release, until its new one has its own.
+
+    Silent ones are forgotten only while enough others are present, so that no one device inherits the cluster.
+    """
     cluster, night = state.clusters[name], state.round.number
+    present = {each for each in cluster.served if state.devices[each].backlog_report} | cluster.unreviewed.keys()
+    has_heirs = len(present) >= min(3, len(cluster.served))
     for each, last in list(cluster.served.items()):
         device = state.devices[each]
         has_left = device.cluster not in (name, None) and state.clusters[device.cluster or ""].has_own_release
         if device.backlog_report and (each in cluster.unreviewed or not has_left):
             cluster.served[each] = night
-        elif last <= night - REMEMBERED_ROUNDS:
+        elif last <= night - REMEMBERED_ROUNDS and (device.backlog_report or has_heirs):
             del cluster.served[each]
 
 
