@@ -10,6 +10,7 @@ exact, and never moved.
 way to the nearest sharper group that it could have been, so that its doubt does not swallow other tasks. All 24 now get three.
 
 At first a centre moved only to a mean with half of its blur. That left it between two tasks in 2 of 12 fleets, so it also moves when that parts two groups.
+And a centre from three examples, with all of its blur allowed for, took every device or none by luck, so a blur is now bounded.
 
 **Test.** `test_a_few_devices_of_one_task_stay_in_one_cluster_night_after_night` and
 `test_the_first_callers_noise_neither_cuts_its_task_in_two_nor_joins_it_to_another`.

@@ -35,6 +35,17 @@ def test_the_first_callers_noise_neither_cuts_its_task_in_two_nor_joins_it_to_an
     assert night.largest("damage") == "c1" and len(fleet.state.clusters) == 3 and night.misplaced < 0.01
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_a_centre_that_is_all_noise_takes_no_declared_tasks_devices_and_keeps_no_task_from_its_cluster(seed):
+    fleet = Fleet()
+    fleet.reports["first"] = Report(noised(tokens(day_of("damage", 3)), seed))
+    fleet.regroup()
+    fleet.write(records.NameCluster("c1", "named"))
+    declare(fleet, "chat", day_of("chat", 20))
+    night = fleet.night(days(seed=seed, devices=20))
+    assert night.largest("chat") == "c2" and len(fleet.state.clusters) == 3 and night.misplaced < 0.01
+
+
 def test_one_device_cannot_give_a_new_task_to_a_cluster_whose_devices_are_away():
     declare(fleet := Fleet(), "chat", day_of("chat", 20))
     centre = wire.encode_centre(SKETCHER.mean(tokens(day_of("damage", 100))))
@@ -43,6 +54,17 @@ def test_one_device_cannot_give_a_new_task_to_a_cluster_whose_devices_are_away()
     for nearest, heard in (0, witnesses), (1, dict(list(witnesses.items())[:2])):
         lie = Sighting(fleet.state.grouping, nearest, [1 - nearest])
         assert founding.judge(fleet.state, heard | {"eve": lie}, quorum=2).record.founded
+
+
+@pytest.mark.parametrize(("repeats", "clusters"), [(0.0, 1), (0.2, 2)])
+def test_labels_and_short_free_answers_of_the_same_form_are_two_tasks(repeats, clusters):
+    fleet, free_D, near_D = Fleet(), np.zeros(wire.WIDTH), np.zeros(wire.WIDTH)
+    near_D[wire.FORM.start], near_D[wire.LABELS.start] = 0.2, repeats
+    first = records.NewCluster(wire.encode_centre(free_D), None)
+    fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(near_D)]))
+    witnesses = {f"van{row}": Sighting(fleet.state.grouping, 1, []) for row in range(5)}
+    fleet.write(founding.judge(fleet.state, witnesses, quorum=2).record)
+    assert len(fleet.state.centres) == clusters
 
 
 @pytest.mark.parametrize("task", ["repair", "route"])

@@ -35,6 +35,8 @@ SAME_FORM = 0.125
 """Centres this close in form are twins: only the pairing tells them apart."""
 NEAR = 0.22
 """The distance in form within one task. Depots of free text are within 0.14, and most tasks 0.25 apart."""
+EXCUSED = 0.6
+"""The share of a centre's blur that is taken off its distance. With all, a blurred one would win by luck."""
 
 _STEPS = 64
 """Values are int16, in this many steps to the unit."""
@@ -105,7 +107,7 @@ def _values(centres: Iterable[bytes]) -> np.ndarray:
 
 def nearest(means_ND: np.ndarray, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
     """Each mean's centre: the nearest in form, or whichever of its twins pairs most like it."""
-    by_form_N = (squared_distances(means_ND[:, FORM], centres_CD[:, FORM]) - blurs_C).argmin(axis=1)
+    by_form_N = (squared_distances(means_ND[:, FORM], centres_CD[:, FORM]) - EXCUSED * blurs_C).argmin(axis=1)
     twins_CC = squared_distances(centres_CD[:, FORM], centres_CD[:, FORM]) < SAME_FORM**2
     return np.where(twins_CC[by_form_N], means_ND[:, PAIRING] @ pairing_directions(centres_CD).T, -np.inf).argmax(
         axis=1

@@ -21,6 +21,8 @@ SAMPLE = 5000
 """Devices that one regrouping looks at."""
 LEAST_SHARE = 0.015
 """The fleet's least share for a centre or a cluster. A new task's 3% pass, and 1% that collude do not."""
+MOST_BLUR = 0.4
+"""About the square of a form's length. A noisier mean is worse than none, and is shrunk towards zero."""
 SHARP = 0.005
 """A centre with less blur never moves."""
 LUCK = 1.75
@@ -42,7 +44,8 @@ class _Centre:
 
     @classmethod
     def of(cls, group: Points) -> "_Centre":
-        return cls(mean_of(group), blur_of(group))
+        trusted = min(1.0, MOST_BLUR / (blur := blur_of(group)))
+        return cls(trusted * mean_of(group), trusted * blur)
 
 
 def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discovers: bool = True) -> Regroup | None:

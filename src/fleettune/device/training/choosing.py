@@ -79,7 +79,7 @@ class Chooser:
 
     def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> list[range]:
         """The runs that are surely of one task each, or else the longest, if these examples came after its own."""
-        forms_EF = np.vstack([self._forms_EF, self._sketcher.forms(more)])
+        forms_EF = np.vstack([self._forms_EF, self._sketcher.forms(more)], dtype=np.float16)
         *runs, last = runs_of(forms_EF, [*self._tasks, *tasks])
         runs.append(last if last.task else last._replace(stop=last.stop - odd_ending(forms_EF[last.start :])))
         spans = {range(run.start, run.stop): run.task for run in runs}

@@ -36,6 +36,6 @@ class Likeness:
     def nearest(self, centres: Sequence[bytes]) -> int:
         centres_CD = wire.decode_centres(centres)
         apart_CF = centres_CD[:, FORM] - self.form_F
-        blurs_C = wire.blurs(centres) * np.diag(self._weights_FF).mean()
+        blurs_C = wire.EXCUSED * wire.blurs(centres) * np.diag(self._weights_FF).mean()
         forms_C = np.vecdot(apart_CF @ self._weights_FF, apart_CF) - blurs_C
         return int(np.argmin(forms_C - wire.pairing_directions(centres_CD) @ self._pairing_P))
