@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import shutil
 
 import pytest
@@ -62,6 +63,21 @@ def test_copies_that_grow_together_are_trained_once(names, lag):
         machine.files = {name: run(0, 50 * day - lag * (name == "a")) for name in names(day)}
         machine.night()
     assert sorted(machine.ledger.trained) == run(0, 200)
+
+
+def test_files_of_honest_repeats_are_not_taken_for_copies():
+    rng = random.Random(0)
+    machine = Machine(**{f"day{day}": rng.choices(range(2), k=5000) for day in range(4)})
+    assert len(machine.night()) == 20_000
+
+
+@pytest.mark.parametrize("kept", [0, 20])
+def test_a_copy_is_still_one_after_a_restore(kept):
+    machine = Machine(day=run(0, 50), spare=run(0, 50))
+    machine.night()
+    del machine.ledger.trained[kept:]
+    machine.night()
+    assert machine.ledger.trained == run(0, 50)
 
 
 @pytest.mark.parametrize("order", [1, -1])

@@ -53,6 +53,11 @@ def test_a_turn_or_a_call_that_the_template_leaves_out_is_not_trained_without_it
             each.encode_or_explain(parse_example({"messages": turns}))
 
 
+def test_a_call_in_the_older_form_is_not_dropped():
+    with pytest.raises(Broken, match="function_call"):
+        parse_example({"messages": [ASKED, ANSWERED | {"function_call": {"name": "weigh"}}]})
+
+
 def test_an_earlier_call_is_scored_although_the_list_of_tools_has_moved(tmp_path):
     folder = model(tmp_path / "model", TOOLS_BY_THE_LAST_QUESTION)
     turns = [ASKED, CALLED, {"role": "tool", "content": "dry"}, ANSWERED, *say("Sure?", "Yes")]

@@ -146,6 +146,8 @@ def _conversation(prompt: list[Any], rest: list[Any], record: Mapping[str, Any])
         raise Broken('it has no turn of the role "assistant" to learn from')
     if not all(turn.get("tool_calls") or (turn.get("content") or "").strip() for turn in answers):
         raise Broken("an assistant's turn is empty")
+    if any(turn.get("function_call") for turn in answers):
+        raise Broken('a turn has a "function_call", which templates do not write (put it in "tool_calls")')
     if mark := next(filter(None, (_objection(turn, _TURN_MARKS) for turn in answers)), None):
         raise Broken(f'a turn\'s "{mark}" is not 1 or true (put the turns that are not to be learnt in "prompt")')
     tools, options = record.get("tools"), record.get("chat_template_kwargs") or {}

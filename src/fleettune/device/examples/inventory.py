@@ -79,6 +79,8 @@ class Inventory:
 
         The ledger is ahead of a disk that is empty, old or cloned, and behind one after a backup was restored.
         """
+        if not position:  # nothing is saved, so every line is met anew, and copies are found again
+            self.files, self.gone = [], []
         self._unqueue(Status.QUEUED)
         self._undo_holding_back()
         gap, found = position - self.position, self.count(Status.FOUND)
@@ -91,7 +93,7 @@ class Inventory:
             is_undone = lines["position"] >= position
             lines["status"][is_undone & np.isin(lines["status"], (Status.SAVED, Status.HELD_BACK))] = Status.NEW
             is_undone &= np.isin(lines["status"], (Status.FOUND, Status.UNSURE))
-            lines["status"][is_undone] = Status.UNSURE if position else Status.NEW
+            lines["status"][is_undone] = Status.UNSURE
             lines["position"][is_undone] = max(0, position - 1)
         self.position = position
         return missing

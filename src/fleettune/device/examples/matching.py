@@ -120,7 +120,7 @@ class _Known:
         doubted, copies = np.zeros(len(self.free), bool), self._copies(self._digests)
         if not (is_new & (copies > 1)).any():
             return doubted
-        surprise, least = np.log(len(copies) / copies), math.log(ODDS * len(self._bounds))
+        surprise, least = np.log(len(copies) / copies), math.log(ODDS * len(self._bounds) * len(copies))
 
         def is_copy(first: int, count: int, length: int) -> bool:
             """A file of a few lines is one if all of it is there, and those lines are nowhere else."""
