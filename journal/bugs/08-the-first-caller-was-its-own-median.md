@@ -10,4 +10,5 @@ The same goes for the tokens in a usual answer. Steps that are stored after thei
 **Test.** `tests/ledger/test_allowance.py`, and `tests/lab/audit/test_pulls.py` for the audit's new checks. Check 1k is now for each cluster.
 
 **Cost.** Until half of a cluster's devices have called, each counts for at most 300 examples, so a night's first legs may weigh less. A cluster of a few devices stays
-so while more than that many are silent. Its steps are then shorter, by about the fourth root of the weight.
+so while more than that many are silent. Its steps are then shorter, by about the fourth root of the weight. In four nights of 24 devices and three tasks, some of them with eight times the usual examples,
+the mean weight was 0.57 to 0.73 and the least 0.16. A census of 40,000 devices takes 69 ms, not 38.
