@@ -11,7 +11,8 @@ would have shut out a carrier's devices, is gone.
 
 **Test.** `tests/wire/test_door.py`.
 
-**Cost.** COST A connection takes three file descriptors. A crowded server holds a caller for up to 5 s before it hangs up. The proxy's
+**Cost.** Splicing adds nothing measurable to a call of up to 350 KB, 3 ms to one of 2.7 MB, and half a millisecond to a handshake. A flood of 6,000 devices was
+served at the same rate (one run each). A worker that falls silent is given up after 6 s, not 4, since its event loop now carries its pings. A connection takes three file descriptors. A crowded server holds a caller for up to 5 s before it hangs up. The proxy's
 configuration has changed, so `fleettune keys` must write it again.
 
 **Not tried.** A higher bound with a sweep of idle sockets: a caller that redials at once would take every place that the sweep freed.

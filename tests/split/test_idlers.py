@@ -83,7 +83,7 @@ async def test_devices_that_have_a_cluster_to_themselves_cannot_make_its_steps_e
 
 async def test_no_ticket_outlasts_its_devices_revocation(bench: Bench, monkeypatch):  # noqa: F811
     """It is the last here, since it ends every ticket of the bench."""
-    monkeypatch.setattr(fleet_view, "TICKETS_OUTLAST_S", 0, raising=False)
+    monkeypatch.setattr(fleet_view, "TICKETS_OUTLAST_S", 0)
     servers, split = bench.servers, bench.split
     version = pb.FixedVersion(number=7, weights=bench.weights, rank=servers.recipe.version_rank)
     terms = {"server": split.name, "codec": Codec.EXACT, "expires_at": servers.ledger.now() + 900}

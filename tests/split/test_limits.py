@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
@@ -40,6 +41,15 @@ def test_a_silent_leg_keeps_its_slot_while_it_is_named_and_slots_are_plenty(monk
         slot.hear_roll_call(0)
     pool.tidy(later, 0.0)
     assert len(pool.slots) == len(pool.by_leg) == kept
+
+
+def test_a_full_server_waits_while_a_wide_models_tensors_cross_a_slow_link(monkeypatch):
+    monkeypatch.setattr(Slot, "is_unlisted", lambda *_: False)
+    pool = SlotPool(replace(CONFIG, width=2048), Recipe(), Settings(slots=1), 768)
+    slot = pool.admit(pb.Ticket(device="far", leg=1))
+    for later_s, kept in (150, 1), (600, 0):
+        pool.tidy(slot.opened_at + later_s, 0.0)
+        assert len(pool.slots) == kept
 
 
 def test_a_slow_device_on_the_full_plan_may_take_one_step_and_then_only_close():

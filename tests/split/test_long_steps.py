@@ -1,6 +1,7 @@
 """A step that is only long ends no leg. One that is stuck, or can never be stored, holds no device."""
 
 import asyncio
+import json
 import threading
 import time
 from collections.abc import AsyncIterator
@@ -24,7 +25,7 @@ UNLISTED_S = 3.0
 @pytest.fixture
 def short_memory(monkeypatch):
     monkeypatch.setattr(slot, "UNLISTED_S", UNLISTED_S)
-    monkeypatch.setattr(stepper, "ROLL_CALL_S", 0.2, raising=False)
+    monkeypatch.setattr(stepper, "ROLL_CALL_S", 0.2)
 
 
 @asynccontextmanager
@@ -54,6 +55,9 @@ async def test_a_leg_outlives_steps_that_are_longer_than_a_slot_is_remembered(
         monkeypatch.setattr(kind, method, slowly)
         async with training(servers, ["anna"], 2):
             await servers.until(lambda: servers.ledger.state.devices["anna"].position == 2)
+    history = [*map(json.loads, (tmp_path / "anna" / "history.jsonl").read_text().splitlines())]
+    trained, sent = (sum(line["steps"] for line in history if line["event"] == each) for each in ("trained", "sent"))
+    assert trained == sent
 
 
 async def test_a_cluster_goes_on_without_a_worker_whose_thread_is_stuck(tmp_path, monkeypatch):
@@ -73,9 +77,10 @@ async def test_a_cluster_goes_on_without_a_worker_whose_thread_is_stuck(tmp_path
         async with training(servers, names := ["a", "b", "c"], 24):
             try:
                 await servers.until(lambda: all(state.devices[name].position == 24 for name in names))
-                assert [(each.member.wants, each.member.slots_taken) for each in splits if each.member.is_stuck] == [
-                    (0, 0)
-                ]
+                await servers.until(
+                    lambda: any(each.member.is_stuck and not each.member.slots_taken for each in splits)
+                )
+                assert [each.member.wants for each in splits if each.member.is_stuck] == [0]
             finally:
                 mended.set()
         await servers.until(lambda: not any(each.member.is_stuck for each in splits))

@@ -5,13 +5,14 @@ from typing import NamedTuple
 
 from fleettune.errors import UserError
 from fleettune.model import footprint
-from fleettune.model.codec import Codec
+from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
 from fleettune.split import versions
 from fleettune.split.settings import Settings
 from fleettune.split.slot import Slot
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import SLOWEST_BYTES_PER_S
 from fleettune.wire.refusals import Crowded, Reason, Refused
 
 log = logging.getLogger(__name__)
@@ -42,6 +43,7 @@ class SlotPool:
         self.working_bytes = 0
         """The bytes in replicas' weights and in kept graphs."""
         self._slot_bytes = footprint.slot_bytes(config, max_positions, Codec.INT8)
+        self._crossing_s = encoded_size((max_positions, config.width), Codec.INT8) / SLOWEST_BYTES_PER_S
         graph_bytes = footprint.graph_bytes(config, recipe.cut, max_positions)
         replica_bytes = footprint.replica_bytes(config, recipe.version_rank)
         # The pass that is running has a graph whether or not that is kept.
@@ -94,6 +96,6 @@ class SlotPool:
 
     def tidy(self, now: float, ledger_time: float, is_stopping: bool = False) -> None:
         is_wanted = is_stopping or 2 * len(self.slots) > self.capacity
-        for slot in [slot for slot in self.slots.values() if slot.is_abandoned(now, is_wanted)]:
+        for slot in [slot for slot in self.slots.values() if slot.is_abandoned(now, is_wanted, self._crossing_s)]:
             self.release(slot, "abandoned")
         self.ended = {device: ended for device, ended in self.ended.items() if ended.forget_at > ledger_time}

@@ -25,7 +25,8 @@ T = TypeVar("T")
 
 UNLISTED_S = 15.0
 """A leg ends when no step or roll call has named it for so long: it is void, or its round or its replica is gone."""
-SILENT_S = 30.0
+SILENT_S, CROSSING_S = 30.0, 10.0
+"""How long a leg may stand still, if its tensors cross a slow link in no more than the second."""
 MOST_TRIES = 16
 """The most times in a row that steps take a leg's pass and get no gradient for it. A real device gives up sooner."""
 
@@ -232,9 +233,13 @@ class Slot:
     def is_unlisted(self, now: float) -> bool:
         return now > self._listed_until
 
-    def is_abandoned(self, now: float, is_wanted: bool) -> bool:
-        """A leg that stands still costs only memory, so it keeps its slot until that is wanted for another."""
-        return self.is_unlisted(now) or (is_wanted and not self.working and now > self.moved_at + SILENT_S)
+    def is_abandoned(self, now: float, is_wanted: bool, crossing_s: float) -> bool:
+        """A leg that stands still costs only memory, so it keeps its slot until that is wanted for another.
+
+        Between two requests, one tensor comes down and another goes up. Each may take `crossing_s`.
+        """
+        patience_s = SILENT_S * max(1.0, crossing_s / CROSSING_S)
+        return self.is_unlisted(now) or (is_wanted and not self.working and now > self.moved_at + patience_s)
 
     def end(self) -> None:
         """Answers the calls that are waiting for a step."""

@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 
 FAN_OUT = 8
 SILENCE_MS = 2000
-"""A worker is pinged after so long, and given up after as long again. However slowly it computes, it answers pings."""
+"""A worker is pinged after so long, and given up after twice as long again. It answers pings while it computes."""
 HUNG_S = 1800.0
 """A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
 CUT_OFF_S = 5.0
@@ -37,8 +37,8 @@ _SERVICE, _METHOD = "fleettune.Worker", "Step"
 _OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.keepalive_time_ms", SILENCE_MS),
-    ("grpc.keepalive_timeout_ms", SILENCE_MS),
-    ("grpc.http2.ping_timeout_ms", SILENCE_MS),
+    ("grpc.keepalive_timeout_ms", 2 * SILENCE_MS),
+    ("grpc.http2.ping_timeout_ms", 2 * SILENCE_MS),
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.http2.max_ping_strikes", 0),
 ]
