@@ -6,8 +6,8 @@ in waves, 19 of 24 simulated fleets got four to six clusters.
 **Cause.** The first centre was the mean of one or two noised fingerprints, as far from its own task as another task is. It was taken as
 exact, and never moved.
 
-**Fix.** A centre carries its *blur*, the expected square of that noise. Proposing, joining and choosing allow for it. A blurred centre gives
-way to the nearest sharper group that it could have been, so that its doubt does not swallow other tasks. All 24 now get three.
+**Fix.** A centre carries its *blur*, the expected square of that noise. Proposing and choosing allow for it. A blurred centre gives
+way to the nearest sharper group that it could have been, so that its doubt does not swallow other tasks. All 24 now get three, and so do 24 fresh ones.
 
 At first a centre moved only to a mean with half of its blur. That left it between two tasks in 2 of 12 fleets, so it also moves when that parts two groups.
 And a centre from three examples, with all of its blur allowed for, took every device or none by luck, so a blur is now bounded.

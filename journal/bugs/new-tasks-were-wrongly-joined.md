@@ -9,9 +9,9 @@ Python and C share one. Simulated on 120 devices of 120 examples, six seeds of `
 device whose depot favours other labels than any centre was as far from its own task as from the next.
 
 **Fix.** Nearness no longer joins a centre whose answers repeat to one whose answers do not. Rare answers overlap a centre only if it could be
-their mean. A device makes little of the ways in which its own examples vary ([33](33-declared-twins-were-not-parted.md)). Those six seeds now misplace 6%,
-and three of them find all four tasks, where one did. With depots' styles added it is 4% against 5%, and all six against four. Each of those tasks alone stayed one
-cluster in all 32 fleets. The rules were chosen on these seeds, so fresh ones may do worse.
+their mean. A device makes little of the ways in which its own examples vary ([33](33-declared-twins-were-not-parted.md)). Those six seeds now misplace 6%.
+On six more nothing was gained at first (13% both ways), since a centre that blended two tasks joined them; so a centre is judged with those that
+it overlaps. On eight seeds that no rule was chosen on, 8% are misplaced against 12%, and three find all four tasks, where none did.
 
 Python and C are 0.16 apart and depots of one task up to 0.14, so no distance parts the first without cutting up the second. Declared from twenty
 examples each, they are told apart. A device that a shared adapter fails [is named](38-a-small-task-was-failed-in-silence.md).
@@ -19,4 +19,4 @@ examples each, they are told apart. A device that a shared adapter fails [is nam
 **Test.** `test_labels_and_short_free_answers_of_the_same_form_are_two_tasks`. What is left is shown by
 `test_two_small_tasks_of_one_form_each_get_a_cluster`, an expected failure.
 
-**Cost.** A task of free text in which some depots give only stock answers is taken for two.
+**Cost.** A task of free text in which some depots give only stock answers may be taken for two.

@@ -47,10 +47,10 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
     reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
     is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
-    blurs_C = wire.blurs(centres)
-    is_unlike_CC = _labels_and_free_text(centres_CD, blurs_C)
-    is_near_CC = (apart_CC**2 - blurs_C - blurs_C[:, None] < NEAR**2) & ~is_twin_C & ~is_twin_C[:, None]
-    joined_CC = (is_near_CC & ~is_unlike_CC) | _overlapping(owners, list(current.values()), quorum)
+    overlap_CC = _overlapping(owners, list(current.values()), quorum)
+    is_unlike_CC = _labels_and_free_text(centres, overlap_CC)
+    is_near_CC = (apart_CC < NEAR) & ~is_twin_C & ~is_twin_C[:, None]
+    joined_CC = (is_near_CC & ~is_unlike_CC) | overlap_CC
     kept = {name: list(own) for name, own in state.centres.items()}
     founded, founders, proposed = [], [], []
     for group in _connected(joined_CC):
@@ -79,10 +79,14 @@ def _is_only_declared(state: State, name: str) -> bool:
     return bool(name) and state.clusters[name].is_declared and len(state.clusters[name].centres) == 1
 
 
-def _labels_and_free_text(centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
-    """C x C: whether one's answers repeat and the other's do not. Short answers of both kinds are near in form."""
-    labels_CH = centres_CD[:, wire.LABELS]
-    repeats_C = np.vecdot(labels_CH, labels_CH) - blurs_C * labels_CH.shape[1] / FORM.stop
+def _labels_and_free_text(centres: Sequence[bytes], overlap_CC: np.ndarray) -> np.ndarray:
+    """C x C: whether one's answers repeat and the other's do not. Short answers of both kinds are near in form.
+
+    A centre is judged with those that it overlaps, or one that blends two tasks would be a bridge between them.
+    """
+    labels_CH = wire.decode_centres(centres)[:, wire.LABELS]
+    own_C = np.vecdot(labels_CH, labels_CH) - wire.blurs(centres) * labels_CH.shape[1] / FORM.stop
+    repeats_C = overlap_CC @ own_C / overlap_CC.sum(axis=1)
     is_unlike_CC = np.outer(repeats_C < FREE_TEXT**2, repeats_C > LABELLED**2)
     return is_unlike_CC | is_unlike_CC.T
 
