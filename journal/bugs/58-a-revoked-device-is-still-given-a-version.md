@@ -4,7 +4,7 @@
 
 **Cause.** Split servers do not read the ledger.
 
-**Fix.** Every ticket says how many devices had been revoked, and coordinators' heartbeats say how many had been 10 s ago. A split server refuses a ticket that
+**Fix.** Every ticket says how many keys had been revoked or replaced, and coordinators' heartbeats say how many had been 10 s ago. A split server refuses a ticket that
 says fewer, and ends a measurement that began with one. A short ticket would have timed out slow devices that were making progress.
 
 **Test.** `test_no_ticket_outlasts_its_devices_revocation`, in `tests/split/test_idlers.py`.

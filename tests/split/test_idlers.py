@@ -10,6 +10,7 @@ import pytest
 from fleettune.aggregator import lanes
 from fleettune.coordinator import fleet_view
 from fleettune.ledger import records
+from fleettune.ledger.state import Device, State
 from fleettune.model.codec import Codec
 from fleettune.split import slot
 from fleettune.wire import calls
@@ -79,6 +80,14 @@ async def test_devices_that_have_a_cluster_to_themselves_cannot_make_its_steps_e
     usual_s = lanes.usual_turnaround_s([1e4] * devices)
     assert lanes.patience_s(0, usual_s) < 30 > lanes.window_s(0, usual_s, 0)
     assert lanes.patience_s(lanes.LAST_LANE, usual_s) + lanes.window_s(lanes.LAST_LANE, usual_s, 0) < 900
+
+
+async def test_a_key_that_is_replaced_counts_as_revoked():
+    (state := State()).devices["lost"] = Device(keys=("old", "new"))
+    view = fleet_view.FleetView(Mock(state=state), Mock(), Mock(), Mock())
+    state.sequence += 1
+    await view.next_census()
+    assert view.revocations == 1
 
 
 async def test_no_ticket_outlasts_its_devices_revocation(bench: Bench, monkeypatch):  # noqa: F811

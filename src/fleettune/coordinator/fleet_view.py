@@ -60,7 +60,9 @@ class FleetView:
             self._count_again_at = time.monotonic() + 50 * (time.thread_time() - started)
 
     def _count_revocations(self) -> None:
-        if (count := sum(each.revoked for each in self.ledger.state.devices.values())) != self.revocations:
+        """A key that another has replaced counts as revoked."""
+        count = sum(each.revoked + len(each.keys[1:]) for each in self.ledger.state.devices.values())
+        if count != self.revocations:
             self.revocations = count
             self._revocations_due.append((time.monotonic() + TICKETS_OUTLAST_S, count))
 

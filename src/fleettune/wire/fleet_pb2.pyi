@@ -1155,7 +1155,7 @@ class Ticket(_message.Message):
     expires_at: _builtins.float
     """on the ledger's clock: it must be opened by then"""
     revocations: _builtins.int
-    """how many devices had been revoked: it also expires soon after another is"""
+    """how many keys had been revoked or replaced: it also expires soon after another is"""
     def __init__(
         self,
         *,
