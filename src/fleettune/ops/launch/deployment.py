@@ -46,7 +46,7 @@ _RANGES: dict[str, tuple[float, float]] = {
     "coordinator.measure_s": (0, 86_400),
     "recipe.version_rank": (0, 1024),
     "recipe.batch": (0, 1024),
-    "recipe.rate": (0, 1),
+    "recipe.rate": (0, 1000),
     "store.max_gb": (0.01, 10**6),
 }
 
