@@ -23,6 +23,8 @@ WINDOW_SHARE = 0.75
 LEG_PASSES = 32
 FEWEST_VERSIONS = 32
 """A cluster's in one night. A store with room for more gets more, up to one a second."""
+STORED_TIMES = 2
+"""A version is stored with its replica's lead, which is nearly as large."""
 LONG_DAY = math.exp(NormalDist(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD).inv_cdf(0.99))
 """The examples of the device at the 99th percentile, over the mean."""
 
@@ -185,6 +187,6 @@ def _links(kinds: dict[str, DeviceCost], work: Work, site: Site, step_s: float, 
 def _store(kinds: dict[str, DeviceCost], work: Work, site: Site) -> Limit:
     a_leg_each = sum(cost.devices * cost.share_in_window * _update_bytes(work, cost.rank) for cost in kinds.values())
     updates = work.passes / LEG_PASSES * a_leg_each
-    versions = work.clusters * FEWEST_VERSIONS * version_bytes(work.config, Recipe.version_rank)
+    versions = work.clusters * FEWEST_VERSIONS * STORED_TIMES * version_bytes(work.config, Recipe.version_rank)
     why = f"{updates / 1e9:,.1f} GB of updates, and {versions / 1e9:,.1f} GB for {FEWEST_VERSIONS} versions a cluster"
     return Limit((updates + versions) / site.store, why, "add store nodes, and raise --store-mb-s")

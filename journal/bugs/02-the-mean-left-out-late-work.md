@@ -1,0 +1,25 @@
+# 02. The published mean left out slow, late and small work
+
+**Showed.** Slow devices that were merged in full got 0 of 64 of their own labels right, against 64 on usual links. So did a late one, and a small second night hardly showed in its release. A tiny step could change no bit of a version.
+
+**Cause.** A step entered the mean only as later steps came, and a night's last have none. Steps of few devices were kept out on purpose, as the defence against thieves.
+
+**Fix.** Part of each step enters the mean at once: a quarter of a usual one, nearly all of a small night, and all of a step of few devices. The defence is now in such a step's direction,
+which keeps out of the directions in which the fleet's earlier gradients were large (`Muon.cautious_direction`).
+
+What failed, in simulation. The cost is that of one thief among 100 devices, who trains reversed gradients in the tail up to its allowance. The loss is on the labels that only a late device has: 13 if they are not learnt.
+
+| A lone device's step | The thief's cost | The late device's loss |
+| --- | --- | --- |
+| Kept out of the mean, as it was | 0.00 | 12.9 |
+| A quarter enters at once | 0.03 | 9.2 |
+| All of it does | 1.05 | 2.2 |
+| The same, by an optimizer that has just begun | 4.4 | 0.9 |
+| Cautious, by the latest correlations; the device trained a few steps beside the others first | 0.05 | 3.9 |
+| Cautious, by correlations that are 25 to 50 steps old, in the same case | 0.01 | 1.8 |
+
+No share of a usual step serves both. The latest correlations hold the newcomer's own gradients, and kept it out of just what it had to teach: a real night ended at 5.0.
+
+**Test.** `tests/model/test_replica.py`. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
+
+**Cost.** COST2

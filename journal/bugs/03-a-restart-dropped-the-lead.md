@@ -1,0 +1,11 @@
+# 03. An owner's restart dropped acknowledged training
+
+**Showed.** An aggregator was killed ten idle seconds after a leg was saved. The night's release had a loss of 9.0 on that leg's labels, against 2.2.
+
+**Cause.** Only the mean was stored. What the weights had over it was in the owner's memory alone.
+
+**Fix.** Each version has a blob with that lead and the night's usual step, and names one with the optimizer's correlations. An owner always begins from the store, so the rules by which it kept a replica in memory are gone. A hold, a rollback or a backup keeps them with the version.
+
+**Test.** `tests/aggregator/test_owner.py`. The audit and check 1h follow the lead from version to version.
+
+**Cost.** COST3
