@@ -148,7 +148,7 @@ def step_as_if_for_one_token(script):
 
 def overtake_a_step(script):
     split_a_step_between_two_updates(script)
-    line(script, lines.ReplicaUpdate).legs[0].steps.append(99)
+    line(script, lines.ReplicaUpdate).legs[0].steps = [98, 99]
 
 
 def revoke_and_merge(script):

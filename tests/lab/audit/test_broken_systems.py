@@ -20,6 +20,7 @@ SABOTAGES = [
     ("number_versions_within_a_cluster", {2}, "went from version"),
     ("apply_another_versions_gradients", {3}, "applied a gradient of another leg, version or step"),
     ("accept_stale_activations", {3}, "sent again, and accepted"),
+    ("merge_as_if_for_one_token", {1}, "moves less than its devices' updates are worth"),
     ("drop_late_updates", {1, 4}, "said to be carried, and was dropped"),
     ("send_token_ids_and_log_them", {5}, "as 16-bit token ids, in a call to Forward"),
 ]

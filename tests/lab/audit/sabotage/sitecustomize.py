@@ -89,6 +89,15 @@ def publish_only_the_lagging_mean():
     replica.Replica._mixing = lambda *_: 1.0
 
 
+def merge_as_if_for_one_token():
+    from fleettune.aggregator.merge import Merge
+
+    @wraps(Merge, "_step")
+    def _(sound, merge, rate):
+        merge._stacked_tokens = 1.0
+        return sound(merge, rate)
+
+
 def save_a_replicas_update_twice():
     """The owner names its first steps again in its next version."""
     from fleettune.aggregator.stepper import Stepper
