@@ -20,6 +20,9 @@ What failed, in simulation. The cost is that of one thief among 100 devices, who
 
 No share of a usual step serves both. The latest correlations hold the newcomer's own gradients, and kept it out of just what it had to teach: a real night ended at 5.0.
 
+Nor is the direction enough. Reversed gradients feed on the harm that they have done, and four thieves among 400 devices cost 17 to 22. Dividing a step by its passes stopped only those that train together.
+A budget for all cautious steps would have starved the second honest latecomer. So the limit is on the distance in each direction, and those thieves now cost 0.00 to 0.02.
+
 **Test.** `tests/model/test_replica.py`. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
 
 **Cost.** COST2

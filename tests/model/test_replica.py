@@ -120,6 +120,24 @@ def test_a_device_that_began_beside_the_others_is_not_then_kept_out_of_its_own_d
     assert taught_alone(15) > 0.9 * taught_alone(0)
 
 
+@pytest.mark.parametrize("begins_again", [False, True])
+def test_lone_devices_get_only_so_far_in_one_direction_and_take_nothing_from_one_with_another(begins_again):
+    def moved_by(replica, pull, steps):
+        before = flatten(replica.published())
+        for _ in range(steps):
+            replica.add_slow_step(pull, TOKENS / 4, 1)
+        return np.std(flatten(replica.published()) - before) / (replica.rate * TOKENS)
+
+    replica, thieves, honest = trained_towards(flatten(UPPER), 300), *map(noise, map(np.random.default_rng, (2, 3)))
+    assert moved_by(replica, thieves, 60) < 4
+    if begins_again:
+        first, replica = replica, Replica(CONFIG, replica.published(), 1, replica.tokens)
+        replica.resume(*first.stride)
+        replica.optimizer.load(first.optimizer.save())
+    assert 0 < moved_by(replica, thieves, 20) < 0.2
+    assert moved_by(replica, honest, 4) > 1.5
+
+
 def test_a_tail_of_tiny_steps_moves_the_published_mean_no_further_than_their_tokens_allow():
     replica, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
     before, usual_step = flatten(replica.published()), replica.rate * TOKENS

@@ -24,10 +24,12 @@ class _Lead(msgspec.Struct, array_like=True):
     night: Night
     counts: tuple[float, float, float, float]
     lead: bytes
+    trail: bytes
 
 
 def pack_lead(stride: Stride, night: Night) -> bytes:
-    return msgspec.msgpack.encode(_Lead(night, stride[:-1], encode_flat(stride.lead, exact=False)))
+    lead, trail = (encode_flat(values, exact=False) for values in (stride.lead, stride.trail))
+    return msgspec.msgpack.encode(_Lead(night, stride[:4], lead, trail))
 
 
 async def resume(replica: Replica, store: Store, version: Version, night: Night) -> None:
@@ -36,6 +38,7 @@ async def resume(replica: Replica, store: Store, version: Version, night: Night)
         await asyncio.to_thread(replica.optimizer.load, await store.blobs.get(version.optimizer))
     if version.lead:
         saved = msgspec.msgpack.decode(await store.blobs.get(version.lead), type=_Lead)
-        await asyncio.to_thread(lambda: replica.resume(*saved.counts, decode_flat(saved.lead, exact=False)))
+        lead, trail = [await asyncio.to_thread(decode_flat, each, False) for each in (saved.lead, saved.trail)]
+        replica.resume(*saved.counts, lead, trail)
         if saved.night != night:
             replica.begin_night()

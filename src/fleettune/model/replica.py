@@ -33,6 +33,9 @@ MIXED_PASSES = 16
 """A step of so many devices' passes is a fair mixture of the fleet's data."""
 CAUTIOUS_LENGTH = 1.75
 """A cautious direction teaches less than the usual one, so it is followed further."""
+CAUTIOUS_REACH, LEAST_BEYOND = 2.5, 0.01
+"""In a night, cautious steps go about so many usual steps in any one direction. Beyond that they are this much shorter."""
+TRAIL_SAMPLE = slice(None, None, 61)
 
 
 class Stride(NamedTuple):
@@ -46,6 +49,8 @@ class Stride(NamedTuple):
     earlier_tokens: float
     """The recent tokens as this night began."""
     lead: Floats
+    trail: Floats
+    """A sample of the values of this night's cautious steps, added up."""
 
 
 class Change(NamedTuple):
@@ -71,6 +76,7 @@ class Replica:
         """For an audit: the logarithm of how far a lead has shrunk, and the lengths of the steps' probes, added up."""
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
         self._momentum, self._lead = np.zeros_like(self.parameters), np.zeros_like(self.parameters)
+        self._trail = np.zeros_like(self.parameters[TRAIL_SAMPLE])
         self._recent_tokens = self._earlier_tokens = 0.0
         self._usual_tokens = self._usual_passes = 1.0
 
@@ -82,7 +88,7 @@ class Replica:
     @property
     def stride(self) -> Stride:
         usual = self._usual_tokens, self._usual_passes
-        return Stride(self._recent_tokens, *usual, self._earlier_tokens, self._lead.copy())
+        return Stride(self._recent_tokens, *usual, self._earlier_tokens, self._lead.copy(), self._trail.copy())
 
     def resume(
         self,
@@ -90,18 +96,20 @@ class Replica:
         usual_tokens: float,
         usual_passes: float = 1.0,
         earlier_tokens: float = 0.0,
-        lead: Floats | None = None,
+        lead: Floats | float = 0.0,
+        trail: Floats | float = 0.0,
     ) -> None:
         """Takes up the stride of the replica whose mean this one was made from."""
         self._recent_tokens, self._earlier_tokens = recent_tokens, earlier_tokens
         self._usual_tokens, self._usual_passes = usual_tokens, usual_passes
-        if lead is not None:
-            self._lead += lead
-            self.parameters += lead
+        self.parameters += lead
+        self._lead += lead
+        self._trail += trail
 
     def begin_night(self) -> None:
         """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
         self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
+        self._trail[:] = 0
 
     def step(self, gradient: Floats, tokens: float, passes: int) -> None:
         """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""
@@ -118,7 +126,7 @@ class Replica:
         """A slow lane's replica. It takes one step, without momentum, and what this one does meanwhile is not in it."""
         slow = copy(self)
         slow.parameters, slow.optimizer = self.parameters.copy(), self.optimizer.copy()
-        del slow._momentum, slow._lead
+        del slow._momentum, slow._lead, slow._trail
         return slow
 
     def add_slow_step(self, gradient: Floats, tokens: float, passes: int, slow: "Replica | None" = None) -> None:
@@ -144,8 +152,8 @@ class Replica:
         return min(1.0, passes / min(self._usual_passes, MIXED_PASSES))
 
     def _mixing(self, passes: int) -> float:
-        """How far a step speaks for the fleet: wholly, if it has half of the usual passes."""
-        return min(1.0, 2 * self._fullness(passes)) ** 2
+        """How far a step speaks for the fleet: not at all with 30% of the usual passes, and wholly with 60%."""
+        return min(max(self._fullness(passes) / 0.3 - 1, 0.0), 1.0)
 
     def _change(self, gradient: Floats, tokens: float, passes: int, weight: float) -> Change:
         """A few devices may be thieves, or the only ones to know something, and nothing here can tell which.
@@ -165,6 +173,8 @@ class Replica:
         """The cautious part enters the mean whole. So does the rest, while the mean is still mostly earlier nights'."""
         self.tokens += tokens
         self._recent_tokens += tokens
+        if change.cautious is not None:
+            self._keep_within_reach(change.cautious)
         for part in change:
             if part is not None:
                 self.parameters += part
@@ -175,3 +185,11 @@ class Replica:
         self._lead += (1 - at_once) * change.usual
         self._lead *= math.exp(-forgetting)
         self.faded += forgetting
+
+    def _keep_within_reach(self, cautious: Floats) -> None:
+        """Thieves push one way for as long as they may. A device with something else to teach has all of its reach."""
+        sample = cautious[TRAIL_SAMPLE]
+        gone = float(self._trail @ sample) / (float(np.linalg.norm(sample)) * math.sqrt(len(sample)) + 1e-30)
+        reaches = max(gone, 0.0) / (CAUTIOUS_REACH * self.rate * self._usual_tokens)
+        cautious *= max(1 / (1 + reaches**16), LEAST_BEYOND)
+        self._trail += sample
