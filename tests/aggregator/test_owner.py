@@ -9,7 +9,7 @@ import pytest
 
 from fleettune.aggregator import owner
 from fleettune.aggregator.intake import MAX_WAITING, Intake
-from fleettune.aggregator.stepper import Gathered, SteppingLeg
+from fleettune.aggregator.stepper import Gathered
 from fleettune.aggregator.sweep import garbage
 from fleettune.ledger import lineage
 from fleettune.ledger import records as r
@@ -61,7 +61,9 @@ class Bench:
         return (self.random.standard_normal(size) * (1 + 9 * (np.arange(size) % 2))).astype(np.float32)
 
     async def train(self, draft, steps):
-        leg = SteppingLeg(self.script.assign("ann", answer_tokens=4), 0)
+        number = self.script.assign("ann", answer_tokens=4).number
+        draft.stepper._admit_new_legs()
+        leg = draft.stepper._lanes[0].legs[number]
         for step in range(steps):
             passes = [(leg, CountedPass(leg.leg.number, 1), step)] * 16
             await draft.stepper._apply(draft.stepper._lanes[0], Gathered(self.gradient(draft), passes))
