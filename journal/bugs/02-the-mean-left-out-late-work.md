@@ -25,4 +25,5 @@ A budget for all cautious steps would have starved the second honest latecomer. 
 
 **Test.** `tests/model/test_replica.py`. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
 
-**Cost.** COST2
+**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). Five or more that train together have more say than they had,
+and then only the release gate stops them. A step of few devices takes a second direction to be worked out. An ordinary night learns no less.

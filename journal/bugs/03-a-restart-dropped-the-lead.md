@@ -8,4 +8,5 @@
 
 **Test.** `tests/aggregator/test_owner.py`. The audit and check 1h follow the lead from version to version.
 
-**Cost.** COST3
+**Cost.** With the small model, a version takes 2.0 MB of the store where it took 1.2, and the optimizer 1.9 MB every 25 steps. At 1B those are 92 MB for 48, and 23 MB.
+Kept versions and backups have all three. `Publish`, `ReplicaUpdate` and `Arithmetic` have new fields, and `Stride` has left the ledger. Devices fetch what they did.
