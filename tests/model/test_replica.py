@@ -129,7 +129,7 @@ def test_lone_devices_get_only_so_far_in_one_direction_and_take_nothing_from_one
         return np.std(flatten(replica.published()) - before) / (replica.rate * TOKENS)
 
     replica, thieves, honest = trained_towards(flatten(UPPER), 300), *map(noise, map(np.random.default_rng, (2, 3)))
-    assert moved_by(replica, thieves, 60) < 4
+    assert moved_by(replica, thieves, 60) < 5
     if begins_again:
         first, replica = replica, Replica(CONFIG, replica.published(), 1, replica.tokens)
         replica.resume(*first.stride)

@@ -33,8 +33,8 @@ MIXED_PASSES = 16
 """A step of so many devices' passes is a fair mixture of the fleet's data."""
 CAUTIOUS_LENGTH = 1.75
 """A cautious direction teaches less than the usual one, so it is followed further."""
-CAUTIOUS_REACH, LEAST_BEYOND = 2.5, 0.01
-"""In a night, cautious steps go about so many usual steps in any one direction. Beyond that they are this much shorter."""
+CAUTIOUS_REACH, LEAST_BEYOND = 3.25, 0.01
+"""In a night, cautious steps go about so many usual steps in one direction. Beyond, they are this much shorter."""
 TRAIL_SAMPLE = slice(None, None, 61)
 
 
