@@ -98,9 +98,12 @@ def test_a_write_that_fails_gives_its_room_back(tmp_path):
     assert b"File too large" in done.stderr and not any(path.stat().st_size for path in tmp_path.iterdir())
 
 
-def test_a_held_back_line_that_was_away_while_the_position_went_back_is_new_again():
+@pytest.mark.parametrize("position", [0, 1])
+def test_a_held_back_line_that_was_away_while_the_position_went_back_is_new_again(position):
     lines = np.zeros(2, LINE)
-    lines["status"], lines["position"] = (Status.SAVED, Status.HELD_BACK), 0
-    inventory = Inventory(position=1, gone=[lines])
-    inventory.catch_up(0, None)
-    assert (lines["status"] == Status.NEW).all()
+    lines["status"], lines["position"] = (Status.SAVED, Status.HELD_BACK), position
+    inventory = Inventory(position=position + 1, gone=[lines.copy()])
+    inventory.catch_up(position, None)
+    lines["status"], lines["position"] = Status.NEW, 0
+    inventory.reread([lines])
+    assert inventory.count(Status.NEW) == 2

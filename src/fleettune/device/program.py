@@ -1,13 +1,11 @@
 """The device's program: each night, check in, train a leg, hand it in, and again until nothing is left."""
 
 import logging
-import random
 import time
-from collections.abc import Callable, Collection, Iterator, Sequence
-from itertools import chain, takewhile
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
-from fleettune.device.disk import Disk, PendingUpdate
+from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
@@ -15,17 +13,16 @@ from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.held_back import places_in_runs
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
-from fleettune.device.limits import Limits, Stopped, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.legs import Legs
+from fleettune.device.limits import Limits, Stopped
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
-from fleettune.device.training.leg import Leg
 from fleettune.device.training.measuring import measure
 from fleettune.device.training.recent import KEPT
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Batch
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
@@ -72,16 +69,14 @@ class Device:
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.resume(*self._notes.spending)
         self._limits.save_count = self._save_notes
-        self._least_leg_bytes = 0
         self._kind = kind
         self._link = link
         self._measures, self._on_progress = measures, on_progress
         self._fetches, self._subscription = fetches, Subscription(self._servers, self._disk, folder, self._limits)
+        self._legs = Legs(self._servers, link, self._disk, self._limits, self._subscription, self._bookmark_key)
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
-        self._night = self._token_limit = self._most_held_back = 0
-        self._failed_legs = self._void_updates = self._missing = 0
-        self._failed_server = ""
+        self._night = self._token_limit = self._most_held_back = self._missing = 0
         self._centres = pb.Centres()
         self.progress: dict[str, Progress] | None = None
         """How far each source that it read has got, once it has been in an open round."""
@@ -104,7 +99,7 @@ class Device:
     def _take_part(self, after: int) -> int:
         self._settle()  # a disk that is still full fails here, at no cost to the link
         self._disk.trim_history()
-        self._deliver()
+        self._legs.deliver()
         self._night, epoch = after + 1, self._notes.epoch
         try:
             hello = self._wait_for_round(after)
@@ -258,7 +253,7 @@ class Device:
                 self.progress = progress
                 self._on_progress(progress)
             if backlog.total > self._inventory.position:
-                self._limits.require(self._least_leg_bytes)
+                self._limits.require(self._legs.least_bytes)
                 if pause := self._limits.why_not_now():
                     self._servers.say_stopped(
                         pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
@@ -287,10 +282,13 @@ class Device:
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
-                self._run_leg(reply, backlog, time.monotonic() - started)
+                self._legs.run(self._night, self._base, reply, backlog, self._leg_stop, time.monotonic() - started)
             if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
                 del backlog, self._chooser  # two at once may not fit
                 backlog = self._read()
+
+    def _leg_stop(self, first: int, cluster: str) -> int:
+        return self._chooser.leg_stop(self._centres, first, cluster)
 
     def _report(self, backlog: Backlog, why: str) -> None:
         if unsure := backlog.counts["unsure"]:
@@ -312,7 +310,7 @@ class Device:
             kind=self._kind,
             memory_bytes=self._memory_bytes,
             highest_version=self._notes.highest_version,
-            avoid=self._failed_server,
+            avoid=self._legs.failed_server,
             layers=self._download.layers,
             measures=self._will_measure,
             backlog=backlog.summary(),
@@ -327,81 +325,3 @@ class Device:
         while (reply := self._servers.check_in(request)).HasField("call_again_s"):
             self._servers.rest(reply.call_again_s)
         return reply
-
-    def _run_leg(self, reply: pb.CheckInReply, backlog: Backlog, waited_s: float) -> None:
-        leg, position = Leg(self._link, self._base, reply.ticket), self._inventory.position
-        ticket = leg.ticket
-        self._link.hang_up()
-        first = position - backlog.first
-        stop = min(first + ticket.max_examples, self._chooser.leg_stop(self._centres, first, ticket.cluster))
-        batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
-        batches = self._while_allowed(next(batches), batches, ticket)
-        request = leg.run(batches) if self._accept(ticket, reply.why, waited_s) else None
-        self._link.hang_up()
-        self._disk.record(self._night, "trained", **leg.summary(), **self._limits.traffic.report())
-        if isinstance(failure := leg.failure, Refused):
-            self._disk.record(self._night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
-        self._failed_server = ticket.server if failure else ""
-        if request is None:
-            self._disk.record(self._night, "abandoned", leg=ticket.leg, why=str(failure))
-            self._servers.back_off(self._failed_legs)
-            self._failed_legs += 1
-            return
-        self._failed_legs = 0
-        pending = PendingUpdate(self._night, ticket.cluster, position, list(reply.aggregators), request)
-        request.bookmark = self._inventory.bookmark(position + pending.receipt.examples).encrypt(self._bookmark_key)
-        self._disk.put_pending(pending)
-        self._deliver()
-        if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step
-            self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
-
-    def _while_allowed(self, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket) -> Iterator[Batch]:
-        """Refuses unless the cap has room for a leg of one step. A leg that runs out of batches is handed in."""
-        config, limits = self._base.config, self._limits
-        closing = closing_bytes(config, ticket)
-        self._least_leg_bytes = opening_bytes(config, ticket) + step_bytes(config, ticket, first.layout) + closing
-        limits.require(self._least_leg_bytes)
-        self._disk.require_room(closing)
-
-        def is_allowed(batch: Batch) -> bool:
-            return limits.affords(step_bytes(config, ticket, batch.layout) + closing) and not limits.why_not_now()
-
-        return chain([first], takewhile(is_allowed, rest))
-
-    def _accept(self, ticket: pb.Ticket, why: str, waited_s: float) -> bool:
-        plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}
-        handed = {"cluster": ticket.cluster, "version": ticket.version, "leg": ticket.leg}
-        self._disk.record(self._night, "handed", **handed, **plan, check_in_ms=round(1000 * waited_s, 1))
-        if ticket.version < self._notes.highest_version:
-            why = f"this device has trained on version {self._notes.highest_version}"
-            self._disk.record(self._night, "refused", reason=Reason.OLDER_VERSION, why=why, leg=ticket.leg)
-            return False
-        self._notes.highest_version = ticket.version
-        self._save_notes()
-        return True
-
-    def _deliver(self) -> None:
-        """Sends the outbox until it is answered. Only an acknowledgement moves the device past those examples."""
-        if (pending := self._disk.pending()) is None:
-            return
-        request, receipt, started = pending.request, pending.receipt, time.monotonic()
-        update = f"u{receipt.leg}"
-        work = {"examples": receipt.examples, "tokens": receipt.tokens, "steps": receipt.steps, "loss": request.loss}
-        self._disk.record(
-            pending.night, "sent", update=update, cluster=pending.cluster, position=pending.position, **work
-        )
-        try:
-            reply = self._servers.hand_in(request, pending.aggregators)
-        except Refused as refusal:
-            self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
-            self._void_updates += refusal.reason == Reason.LEG_VOID
-        else:
-            waited_ms = round(1000 * (time.monotonic() - started), 1)
-            self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
-            self._subscription.follow(pending.cluster, pending.night)
-            trained = range(pending.position, pending.position + receipt.examples)
-            self._disk.held_back.note_leg(pending.night, trained, pending.cluster)
-            if self._inventory.is_next(pending.position, receipt.examples):
-                self._disk.advance(pending.position + receipt.examples)
-            self._void_updates = 0
-        self._disk.clear_pending()

@@ -1,0 +1,118 @@
+"""A device's legs: it checks each ticket, trains as far as its limits allow, and hands in the update."""
+
+import random
+import time
+from collections.abc import Callable, Iterator
+from itertools import chain, takewhile
+
+from fleettune.device.disk import Disk, PendingUpdate
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.releases import Subscription
+from fleettune.device.servers import Servers
+from fleettune.device.training.leg import Leg
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Batch
+from fleettune.model.config import ModelConfig
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import Reason, Refused
+
+StopIn = Callable[[int, str], int]
+"""Where a leg must stop that begins at this index of the backlog, in this cluster."""
+
+
+class Legs:
+    def __init__(
+        self, servers: Servers, link: Link, disk: Disk, limits: Limits, subscription: Subscription, bookmark_key: bytes
+    ) -> None:
+        self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
+        self._subscription, self._bookmark_key = subscription, bookmark_key
+        self._failed_legs = self._void_updates = 0
+        self.failed_server = ""
+        """The split server at which the latest leg failed, if it did."""
+        self.least_bytes = 0
+        """What a leg of one step would have cost, on the latest ticket."""
+
+    def run(
+        self, night: int, base: BaseModel, reply: pb.CheckInReply, backlog: Backlog, stop_in: StopIn, waited_s: float
+    ) -> None:
+        leg, position = Leg(self._link, base, reply.ticket), self._disk.inventory.position
+        ticket = leg.ticket
+        self._link.hang_up()
+        first = position - backlog.first
+        stop = min(first + ticket.max_examples, stop_in(first, ticket.cluster))
+        batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
+        batches = self._while_allowed(base.config, next(batches), batches, ticket)
+        request = leg.run(batches) if self._accept(night, ticket, reply.why, waited_s) else None
+        self._link.hang_up()
+        self._disk.record(night, "trained", **leg.summary(), **self._limits.traffic.report())
+        if isinstance(failure := leg.failure, Refused):
+            self._disk.record(night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
+        self.failed_server = ticket.server if failure else ""
+        if request is None:
+            self._disk.record(night, "abandoned", leg=ticket.leg, why=str(failure))
+            self._servers.back_off(self._failed_legs)
+            self._failed_legs += 1
+            return
+        self._failed_legs = 0
+        pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
+        request.bookmark = self._disk.inventory.bookmark(position + pending.receipt.examples).encrypt(
+            self._bookmark_key
+        )
+        self._disk.put_pending(pending)
+        self.deliver()
+        if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step
+            self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
+
+    def _while_allowed(
+        self, config: ModelConfig, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket
+    ) -> Iterator[Batch]:
+        """Refuses unless the cap has room for a leg of one step. A leg that runs out of batches is handed in."""
+        limits, closing = self._limits, closing_bytes(config, ticket)
+        self.least_bytes = opening_bytes(config, ticket) + step_bytes(config, ticket, first.layout) + closing
+        limits.require(self.least_bytes)
+        self._disk.require_room(closing)
+
+        def is_allowed(batch: Batch) -> bool:
+            return limits.affords(step_bytes(config, ticket, batch.layout) + closing) and not limits.why_not_now()
+
+        return chain([first], takewhile(is_allowed, rest))
+
+    def _accept(self, night: int, ticket: pb.Ticket, why: str, waited_s: float) -> bool:
+        plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}
+        handed = {"cluster": ticket.cluster, "version": ticket.version, "leg": ticket.leg}
+        self._disk.record(night, "handed", **handed, **plan, check_in_ms=round(1000 * waited_s, 1))
+        if ticket.version < self._disk.notes.highest_version:
+            why = f"this device has trained on version {self._disk.notes.highest_version}"
+            self._disk.record(night, "refused", reason=Reason.OLDER_VERSION, why=why, leg=ticket.leg)
+            return False
+        self._disk.notes.highest_version, self._disk.notes.spending = ticket.version, self._limits.booked
+        self._disk.save_notes()
+        return True
+
+    def deliver(self) -> None:
+        """Sends the outbox until it is answered. Only an acknowledgement moves the device past those examples."""
+        if (pending := self._disk.pending()) is None:
+            return
+        request, receipt, started = pending.request, pending.receipt, time.monotonic()
+        update = f"u{receipt.leg}"
+        work = {"examples": receipt.examples, "tokens": receipt.tokens, "steps": receipt.steps, "loss": request.loss}
+        self._disk.record(
+            pending.night, "sent", update=update, cluster=pending.cluster, position=pending.position, **work
+        )
+        try:
+            reply = self._servers.hand_in(request, pending.aggregators)
+        except Refused as refusal:
+            self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
+            self._void_updates += refusal.reason == Reason.LEG_VOID
+        else:
+            waited_ms = round(1000 * (time.monotonic() - started), 1)
+            self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
+            self._subscription.follow(pending.cluster, pending.night)
+            trained = range(pending.position, pending.position + receipt.examples)
+            self._disk.held_back.note_leg(pending.night, trained, pending.cluster)
+            if self._disk.inventory.is_next(pending.position, receipt.examples):
+                self._disk.advance(pending.position + receipt.examples)
+            self._void_updates = 0
+        self._disk.clear_pending()
