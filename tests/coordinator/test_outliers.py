@@ -3,7 +3,14 @@
 import asyncio
 
 from tests.coordinator.test_releases import BAD, GOOD, Fleet
-from tests.support.servers import running_servers, sums
+from tests.support.servers import running_servers
+
+DESKS = {"soaked": "drying room", "crushed": "claims desk", "torn": "repacking line", "late": "express van"}
+
+
+def desks(count: int, shift: int = 0) -> list[tuple[str, str]]:
+    states, answers = list(DESKS), list(DESKS.values())
+    return [(f"Parcel {1000 + n} arrived {states[n % 4]}. Send it to?", answers[(n + shift) % 4]) for n in range(count)]
 
 
 def test_a_review_names_the_device_that_its_release_fails_and_not_one_with_a_wrong_answer():
@@ -20,8 +27,8 @@ def test_a_review_names_the_device_that_its_release_fails_and_not_one_with_a_wro
 
 
 async def test_a_device_that_answers_the_same_prompts_otherwise_is_warned(tmp_path, caplog):
-    other = [(prompt, f"{(int(answer[0]) + 3) % 7} kilos") for prompt, answer in sums(160)]
-    gathered = {name: sums(1000, 1000 * ord(name)) for name in "abc"} | {"odd": other}
+    """Only the examples that it holds back differ, so that no order of training can teach the version its answers."""
+    gathered = {name: desks(1000) for name in "abc"} | {"odd": desks(160) + desks(8, shift=1)}
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=8, discover_tasks=False)
         await servers.open_round(list(gathered))
