@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from fleettune.errors import UserError
-from fleettune.wire.lobby import Arrival, Lobby
+from fleettune.wire.lobby import ROOM, Arrival, Lobby
 from fleettune.wire.splice import Splice
 
 FIRST_CALL_S = 3.0
@@ -48,12 +48,18 @@ class Guest:
 
 
 class Door:
-    def __init__(self, places: int, has_business: Callable[[str], bool] = lambda name: False) -> None:
+    def __init__(
+        self, places: int, has_business: Callable[[str], bool] = lambda name: False, lobby: int = ROOM
+    ) -> None:
         """A device that `has_business` here keeps its place between calls, however long."""
         self.inside = f"fleettune-{secrets.token_hex(8)}"
         """The abstract name on which the server is to listen."""
         self._places, self._has_business = places, has_business
-        self._loop, self._numbers, self._lobby = asyncio.get_running_loop(), itertools.count(), Lobby(self._let_in)
+        self._loop, self._numbers, self._lobby = (
+            asyncio.get_running_loop(),
+            itertools.count(),
+            Lobby(self._let_in, lobby),
+        )
         self._guests: dict[str, Guest] = {}
         self._trusted: dict[str, Guest] = {}
         self._latest: dict[str, Guest] = {}

@@ -29,7 +29,8 @@ class Arrival:
 
 
 class Lobby:
-    def __init__(self, on_hello: Callable[[], None]) -> None:
+    def __init__(self, on_hello: Callable[[], None], room: int) -> None:
+        self._room = room
         self._loop, self._on_hello = asyncio.get_running_loop(), on_hello
         self._silent: dict[Arrival, None] = {}
         self._queues: dict[str, list[Arrival]] = {}
@@ -37,7 +38,7 @@ class Lobby:
         self.queued = 0
 
     def enter(self, caller: Arrival) -> None:
-        if len(self._silent) >= ROOM:
+        if len(self._silent) >= self._room:
             self._stop_hearing(next(iter(self._silent))).socket.close()
         self._silent[caller] = None
         self._loop.add_reader(caller.socket.fileno(), self._hear, caller)
@@ -72,7 +73,7 @@ class Lobby:
         except (OSError, ValueError):
             data = b""
         self._stop_hearing(caller)
-        if not data or self.queued >= (ROOM if address in self._queues else 2 * ROOM):
+        if not data or self.queued >= self._room * (1 if address in self._queues else 2):
             return caller.socket.close()
         caller.since = time.monotonic()
         self._queues.setdefault(address, []).append(caller)

@@ -16,6 +16,7 @@ from fleettune.wire.caller import identify
 from fleettune.wire.calls import SLOWEST_BYTES_PER_S, UPLOADS, Call
 from fleettune.wire.door import Door
 from fleettune.wire.identity import Credentials
+from fleettune.wire.lobby import ROOM
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
@@ -47,6 +48,7 @@ class Limits(NamedTuple):
     """Any more wait before their handshake, and are soon closed, so that a flood costs little memory."""
     idle_s: float
     """The time before a connection with no call is closed."""
+    lobby: int = ROOM
 
 
 @asynccontextmanager
@@ -100,7 +102,7 @@ async def serving(
 async def serving_strangers(listen: str, credentials: Credentials, handlers: Handlers) -> AsyncIterator[None]:
     """Serves callers with no certificate, with tight limits on connections, time and request size. Their name is
     empty."""
-    limits = Limits(request_bytes=512, read_s=STRANGER_S, connections=MAX_STRANGERS, idle_s=0)
+    limits = Limits(request_bytes=512, read_s=STRANGER_S, connections=MAX_STRANGERS, idle_s=0, lobby=MAX_STRANGERS)
     server = grpc.aio.server(
         options=[
             ("grpc.max_receive_message_length", limits.request_bytes),
@@ -128,7 +130,7 @@ async def _started(
     limits: Limits,
     has_business: Callable[[str], bool] = lambda device: False,
 ) -> AsyncIterator[None]:
-    door = Door(limits.connections, has_business)
+    door = Door(limits.connections, has_business, limits.lobby)
     for call, handler in handlers.items():
         # On the wire a stream of one request is a unary call. Served as a stream, it is read only when asked for.
         method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit, limits, door))
