@@ -6,6 +6,8 @@
 
 **Fix.** A restore first writes a mark that names its backup, and removes it last. Every reader of the ledger stops at the mark and says how to finish. A restore goes on only in a store that has its own mark, or no entry and no blob in any group.
 
-**Test.** `tests/ops/operator/test_backups.py` kills it after each write.
+At first the mark alone let it go on. A server that had started just before the mark could put its own record in the place of one of the backup's, and the second try skipped that one without a word. Now the entries are compared at every try.
+
+**Test.** `tests/ops/operator/test_backups.py` kills it after each write; `test_restoring.py`.
 
 **Cost.** One more request as a reader starts.

@@ -4,7 +4,7 @@
 
 **Cause.** The rollback was only in the records that the restore lost.
 
-**Fix.** Rollbacks are noted in `authority/`, as revocations are, and `Restored` carries those that came after the backup. A `retire` is still undone like any other later command, as the runbook says: a cluster has no name that holds across two histories, as a version's weights do.
+**Fix.** Rollbacks are noted in `authority/`, as revocations are, and `Restored` carries those that came after the backup.
 
 **Test.** `tests/ops/operator/test_late_commands.py`.
 

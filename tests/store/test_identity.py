@@ -126,6 +126,12 @@ def test_three_empty_disks_agree_on_a_new_identity():
     assert step is Step.START and identity
 
 
+@pytest.mark.parametrize("wrong", ["1970", "2099"])
+def test_one_wrong_clock_does_not_date_a_new_store(wrong):
+    me, *peers = (Report(index, year) for index, year in enumerate(["2027-a", wrong, "2027-b"]))
+    assert decide(me, peers, 2).identity.startswith("2027")
+
+
 def test_a_running_node_whose_peers_have_begun_another_store_stops():
     sleeper, *peers = (Report(index, "", is_running=True, identity=word) for index, word in enumerate("122"))
     assert must_stop(sleeper, peers) and not must_stop(peers[0], [sleeper, peers[1]])

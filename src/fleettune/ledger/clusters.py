@@ -62,7 +62,7 @@ def _branch(state: State, parent: str | None) -> Cluster:
 
 def _found(state: State, start: Version) -> Cluster:
     head = replace(start, number=state.number, generation=0, lineage=0)
-    cluster = state.clusters[next_name(state)] = Cluster(head, used_in=state.round.number)
+    cluster = state.clusters[next_name(state)] = Cluster(head, used_in=state.round.number, founded_at=state.store_time)
     return cluster
 
 

@@ -372,6 +372,7 @@ class Restored(Record, frozen=True):
     """The identity of the store that the backup was taken from."""
     rollbacks: list[Rollback] = []
     """The operator's, since the backup."""
+    retirements: list[Retire] = []
 
 
 AnyRecord = (

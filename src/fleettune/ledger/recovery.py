@@ -27,20 +27,36 @@ def do_without(state: State, missing: set[str]) -> None:
         for saved in sorted(lost_updates(cluster, missing), key=lambda saved: saved.number, reverse=True):
             del cluster.pending[saved.number]
             _give_up(state, cluster, saved)
-        cluster.kept = {night: kept for night, kept in cluster.kept.items() if missing.isdisjoint(kept.blobs)}
+        _keep_bare_weights(cluster, missing)
+        cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
         if cluster.evaluation_set in missing:
             cluster.evaluation_set = ""
-        if cluster.released.blobs & missing:
+        if cluster.released.weights in missing:
             cluster.released = Version(0, 0)
-        if cluster.measuring and cluster.measuring.released.blobs & missing:
+        if cluster.measuring and cluster.measuring.released.weights in missing:
             cluster.measuring = None
-        if cluster.measuring and cluster.measuring.candidate and cluster.measuring.candidate.blobs & missing:
+        if cluster.measuring and cluster.measuring.candidate and cluster.measuring.candidate.weights in missing:
             cluster.measuring.candidate = None
-        if cluster.head.blobs & missing:
+        if cluster.head.weights in missing:
             sound = (each for each in (cluster.released, *cluster.kept.values()) if _is_sound(cluster, each))
             older = max(sound, key=lambda each: each.number, default=Version(0, 0))
             stints.begin(state, cluster, older.weights, "the backup that was restored lacked its version")
             cluster.head = replace(older, number=state.number, generation=cluster.head.generation + 1)
+
+
+def _keep_bare_weights(cluster: Cluster, missing: set[str]) -> None:
+    """A version is of use without its lead or its optimizer, and one optimizer may be that of every kept version."""
+
+    def bare(version: Version) -> Version:
+        return replace(version, **{part: "" for part in ("lead", "optimizer") if getattr(version, part) in missing})
+
+    cluster.head, cluster.released = bare(cluster.head), bare(cluster.released)
+    cluster.kept = {night: bare(kept) for night, kept in cluster.kept.items()}
+    if measuring := cluster.measuring:
+        measuring.released, measuring.candidate = (
+            bare(measuring.released),
+            measuring.candidate and bare(measuring.candidate),
+        )
 
 
 def _is_sound(cluster: Cluster, version: Version) -> bool:

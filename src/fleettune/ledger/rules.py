@@ -286,5 +286,7 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     recovery.do_without(state, set(record.missing))
     for each in record.rollbacks:
         releases.roll_back(state, each)
+    for retirement in record.retirements:
+        clusters.retire(state, retirement)
     lineage.resume_from_backup(state)
     return None

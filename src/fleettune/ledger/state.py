@@ -177,6 +177,8 @@ class Cluster(Struct):
     stands_in: bool = False
     """Whether `released` has the weights of the cluster that it was founded from."""
     stints: list[Stint] = field(default_factory=lambda: [Stint()])
+    founded_at: float = 0.0
+    """By the store's clock. It tells this cluster from one of the same name in another history."""
 
     @property
     def has_own_release(self) -> bool:

@@ -132,7 +132,9 @@ async def restore(store: Store, folder: Path, closing_entry: bytes | None = None
     backup = await asyncio.to_thread(verified, folder)
     label, content = f"{RESTORING}.0", json.dumps(asdict(backup)).encode()
     mark, present, keys = await key_of(label, content), await store.log.extent(), await store.blobs.keys()
-    if mark not in keys and not (set(keys) <= set(backup.blobs) and await _is_start_of(store, present, folder)):
+    is_untrimmed = present.first == backup.first_sequence or not present.last
+    has_no_more = is_untrimmed and present.last <= backup.last_sequence and set(keys) <= set(backup.blobs)
+    if not ((mark in keys or has_no_more) and await _agrees_with(store, present, folder)):
         raise UserError(
             "The store already holds another log, or this backup in full: restore into nodes with empty folders."
         )
@@ -149,14 +151,13 @@ async def restore(store: Store, folder: Path, closing_entry: bytes | None = None
     return backup
 
 
-async def _is_start_of(store: Store, present: Extent, folder: Path) -> bool:
-    """Whether the store's log is empty, or holds only the backup's first entries."""
-    entries = entries_in(folder)
+async def _agrees_with(store: Store, present: Extent, folder: Path) -> bool:
+    """Whether the store's entries are the backup's. A process that began just before the mark may have put one in."""
     async with aclosing(store.log.follow(present.first - 1)) as stored:
-        for _ in range(present.first, present.last + 1):
-            if await anext(stored) != next(entries, None):
+        for entry in entries_in(folder):
+            if present.first <= entry.sequence <= present.last and await anext(stored) != entry:
                 return False
-    return present.first <= present.last or not present.last
+    return True
 
 
 def blob_in(folder: Path, key: str) -> bytes:

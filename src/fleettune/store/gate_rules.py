@@ -90,11 +90,11 @@ def _agreed_identity(reports: Sequence[Report]) -> str | None:
     """The store to go on with, or None if only the operator can tell.
 
     One disk that is damaged, or of an earlier store, counts as empty. One of a later store does not, since the two
-    others may be the old ones.
+    others may be the old ones. A new store is dated by the middle one of the three clocks, since one may be wrong.
     """
     identities = sorted(each.identity for each in reports if each.positions or each.is_running)
     if not identities:
-        return max(each.identity for each in reports) or max(each.spell for each in reports)
+        return max(each.identity for each in reports) or sorted(each.spell for each in reports)[1]
     return identities[-1] if len(set(identities[-2:])) == 1 else None
 
 

@@ -1,5 +1,6 @@
 """`fleettune task --from`, beside other clusters."""
 
+from copy import deepcopy
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -45,14 +46,30 @@ async def test_weights_that_were_stored_under_another_clusters_name_are_not_rele
 
 
 @pytest.mark.parametrize(
-    ("centres", "retired"),
-    [([[NEAR], [FAR]], ["c1"]), ([[NEAR], [NEAR]], []), ([[FAR, NEAR]], [])],
-    ids=["its own", "one of two twins", "another task's, which has taken in such devices"],
+    "centres",
+    [[[NEAR], [FAR]], [[NEAR], [NEAR]], [[FAR, NEAR]]],
+    ids=["its own, or a lone twin", "one of two twins", "another task's, which has taken in such devices"],
 )
-async def test_only_a_cluster_that_surely_does_the_task_is_retired(ledger, monkeypatch, centres, retired):
-    await ledger.propose(r.Regroup(0, {}, [r.NewCluster(own[0], None) for own in centres], ""))
-    for cluster, own in zip(ledger.state.clusters.values(), centres, strict=True):
-        cluster.centres = own
+@pytest.mark.parametrize("is_replaced", [True, False])
+async def test_the_operator_says_what_becomes_of_a_cluster_that_looks_alike(ledger, monkeypatch, centres, is_replaced):
+    await ledger.propose(r.Regroup(0, {}, [r.NewCluster(own[0], None, own[1:]) for own in centres], ""))
     monkeypatch.setattr(tasks, "_upload", AsyncMock(return_value=UPLOADED))
+    alike = [name for name, own in ledger.state.centres.items() if NEAR in own]
+    for name in alike:
+        before = deepcopy(ledger.state)
+        with pytest.raises(UserError, match=f"`fleettune retire {name}`.*`fleettune name {name} NAME`"):
+            await tasks.declare(Mock(), Mock(), ledger, "scales", Path(), Path())
+        assert ledger.state == before
+        await (tasks.retire(ledger, name) if is_replaced else ledger.propose(r.NameCluster(name, f"like-{name}")))
+
+    sequence = ledger.state.sequence
     await tasks.declare(Mock(), Mock(), ledger, "scales", Path(), Path())
-    assert [name for name, cluster in ledger.state.clusters.items() if cluster.ended] == retired
+    assert ledger.state.sequence == sequence + 1, "a kill could fall between two records"
+    assert [name for name, cluster in ledger.state.clusters.items() if cluster.ended] == (alike if is_replaced else [])
+
+
+async def test_a_retired_task_is_not_declared_onto_the_cluster_that_took_in_its_devices(ledger):
+    await ledger.propose(r.Regroup(0, {}, [r.NewCluster(NEAR, None), r.NewCluster(FAR, None)], ""))
+    assert await tasks.retire(ledger, "c1") == "c2"
+    await tasks.declare(Mock(), Mock(), ledger, "scales", Path())
+    assert ledger.state.centres == {"c2": [FAR], "c3": [NEAR]} and ledger.state.title("c3") == "scales"

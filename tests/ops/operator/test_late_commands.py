@@ -3,10 +3,13 @@
 from copy import deepcopy
 from types import SimpleNamespace
 
+import pytest
+
 from fleettune.aggregator.sweep import garbage
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.ledger.state import Version
+from fleettune.ops.operator.retirements import note_retirements, retirements_since
 from fleettune.ops.operator.rollbacks import note_rollback, rollbacks_since
 from tests.support.states import Script
 
@@ -30,6 +33,38 @@ def test_a_restore_keeps_a_rollback_that_came_after_its_backup(tmp_path):
     restored.write(r.Restored(1, rollbacks=rollbacks_since(deployment, restored.state)))
     cluster = restored.state.clusters["c1"]
     assert cluster.head.weights == cluster.released.weights == GOOD.weights
+
+
+FOUNDS_C3 = r.Regroup(1, {}, [r.NewCluster(b"3", None)], "")
+
+
+@pytest.mark.parametrize(
+    ("since", "centres"),
+    [
+        ([r.Retire("c1", "", "c2")], {"c2": [b"2", b"1"]}),
+        ([r.Retire("c1", "", "c2"), r.Declare(2, "back", b"1", "c1")], {"c1": [b"1"], "c2": [b"2"]}),
+        ([r.Retire("c1", "", "c2"), r.Declare(2, "anew", b"3", None, like=["c1"])], {"c2": [b"2"]}),
+        ([FOUNDS_C3, r.Retire("c1", "", "c3")], {"c2": [b"2"]}),
+    ],
+    ids=["retired", "brought back", "its work has a new cluster", "its heir is not in the backup"],
+)
+def test_a_restore_keeps_a_retirement_and_gives_its_devices_to_no_other_heir(tmp_path, since, centres):
+    live, deployment = Script(), SimpleNamespace(authority=tmp_path)
+    restored = deepcopy(live)
+    for record in since:
+        live.write(record)
+        note_retirements(deployment, live.state)
+    restored.write(r.Restored(1, retirements=retirements_since(deployment, restored.state)))
+    assert restored.state.centres == centres
+
+
+def test_a_restore_retires_no_namesake_from_another_history(tmp_path):
+    one, other, deployment = Script().state, Script().state, SimpleNamespace(authority=tmp_path)
+    for state, store_time in (one, 1.0), (other, 2.0):
+        rules.apply(state, state.sequence + 1, store_time, r.Envelope(FOUNDS_C3, 0, 0.0))
+    rules.apply(other, other.sequence + 1, 3.0, r.Envelope(r.Retire("c3", ""), 0, 0.0))
+    note_retirements(deployment, other)
+    assert retirements_since(deployment, one) == []
 
 
 def test_a_copy_of_a_command_that_lands_after_the_store_has_forgotten_it_does_nothing():

@@ -70,7 +70,7 @@ async def _follow(draft: Draft, state: State, through: int) -> None:
 def _check_adapters(state: State, missing: set[str]) -> None:
     for name in state.centres:
         for version in (state.clusters[name].head, state.clusters[name].released):
-            if version.blobs & missing:
+            if version.weights in missing:
                 raise UserError(
                     f"No backup was made, since no store node supplies version {version.number} of "
                     f"{state.title(name)}: start any that is down and run `fleettune scrub`. If the version is lost, "

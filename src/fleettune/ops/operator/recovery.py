@@ -15,6 +15,7 @@ from fleettune.ledger.versioning import RULES, version_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.backing_up import copy_ledger
 from fleettune.ops.operator.fleet import ever_revoked
+from fleettune.ops.operator.retirements import retirements_since
 from fleettune.ops.operator.rollbacks import rollbacks_since
 from fleettune.store import backup, snapshots
 from fleettune.store.client import Store
@@ -36,6 +37,8 @@ class Contents:
     lost_updates: dict[str, str]
     """Acknowledged before that time, but unreadable; each with its device."""
     lost_versions: list[int]
+    bare_versions: list[int]
+    """It has their weights, but not their lead or their optimizer."""
 
 
 async def back_up(store: Store, folder: Path) -> Contents:
@@ -52,9 +55,8 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
     state = _replay(folder, taken := backup.verified(folder))
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(deployment, state)
-    restored = records.Restored(
-        epoch, missing, ever_revoked(deployment), taken.store, rollbacks_since(deployment, state)
-    )
+    since = rollbacks_since(deployment, state), retirements_since(deployment, state)
+    restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store, *since)
     closing_entry = records.encode(records.Envelope(restored, secrets.randbits(63), None))
     try:
         await backup.restore(store, folder, closing_entry)
@@ -108,12 +110,13 @@ def _replay(folder: Path, taken: backup.Backup) -> State:
 def _contents(state: State, taken: backup.Backup) -> Contents:
     missing, clusters = needed_blobs(state) - set(taken.blobs), state.clusters.values()
     lost = [saved for cluster in clusters for saved in lost_updates(cluster, missing)]
-    versions = [version for cluster in clusters for version in cluster.versions]
+    versions = [version for cluster in clusters for version in cluster.versions if version.blobs & missing]
     return Contents(
         until=datetime.datetime.fromtimestamp(taken.last_time).astimezone().isoformat(" ", "seconds"),
         round=state.round.number,
         devices=len(state.devices),
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
         lost_updates={saved.leg.update_id: saved.leg.assignment.device for saved in lost},
-        lost_versions=sorted({version.number for version in versions if version.blobs & missing}),
+        lost_versions=sorted({version.number for version in versions if version.weights in missing}),
+        bare_versions=sorted({version.number for version in versions if version.weights not in missing}),
     )

@@ -14,6 +14,7 @@ from fleettune.device.training.gradient import Sketcher
 from fleettune.errors import UserError
 from fleettune.ledger.clusters import next_name
 from fleettune.ledger.records import Declare, Retire, Start
+from fleettune.ledger.state import State
 from fleettune.model.adapter import VERSION_CODEC, at_rank, pack, unpack
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
@@ -33,23 +34,28 @@ class Declared(NamedTuple):
     cluster: str
     examples: int
     is_new: bool
-    replaced: str | None
-    """The cluster that did this task, if an adapter from elsewhere has taken its place."""
     dropped: float
-    """The share of that adapter's norm for which the deployment's rank had no room."""
+    """The share of an imported adapter's norm for which the deployment's rank had no room."""
 
 
 async def declare(
     deployment: Deployment, store: Store, ledger: Ledger, label: str, path: Path, adapter: Path | None = None
 ) -> Declared:
-    """A cluster that has this name, or that has none and already does such work, becomes the task."""
+    """A cluster that has this name, or that has none and already does such work, becomes the task.
+
+    An imported adapter takes no cluster's place, since a few examples cannot tell a task from its twin.
+    """
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
     mean_D, count = _mean_of(path, base, deployment.token_limit)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
-    unnamed = {name: own for name, own in state.centres.items() if not state.clusters[name].label}
-    cluster = named or (_only_one_like(mean_D, unnamed) if adapter else _nearest(mean_D, unnamed, NEAR_DECLARED))
+    cluster = named or _nearest(mean_D, _unnamed(state), NEAR_DECLARED)
     if adapter and named:
         raise UserError(f"{label} has an adapter already: `fleettune retire {label}`, and choose another name.")
+    if adapter and cluster:
+        raise UserError(
+            f"{cluster} does work like this, and has no name: `fleettune retire {cluster}` if the adapter is to take "
+            f"its place, or else `fleettune name {cluster} NAME`. Then run this again."
+        )
     if not cluster and len(state.centres) >= MOST_CENTRES:
         raise UserError(f"There are {MOST_CENTRES} clusters already: `fleettune retire` one first.")
     grouping = state.grouping  # of the same moment as the name under which the weights are stored
@@ -57,15 +63,11 @@ async def declare(
     parent = _nearest(
         mean_D, {name: own for name, own in state.centres.items() if state.clusters[name].has_own_release}
     )
-    replaced, cluster = (cluster, None) if start else (None, cluster)
     retired = {name: each.centres for name, each in state.clusters.items() if each.ended}
     like = [name for name, own in retired.items() if _nearest(mean_D, {name: own}, NEAR_DECLARED)]
     record = Declare(grouping, label, wire.encode_centre(mean_D), cluster, start, parent, like)
     await session.enact(ledger, record, _ADVICE)
-    name = versions.resolve(state, label)
-    if replaced:
-        await session.enact(ledger, Retire(replaced, f"{label} has taken its place", name), "retire it yourself")
-    return Declared(name, count, cluster is None, replaced, dropped)
+    return Declared(versions.resolve(state, label), count, cluster is None, dropped)
 
 
 async def retire(ledger: Ledger, task: str) -> str | None:
@@ -91,6 +93,16 @@ def _mean_of(path: Path, base: BaseModel, token_limit: int) -> tuple[np.ndarray,
     return Sketcher(base).mean(spread), len(examples)
 
 
+def _unnamed(state: State) -> dict[str, list[bytes]]:
+    """The centres of each cluster that has no name, less any that it took from a retired one."""
+    taken = state.retired_centres
+    return {
+        name: [centre for centre in own if centre not in taken] or own
+        for name, own in state.centres.items()
+        if not state.clusters[name].label
+    }
+
+
 def _nearest(mean_D: np.ndarray, centres: dict[str, list[bytes]], within: float = np.inf) -> str | None:
     """The nearest cluster, by its centres and by their mean, since depots that favour labels lie far apart."""
 
@@ -99,15 +111,6 @@ def _nearest(mean_D: np.ndarray, centres: dict[str, list[bytes]], within: float 
         return float(np.linalg.norm(np.vstack([forms_CF, forms_CF.mean(axis=0)]) - mean_D[wire.FORM], axis=1).min())
 
     return min((name for name in centres if distance(name) < within), key=distance, default=None)
-
-
-def _only_one_like(mean_D: np.ndarray, centres: dict[str, list[bytes]]) -> str | None:
-    """The cluster that surely does this task: it is near as a whole, not by one centre, and it has no twin."""
-    near = [name for name, own in centres.items() if _nearest(mean_D, {name: own}, NEAR_DECLARED)]
-    if len(near) != 1:
-        return None
-    gap_D = wire.decode_centres(centres[near[0]]).mean(axis=0) - mean_D
-    return near[0] if np.linalg.norm(gap_D[wire.FORM]) < NEAR_DECLARED else None
 
 
 async def _upload(

@@ -188,6 +188,8 @@ def _happenings(
             yield lines.Named(cluster or founded[0], label, **place)
         case records.Retire(cluster, why):
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
+        case records.Restored(retirements=retirements):
+            yield from (lines.Regrouped([], [each.cluster], each.why, state.centres, **place) for each in retirements)
         case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe, lead, slow_steps)):
             steps = [lines.LegSteps(leg.leg, leg.device, leg.examples, list(leg.steps), leg.pull) for leg in legs]
             line = lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)

@@ -48,6 +48,7 @@ def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
         return click.echo(json.dumps(asdict(contents) | {"epoch": epoch}))
     click.echo(f"Restored round {contents.round}, with {contents.devices} devices. Versions go on in epoch {epoch}.")
     click.echo(f"Lost: whatever happened after {contents.until}. Devices train again what they still have.")
+    click.echo("Your revocations, rollbacks and retirements since then still hold.")
     click.echo("Every token is withdrawn, and a device that joined after that time needs a new one.")
     _say_what_is_missing(contents)
     click.echo("Next, stop `fleettune up --only store` and run `fleettune up`.")
@@ -123,3 +124,5 @@ def _say_what_is_missing(contents: "Contents") -> None:
         click.echo(f"Not in the backup: the acknowledged update {update}, from {device}.")
     for version in contents.lost_versions:
         click.echo(f"Not in the backup: version {version}.")
+    for version in contents.bare_versions:
+        click.echo(f"Not in the backup: the lead or the optimizer of version {version}. Its weights are there.")

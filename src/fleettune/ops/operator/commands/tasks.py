@@ -34,10 +34,12 @@ def task(label: str, examples: Path, adapter: Path | None, deployment_file: Path
     Its name and its adapter then stay, and devices whose examples are like these join it. Declaring it again replaces
     the examples, keeps the adapter, and brings it back if it was retired.
     """
-    from fleettune.ops.operator import session, tasks
+    from fleettune.ops.operator import retirements, session, tasks
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> "Declared":
-        return await tasks.declare(deployment, store, ledger, label, examples, adapter)
+        declared = await tasks.declare(deployment, store, ledger, label, examples, adapter)
+        retirements.note_retirements(deployment, ledger.state)
+        return declared
 
     check_label(label)
     declared = session.on_ledger(deployment_file, work)
@@ -47,8 +49,6 @@ def task(label: str, examples: Path, adapter: Path | None, deployment_file: Path
     click.echo(f"{label} is {declared.cluster}, {how}. Its centre is the mean of {declared.examples} examples.")
     if adapter:
         click.echo(f"It starts from {adapter}, which is released as its first version.")
-    if declared.replaced:
-        click.echo(f"{declared.replaced} did this task, and is retired. Its versions can still be exported.")
     if declared.dropped > 0.01:
         click.echo(f"Warning: recipe.version_rank has no room for {declared.dropped:.0%} of that adapter.", err=True)
 
@@ -62,10 +62,12 @@ def retire(task: str, deployment_file: Path, as_json: bool) -> None:
 
     Its versions can still be exported. To bring it back, give it a name and declare that with `fleettune task`.
     """
-    from fleettune.ops.operator import session, tasks
+    from fleettune.ops.operator import retirements, session, tasks
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str | None:
-        return (nearest := await tasks.retire(ledger, task)) and ledger.state.title(nearest)
+        nearest = await tasks.retire(ledger, task)
+        retirements.note_retirements(deployment, ledger.state)
+        return nearest and ledger.state.title(nearest)
 
     nearest = session.on_ledger(deployment_file, work)
     words = f"{task} is retired. " + (f"Its devices join {nearest}." if nearest else "No cluster is left.")
