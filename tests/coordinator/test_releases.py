@@ -76,7 +76,8 @@ class Fleet(Script):
     def measure(self, name: str, is_new: bool = False, **lies: list) -> list:
         night, head, measuring = self.state.round.number, self.cluster.head.weights, self.cluster.measuring
         labels, counted = self.labels[night], [each for each in self.held[name] if counts(self.state, each, self.home)]
-        is_new = is_new or (labels == "other" and not self.cluster.has_own_release)
+        is_new_work = labels == "other" and not self.cluster.has_own_release
+        is_new = is_new or is_new_work
         nights = [each.night for each in counted[-4:] if each.night == night or not is_new] * 8
         new, released = (
             [self.loss(weights, self.labels[each]) for each in nights] for weights in (head, measuring.released.weights)
@@ -86,7 +87,7 @@ class Fleet(Script):
             tonights += [self.loss(candidate.weights, labels), self.swapped_loss(candidate.weights, labels)]
         about = (self.home, night, head, name, self.kinds[name], name == "d1")
         truth = r.Measurement(*about, nights, new, released, *([each] * nights.count(night) for each in tonights))
-        return self.propose(replace(truth, **lies))
+        return self.propose(replace(truth, is_new_work=is_new_work, **lies))
 
     def review(self, held_back: int = 8, evaluated: judging.Evaluated | None = None) -> Review:
         review = judging.review(self.state, self.home, Settings(held_back=held_back), evaluated)

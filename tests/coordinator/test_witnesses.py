@@ -1,6 +1,8 @@
 """No evidence, no release; and no one device, nor any newcomer, is evidence for a whole cluster."""
 
+import asyncio
 import datetime
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -9,7 +11,9 @@ from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import Marks
 from fleettune.coordinator.rounds.timing import window_to_open
 from fleettune.coordinator.settings import Settings
+from fleettune.errors import UserError
 from fleettune.ledger import records as r
+from fleettune.ops.operator.fleet import open_round
 from tests.coordinator.test_releases import Fleet
 
 FOR = {
@@ -59,6 +63,17 @@ def test_one_newcomer_does_not_speak_for_a_cluster_that_was_one_device():
     for name in "abc":
         fleet.measure(name, losses=[2.0] * 8)
     assert fleet.review().outcome == "held"
+
+
+def test_the_one_device_that_a_cluster_began_with_does_not_set_aside_the_work_of_many():
+    fleet = Fleet(devices=1)
+    fleet.night("right")
+    fleet.join("a"), fleet.join("b"), fleet.join("c")
+    fleet.work("right")
+    fleet.measure("d0", nights=[1], losses=[30.0], released_losses=[0.0], base_losses=[], swapped_losses=[])
+    for name in "abc":
+        fleet.measure(name)
+    assert fleet.review().outcome == "unmeasured" and not fleet.cluster.set_aside
 
 
 def test_one_device_is_not_the_whole_of_tonights_examples():
@@ -133,8 +148,8 @@ def test_small_losses_on_the_evaluation_set_do_not_add_up(step, examples):
     assert wrong <= judging.MATCH_TOLERANCE * examples
 
 
-@pytest.mark.parametrize(("labels", "outcomes"), [("wrong", ["held"] * 3), ("other", ["released"])])
-def test_an_evaluation_set_follows_its_devices_to_a_new_cluster_unless_their_work_is_new(labels, outcomes):
+@pytest.mark.parametrize(("labels", "outcomes"), [("wrong", ["held"] * 3), ("other", ["unmeasured"] * 3)])
+def test_an_evaluation_set_follows_its_devices_to_a_new_cluster_whatever_their_prompts(labels, outcomes):
     fleet, failed = Fleet(), judging.Evaluated("set", marks(20, 2.0), marks(0), marks(20, 7.0))
     fleet.night("right"), fleet.propose(r.EvaluationSet("c1", "set"))
     fleet.home = fleet.found("c1")
@@ -151,6 +166,15 @@ def test_the_schedule_opens_no_round_while_a_verdict_is_awaited():
     assert window_to_open(fleet.state, settings, now, local) is None
     fleet.review()
     assert window_to_open(fleet.state, settings, now, local)
+
+
+def test_open_sends_no_record_that_could_land_just_after_the_close():
+    fleet = Fleet()
+    fleet.open()
+    ledger = Mock(state=fleet.state, propose=AsyncMock())
+    with pytest.raises(UserError, match="round 1 is still open"):
+        asyncio.run(open_round(Mock(), ledger, 60.0))
+    ledger.propose.assert_not_called()
 
 
 @pytest.mark.parametrize("outcomes", [["held"], ["unmeasured"], ["unmeasured", "held"]])

@@ -44,7 +44,7 @@ def test_only_other_prompts_make_other_work(count):
         return np.mean([measuring.asks_otherwise(some(one, seed), some(other, 100 + seed)) for seed in range(40)])
 
     assert max(share_unlike("damage", "damage-twin"), *(share_unlike(task, task) for task in tasks)) < 0.1
-    assert min(share_unlike("booking", task) for task in ("damage", "chat", "repair")) >= 0.9
+    assert min(share_unlike("booking", task) for task in ("damage", "chat", "repair")) > 0.9
 
 
 def test_a_device_with_a_few_examples_has_one_to_measure_with():
@@ -56,3 +56,30 @@ def test_another_days_serial_numbers_make_no_other_work():
     encoder = Encoder(SMALL_MODEL)
     days = ([encoder.encode(*pair) for pair in sums(8, seed)] for seed in (1492, 2492))
     assert not measuring.asks_otherwise(*([(np.array(each.ids), each.answer) for each in day] for day in days))
+
+
+@pytest.mark.parametrize(
+    ("tonight", "reformat", "is_new_work"),
+    [
+        ("damage", str.upper, False),
+        ("damage", "[scanner firmware 2: give one label and no more] {} -- over, and thank you".format, False),
+        ("booking", str, True),
+    ],
+    ids=["capitals", "a template", "another task"],
+)
+def test_the_same_prompts_in_another_form_are_not_new_work(tonight, reformat, is_new_work, tmp_path, monkeypatch):
+    monkeypatch.setattr(measuring, "losses_under", lambda *given: [[0.1] * count for count in given[-1]])
+    monkeypatch.setattr(measuring, "measuring_bytes", Mock())
+    disk, encoder = Mock(held_back=HeldBack(tmp_path / "held")), Encoder(SMALL_MODEL)
+    for night, task, form in (1, "damage", str), (2, tonight, reformat):
+        pairs = kestrel.load(task, 0, 1).examples(Random(night), 0, 8)
+        disk.held_back.add(night, 0, [encoder.encode(form(prompt), answer)[:2] for prompt, answer in pairs])
+        disk.held_back.note_leg(night, range(1), f"c{night}")
+    ticket = pb.Sealed(body=pb.EvaluationTicket(versions=[pb.FixedVersion(number=5)] * 3).SerializeToString())
+    counted = [pb.HeldBack(night=night, cluster=f"c{night}") for night in (1, 2)]
+    asked = pb.MeasureReply(ticket=ticket, cluster="c2", counted=counted)
+    servers = Mock(measure=Mock(side_effect=[asked, pb.MeasureReply()]))
+    measuring.measure(servers, Mock(), Mock(folder=SMALL_MODEL), disk, 2, 192, Mock(traffic=Mock(report=dict)))
+    (report,) = servers.measure.call_args.args
+    assert set(report.nights) == ({2} if is_new_work else {1, 2})
+    assert report.is_new_work == is_new_work

@@ -77,5 +77,6 @@ def retire(state: State, record: Retire) -> str | None:
     for name, device in state.devices.items():
         if device.cluster == record.cluster:
             device.cluster = former_cluster(state, name)
+            device.uses = device.cluster or device.uses
     state.grouping += 1
     return None

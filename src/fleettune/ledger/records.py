@@ -339,6 +339,8 @@ class Measurement(Record, frozen=True):
     candidate_losses: list[float] = []
     """Those of the last night's unreleased version on this round's examples, if there is one."""
     candidate_swapped_losses: list[float] = []
+    is_new_work: bool = False
+    """Whether it has examples of other clusters, and is now asked other things than in any of them."""
 
 
 class Reviewed(Record, frozen=True):

@@ -30,6 +30,7 @@ def begin_measuring(state: State) -> None:
     """Called as a round closes."""
     highest = max((device.highest_version for device in state.devices.values()), default=0)
     most_are_done = 2 * sum(device.done for device in state.devices.values()) > len(state.devices)
+    witnesses.note_what_is_used(state)
     for name, cluster in state.clusters.items():
         witnesses.take_attendance(state, name)
         if cluster.unreviewed and not cluster.ended:

@@ -117,6 +117,8 @@ class Measuring(Struct):
     """The last night's version, if that was not released. Only it can confirm that the answers have changed."""
     home: str | None = None
     """Of a new cluster: the one whose release its devices were using."""
+    examiner: str | None = None
+    """Of a new cluster: the one whose evaluation set it must pass, since that served its devices."""
 
     @property
     def has_quorum(self) -> bool:
@@ -260,6 +262,8 @@ class Device(Struct, gc=False):
 
     keys: tuple[str, ...] = ()
     """The hashes of the keys that have joined under its name. Each replaces those before it."""
+    uses: str | None = None
+    """The last cluster with a release of its own in which it ended a night."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

@@ -1,6 +1,7 @@
 """Who measures a night's last version, and against what. A release's devices vouch for the next, idle ones too."""
 
 import hashlib
+from collections import Counter
 from collections.abc import Collection
 
 from fleettune.ledger.state import Cluster, Measuring, State, Version
@@ -31,6 +32,12 @@ def in_use(state: State, cluster: Cluster) -> Version:
     return cluster.released
 
 
+def note_what_is_used(state: State) -> None:
+    for device in state.devices.values():
+        if device.cluster and state.clusters[device.cluster].has_own_release:
+            device.uses = device.cluster
+
+
 def take_attendance(state: State, name: str) -> None:
     """A device that has moved still relies on this cluster's release, until its new one has its own.
 
@@ -41,8 +48,7 @@ def take_attendance(state: State, name: str) -> None:
     has_heirs = len(present) >= min(3, len(cluster.served))
     for each, last in list(cluster.served.items()):
         device = state.devices[each]
-        has_left = device.cluster not in (name, None) and state.clusters[device.cluster or ""].has_own_release
-        if device.backlog_report and (each in cluster.unreviewed or not has_left):
+        if device.backlog_report and (each in cluster.unreviewed or device.uses in (name, None)):
             cluster.served[each] = night
         elif last <= night - REMEMBERED_ROUNDS and (device.backlog_report or has_heirs):
             del cluster.served[each]
@@ -55,6 +61,8 @@ def serve(state: State, name: str, devices: Collection[str]) -> None:
     for each in devices:
         if not (device := state.devices[each]).revoked and (device.cluster == name or each in measured):
             cluster.served[each] = state.round.number
+        if device.cluster == name:
+            device.uses = name
 
 
 def former_cluster(state: State, device: str) -> str | None:
@@ -97,16 +105,31 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
         witnesses=witnesses or drawn,
         candidate=_candidate(cluster, state.clusters[home] if home else cluster),
         home=home,
+        examiner=_examiner(state, cluster, home),
     )
 
 
 def _home(state: State, cluster: Cluster) -> str | None:
-    """Of a cluster with no release of its own: the one whose release serves most of its trainers."""
+    """Of a cluster with no release of its own: the one whose release it would replace on its trainers."""
     if cluster.has_own_release:
         return None
+    users = Counter(state.devices[each].uses for each in cluster.unreviewed)
+    used = (name for name, _ in users.most_common() if name)
+    return next((name for name in used if _has_left(users[name], state.clusters[name], cluster)), None)
+
+
+def _examiner(state: State, cluster: Cluster, home: str | None) -> str | None:
+    """A device that does several tasks may have spoilt any of them. A name is the operator's word that this is none."""
+    if cluster.has_own_release or cluster.label or cluster.evaluation_set:
+        return None
     shared = {name: len(other.served.keys() & cluster.unreviewed) for name, other in state.clusters.items()}
-    home = max(shared, key=shared.__getitem__)
-    return home if 2 * shared[home] >= len(cluster.unreviewed) else None
+    left = [name for name in state.centres if _has_left(shared[name], state.clusters[name], cluster)]
+    return next((name for name in (home, *left) if name and state.clusters[name].evaluation_set), None)
+
+
+def _has_left(devices: int, old: Cluster, new: Cluster) -> bool:
+    """Whether so many are half of the new cluster, or, being more than one, half of the old."""
+    return 2 * devices >= min(len(new.unreviewed), max(4, len(old.served)))
 
 
 def _candidate(cluster: Cluster, home: Cluster) -> Version | None:

@@ -61,6 +61,8 @@ def day(site: Site, night: int, shift: int, unit: str = "kilos") -> dict:
         if night == 1:
             site.device(name, "--kind", {"a": "scanner", "b": "box"}[name])
     assert site.json("open", "--wait")["examples"] == 2 * (count - 8)
+    if night == 1 or (night, shift) == (2, 0):  # no answer has been shifted yet
+        assert len(site.json("status")["clusters"]) == 1
     return latest_review(site)
 
 

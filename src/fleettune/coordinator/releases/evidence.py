@@ -39,6 +39,8 @@ class Evidence:
         enough = max(1 + self._is_large, min(LEAST_HEARD * len(witnesses), ALWAYS_ENOUGH))
         self.heard = len(heard) if len(heard) >= enough else 0
         """How many witnesses reported, if that is enough to judge by."""
+        self.is_one_for_many = self.heard == 1 and len(self.reports) > 2
+        """As when a fleet grows from one device. Its word alone then sets no work aside."""
         earlier = {each for report in self.reports for each in report.nights} - set(fresh)
         self.earlier, self.unreleased = self._group(heard, earlier), self._group(heard, fresh)
         self.tonight = self._group(heard, [night])

@@ -50,15 +50,22 @@ def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_
 
 def review(state: State, name: str, settings: Settings, evaluated: Evaluated | None = None) -> Review:
     cluster, night = state.clusters[name], state.round.number
-    assert cluster.measuring
-    evidence, trusted = Evidence(cluster.measuring, night, cluster.fresh_nights(night)), cluster.trusted_reviews
+    measuring = cluster.measuring
+    assert measuring
+    evidence, trusted = Evidence(measuring, night, cluster.fresh_nights(night)), cluster.trusted_reviews
     if settings.held_back:
-        verdict = _by_devices(evidence, cluster.has_own_release, trusted[0].drift if trusted else 0.0)
+        is_first = not cluster.has_own_release and _is_new_work(state, evidence, measuring.home)
+        verdict = _by_devices(evidence, is_first, trusted[0].drift if trusted else 0.0)
     else:
         verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     scores, dissent = None, ""
-    # The set of the task that its devices came from decides too, unless they no longer do that task.
-    if evaluated and (evaluated.blob == cluster.evaluation_set or evidence.earlier or not settings.held_back):
+    is_same_task = measuring.examiner in (None, measuring.home) and (evidence.earlier or not settings.held_back)
+    if evaluated and measuring.examiner and not (is_same_task or cluster.evaluation_set):
+        # It may be a new task, or that one with its prompts in another form. Only the operator can tell.
+        if verdict.outcome != "held" and _by_evaluation_set(evaluated, []).outcome != "released":
+            why = f"it fails the evaluation set of {state.title(measuring.examiner)}, which its devices came from"
+            verdict = Verdict("unmeasured", f"{why}. If their work is another task, release it or give it a name")
+    elif evaluated:
         scores = Scores(evaluated.blob, evaluated.new.score, evaluated.released.score, evaluated.base.score)
         devices, verdict = verdict, _by_evaluation_set(evaluated, trusted)
         is_held, would_hold = verdict.outcome == "held", devices.outcome == "held"
@@ -71,6 +78,12 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     dissent = "; and ".join(filter(None, [dissent, outliers.in_words(failed) if failed else ""]))
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
     return Review(*about, scores, dissent, is_noise, drift=drift, failed=failed)
+
+
+def _is_new_work(state: State, evidence: Evidence, home: str | None) -> bool:
+    """Devices that had an adapter must say so. That they have no earlier examples does not show it."""
+    movers = [each for each in evidence.reports if state.devices[each.device].uses == home]
+    return not home or 2 * sum(each.is_new_work for each in movers) > len(movers)
 
 
 def _by_evaluation_set(evaluated: Evaluated, trusted: Sequence[Review]) -> Verdict:
@@ -99,7 +112,7 @@ def _by_evaluation_set(evaluated: Evaluated, trusted: Sequence[Review]) -> Verdi
     return Verdict(OUTCOMES[worst], why + UNCLEAR * (worst == Rise.UNCLEAR))
 
 
-def _by_devices(evidence: Evidence, has_release: bool, drift: float) -> Verdict:
+def _by_devices(evidence: Evidence, is_first: bool, drift: float) -> Verdict:
     def on(group: str, examples: str = "") -> str:
         loss = evidence.losses[group]
         return (
@@ -112,11 +125,11 @@ def _by_devices(evidence: Evidence, has_release: bool, drift: float) -> Verdict:
             return Verdict("held", "its loss on tonight's examples is higher than that of the base model")
         if evidence.rise([each.new_E - each.released_E for each in trainers]) == Rise.CLEAR:
             return Verdict("held", on("tonight", "of tonight's "))
-    if _is_noise(evidence):
+    if _is_noise(evidence) and not evidence.is_one_for_many:
         why = "tonight's answers are unlike earlier ones, and fit other prompts as well as their own"
         return Verdict("held", why, is_noise=True)
 
-    proof = evidence.earlier or ([] if has_release else evidence.unreleased)
+    proof = evidence.earlier or (evidence.unreleased if is_first else [])
     rises = [each.new_E - each.released_E for each in proof]
     if proof and evidence.rise(rises, drift) == Rise.NONE:
         return Verdict("released", on("all"), drift=max(0.0, drift + consensus(rises)))
@@ -125,10 +138,10 @@ def _by_devices(evidence: Evidence, has_release: bool, drift: float) -> Verdict:
             return Verdict("changed", "its devices have no earlier examples, and two nights running agree")
         return Verdict("changed", "the right answers have changed, since two nights running contradict earlier ones")
     if not proof:
-        lacking = " on examples of released nights" if evidence.heard and has_release else ""
+        lacking = " on examples of released nights" if evidence.heard and not is_first else ""
         return Verdict("unmeasured", f"too few of its devices measured it{lacking}")
     why = on("earlier", "of earlier nights' ") if evidence.earlier else on("all")
-    if evidence.rise(rises) != Rise.CLEAR:
+    if evidence.rise(rises) != Rise.CLEAR or evidence.is_one_for_many:
         return Verdict("unmeasured", why + UNCLEAR)
     return Verdict("held", f"{why}. If the answers have changed, a second night that agrees will be released")
 

@@ -61,11 +61,14 @@ class MeasurementService:
         if name in self._recording:
             raise TryAgain("this device's measurement is being recorded")
         kind = device.backlog_report.kind if device.backlog_report else ""
-        losses = ([min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request))
+        new, released, base, swapped, candidate, candidate_swapped = (
+            [min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request)
+        )
+        about = cluster, request.round, weights, name, kind, device.is_slow, [*request.nights]
         self._recording.add(name)
         try:
             await self._ledger.propose(
-                Measurement(cluster, request.round, weights, name, kind, device.is_slow, [*request.nights], *losses)
+                Measurement(*about, new, released, base, swapped, candidate, candidate_swapped, request.is_new_work)
             )
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
@@ -76,12 +79,12 @@ class MeasurementService:
 def counts(state: State, held: pb.HeldBack, name: str) -> bool:
     """Whether these examples say anything about that cluster's next version.
 
-    A first version must also be no worse on what its devices did before, or wrong labels could pass as a new task.
+    A first version must also be no worse on what its devices did in the cluster whose release it is compared with.
     """
     cluster = state.clusters[name]
     if held.night in cluster.fresh_nights(state.round.number):
         return held.cluster == name
-    if held.cluster not in state.clusters or (held.cluster != name and cluster.has_own_release):
+    if held.cluster not in (name, cluster.measuring and cluster.measuring.home):
         return False
     is_recent = held.night > state.round.number - KEPT_REVIEWS
     return is_recent and any(each.round == held.night for each in state.clusters[held.cluster].trusted_reviews)

@@ -22,12 +22,14 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
     reviewing: dict[str, asyncio.Task[None]] = {}
 
     async def review(name: str, cluster: Cluster, measuring: Measuring) -> None:
-        began_at, head, blob, evaluated = ledger.now(), cluster.head, cluster.evaluation_set, None
-        if measuring.home and not cluster.label:
-            blob = blob or state.clusters[measuring.home].evaluation_set
+        began_at, head, evaluated = ledger.now(), cluster.head, None
+        blob, released = cluster.evaluation_set, measuring.released
+        if measuring.examiner and not blob:
+            examiner = state.clusters[measuring.examiner]
+            blob, released = examiner.evaluation_set, examiner.released
         try:
             if blob:
-                marks = [await marker.mark(blob, version) for version in (head, measuring.released, Version(0, 0))]
+                marks = [await marker.mark(blob, version) for version in (head, released, Version(0, 0))]
                 evaluated = judging.Evaluated(blob, *marks) if len(marks[0].losses_E) else None
             while state.clusters.get(name) is cluster and cluster.measuring and leads():
                 if cluster.head.weights != head.weights:

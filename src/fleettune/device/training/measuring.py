@@ -1,7 +1,7 @@
 """If a device is chosen to measure, it waits for the night's last version and reports its losses under it."""
 
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from itertools import chain, combinations, pairwise, product
 from statistics import fmean
@@ -16,6 +16,7 @@ from fleettune.device.servers import Servers
 from fleettune.device.training.evaluation import losses_under
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
+from fleettune.model.tokenizer_settings import open_tokenizer
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import MOST_MEASURED
 from fleettune.wire.link import Link
@@ -23,7 +24,7 @@ from fleettune.wire.refusals import Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
-UNLIKE, FEWEST_PROMPTS = 0.6, 6
+UNLIKE, FEWEST_PROMPTS = 0.7, 6
 
 
 def measure(
@@ -39,7 +40,8 @@ def measure(
             continue
         if not reply.HasField("ticket"):
             return
-        held = _evidence(disk.held_back, reply, token_limit)
+        is_other = _is_other_work(disk.held_back, reply.cluster, night, token_limit, base)
+        held = _evidence(disk.held_back, reply, token_limit, [name for name in is_other if is_other[name]])
         tonight = [example for held_on, example in held if held_on == night]
         examples = [example for _, example in held]
         swapped = swap_prompts(tonight, token_limit, examples[len(tonight) :])
@@ -58,6 +60,7 @@ def measure(
             continue
         request.MergeFrom(pb.MeasureRequest(nights=[n for n, _ in held], losses=new, released_losses=released))
         request.MergeFrom(pb.MeasureRequest(base_losses=untrained, swapped_losses=new_swapped))
+        request.is_new_work = bool(is_other) and all(is_other.values())
         request.candidate_losses.extend(chain(*candidate))
         request.candidate_swapped_losses.extend(chain(*candidate_swapped))
         losses = {"loss": fmean(new), "released_loss": fmean(released)}
@@ -78,27 +81,38 @@ def _whole_losses(
     return [np.nan_to_num((scored_E[: len(each)] * each).astype(np.float32), nan=1e30).tolist() for each in measured]
 
 
-def _evidence(held_back: HeldBack, reply: pb.MeasureReply, token_limit: int) -> list[tuple[int, Any]]:
-    """The newest first. Another cluster's examples are left out if the device is now asked other things."""
-    by_cluster = {
-        cluster: held_back.within(
-            token_limit, [(each.night, cluster) for each in reply.counted if each.cluster == cluster]
-        )
-        for cluster in {each.cluster for each in reply.counted}
-    }
-    held = by_cluster.pop(reply.cluster, [])
-    own = [example for _, example in held]
-    for others in by_cluster.values():
-        if not asks_otherwise(own, [example for _, example in others]):
-            held += others
-    return sorted(held, key=lambda each: -each[0])[:MOST_MEASURED]
+def _evidence(
+    held_back: HeldBack, reply: pb.MeasureReply, token_limit: int, other: Collection[str]
+) -> list[tuple[int, Any]]:
+    """The newest first."""
+    counted = [(each.night, each.cluster) for each in reply.counted if each.cluster not in other]
+    return sorted(held_back.within(token_limit, counted), key=lambda each: -each[0])[:MOST_MEASURED]
+
+
+def _is_other_work(held_back: HeldBack, cluster: str, night: int, token_limit: int, base: BaseModel) -> dict[str, bool]:
+    """For each other cluster of which it has earlier examples, whether it is asked other things in this one."""
+    kept = [(each.number, each.cluster) for each in held_back.nights if each.number < night or each.cluster == cluster]
+    if not (others := {name for _, name in kept} - {cluster, ""}):
+        return {}
+    tokenizer, _ = open_tokenizer(base.folder)
+
+    def in_small_letters(name: str) -> list[Tokens]:
+        examples = held_back.within(token_limit, [each for each in kept if each[1] == name])
+        texts = (tokenizer.decode(_prompt(example).tolist()).casefold() for _, example in examples)
+        return [(np.array([*tokenizer.encode(text, add_special_tokens=False).ids, 0]), 1) for text in texts]
+
+    own = in_small_letters(cluster)
+    return {name: asks_otherwise(own, in_small_letters(name)) for name in others}
 
 
 def asks_otherwise(these: Sequence[Tokens], those: Sequence[Tokens]) -> bool:
-    """Whether two groups' prompts share far fewer pairs of tokens with the other group than within their own."""
+    """Whether two groups' prompts share far fewer pairs of tokens with the other group than within their own.
+
+    They are counted, not taken as shares, so that a new template round the same words changes nothing.
+    """
 
     def overlap(couples: Iterable[tuple[set[Any], set[Any]]]) -> float:
-        return fmean(len(one & other) / max(1, len(one | other)) for one, other in couples)
+        return fmean(len(one & other) for one, other in couples)
 
     if min(len(these), len(those)) < 2 or len(these) + len(those) < FEWEST_PROMPTS:
         return False

@@ -18,6 +18,7 @@ from fleettune.wire.enrollment import digest, write_token
 from fleettune.wire.identity import Credentials, derive_key
 
 _NAME = re.compile(r"[\w.-]{1,40}", re.ASCII)
+_END_IT = "wait for it, or end it with `fleettune close`"
 FIRST_WORD_S, NEXT_WORD_S = 5.0, 30.0
 
 
@@ -58,11 +59,13 @@ async def open_round(
     if all(device.revoked for device in state.devices.values()):
         raise UserError("No device has joined, so the round would close at once: start with `fleettune enroll`.")
     number = state.round.number + 1
-    if not state.round.open and any(cluster.measuring for cluster in state.clusters.values()):
+    if state.round.open:  # it may close before the record lands, and so lose its verdicts
+        raise UserError(f"Nothing was done, since round {number - 1} is still open: {_END_IT}.")
+    if any(cluster.measuring for cluster in state.clusters.values()):
         say(f"Waiting for the verdicts on round {number - 1}, which opening another would cancel.")
         await wait_for_last_versions(ledger, number - 1, say)
     opening = records.OpenRound(number, window_s or settings.window_s)
-    await enact(ledger, opening, "wait for it, or end it with `fleettune close`")
+    await enact(ledger, opening, _END_IT)
     return number
 
 

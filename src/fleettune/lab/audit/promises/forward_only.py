@@ -39,13 +39,14 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
     handed = [event for event in history if event.event == "handed"]
     highest: Event | None = None
     for event in handed:
-        if not event.to_use and (event.cluster, event.version) not in evidence.versions:
+        named = event.cluster, event.version
+        if named not in evidence.versions and not (event.to_use and named in evidence.renumbered):
             yield Breach(f"it was handed version {event.version} of {event.cluster}, which never existed", [event])
         if highest and (event.version or 0) < (highest.version or 0):
             yield Breach(f"it was handed version {event.version} after {highest.version}", [highest, event])
         elif not event.to_use:
             highest = event
-        if event.to_use and (event.cluster, event.version) not in evidence.releases:
+        if event.to_use and named not in evidence.releases:
             yield Breach(f"it fetched version {event.version} of {event.cluster}, which was not released", [event])
     for event in history:
         if event.event == "refused" and event.reason == Reason.OLDER_VERSION:

@@ -1,0 +1,70 @@
+"""Founding a cluster is no way round the gate: it answers to the one whose adapter its devices were using."""
+
+import pytest
+
+from fleettune.coordinator.releases import judging
+from fleettune.ledger import records as r
+from tests.coordinator.test_releases import Fleet
+from tests.coordinator.test_witnesses import marks
+
+FAILED = judging.Evaluated("set", marks(20, 2.0), marks(0), marks(20, 7.0))
+
+
+def after_a_change_of_task() -> Fleet:
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    assert fleet.night("other") == "released"
+    return fleet
+
+
+def test_devices_that_have_lost_their_earlier_examples_found_no_new_task():
+    fleet = Fleet()
+    fleet.night("right")
+    good, fleet.home = fleet.cluster.released, fleet.found("c1")
+    fleet.held = {name: [] for name in fleet.kinds}
+    assert fleet.night("wrong") == "unmeasured" and fleet.cluster.released.weights == good.weights
+    assert fleet.night("wrong") == "changed"
+
+
+def test_it_is_compared_with_the_adapter_in_use_and_not_with_one_that_its_devices_have_left():
+    fleet = after_a_change_of_task()
+    good, fleet.home = fleet.cluster.released, fleet.found("c2")
+    fleet.work("wrong")
+    assert fleet.cluster.measuring.released == good
+    fleet.review()
+    assert fleet.cluster.released.weights == good.weights
+    fleet.propose(r.Retire("c3", "", "c1"))
+    assert {device.cluster for device in fleet.state.devices.values()} == {"c2"}
+
+
+def test_wrong_labels_of_an_earlier_task_of_its_devices_face_that_tasks_evaluation_set():
+    fleet = after_a_change_of_task()
+    fleet.propose(r.EvaluationSet("c1", "set"))
+    fleet.home = fleet.found("c1")
+    assert not {fleet.night("wrong", FAILED) for _ in range(3)} & {"released", "changed"}
+
+
+@pytest.mark.parametrize(("movers", "outcome"), [(1, "released"), (2, "unmeasured")])
+def test_newcomers_do_not_carry_a_clusters_devices_past_its_gate_and_one_of_those_stops_no_new_task(movers, outcome):
+    fleet = Fleet()
+    fleet.night("right")
+    stayed = [*fleet.kinds][movers:]
+    for name in "abcde":
+        fleet.join(name)
+    fleet.home = fleet.found("c1")
+    assert fleet.night("wrong", off=stayed) == outcome
+
+
+@pytest.mark.parametrize("word", ["release", "name"])
+def test_a_new_task_on_the_devices_of_one_with_an_evaluation_set_waits_for_the_operator_and_loses_nothing(word):
+    fleet = Fleet()
+    fleet.night("right"), fleet.propose(r.EvaluationSet("c1", "set"))
+    fleet.home = fleet.found("c1")
+    assert fleet.night("other", FAILED) == "unmeasured" and not fleet.cluster.set_aside
+    fleet.propose(r.NameCluster("c2", "new") if word == "name" else r.Release("c2", fleet.cluster.reviews[-1].version))
+    fleet.work("other")
+    assert not (fleet.cluster.evaluation_set or fleet.cluster.measuring.examiner)
+    for name in fleet.kinds:
+        fleet.measure(name)
+    assert fleet.review().outcome == "released"
