@@ -17,3 +17,18 @@ night. A second task with the same prompts as one that has an evaluation set wai
 
 An attempt that failed: leaving out what all prompts share, such as a chat template, told more tasks apart. But then a day's serial
 numbers were all that was left, and wrong labels were released as a new task. So under a long template a new task may wait a night.
+
+**Holes in that fix.** Each took two devices from 100% to between 0 and 27%, with the shipped settings:
+
+- The wrong labels came with prompts in capitals, in a new template or as JSON. Prompts are now compared in small letters, and by
+  the number of pairs that they share, which a template does not lower. No comparison knows every format, so a cluster that fails
+  the evaluation set of one that served its devices is not released, whatever its prompts.
+- The devices had lost their earlier examples, which looked the same as leaving them out. A device now says that its work is new
+  (`is_new_work`), and otherwise two nights must agree.
+- The devices had changed task once before, so two clusters had served them, and the new one was compared with the older. The
+  ledger now keeps the one that each device `uses`. A retirement sent them back to the older too.
+- Newcomers outnumbered them. Half of the old cluster's devices now suffice, if they are two or more.
+
+`tests/coordinator/test_new_clusters.py` and `test_the_same_prompts_in_another_form_are_not_new_work` show them. It costs a field
+in `MeasureRequest`, `Measurement`, `Measuring` and `Device`. A really new task on the devices of one that has an evaluation set
+waits for `fleettune release` or a name, unless it was declared. Nothing is set aside meanwhile.

@@ -11,3 +11,7 @@ judged.
 `test_with_held_back_0_no_report_holds_a_night`.
 
 **Cost.** None.
+
+**A hole in that fix.** A cluster that was first released on one device had one witness, whose report set aside the work of any
+number of newcomers. Such a night is now `unmeasured`, and one `fleettune release` makes witnesses of them all:
+`test_the_one_device_that_a_cluster_began_with_does_not_set_aside_the_work_of_many`.

@@ -9,3 +9,6 @@
 **Test.** `tests/coordinator/test_witnesses.py`, `test_the_schedule_opens_no_round_while_a_verdict_is_awaited`.
 
 **Cost.** A round may open late by up to `coordinator.measure_s`.
+
+**A hole in that fix.** `fleettune open` during a round left the refusal to the ledger, so a close just before its record landed
+lost the verdict. It now refuses by itself: `test_open_sends_no_record_that_could_land_just_after_the_close`.

@@ -163,6 +163,11 @@ def merge_across_a_rollback(script):
     later.legs.append(lines.LegSteps(rollback.version - 1, "b", 8, [0]))
 
 
+def release_weights_that_no_version_had(script):
+    script.lines.append(made_up := replace(line(script, lines.Released, -1), version=10**12, blob="other"))
+    script.note("a", "handed", cluster=made_up.cluster, version=made_up.version, to_use=True)
+
+
 FAULTS = [
     (1, "queued a second time", forget_what_was_trained),
     (1, "is in 0 versions", lambda s: s.lines.remove(merge(s, -1))),
@@ -207,6 +212,7 @@ FAULTS = [
     (2, "started on an older", lambda s: change(line(s, lines.Leg, -1), version=merge(s).version)),
     (2, "after", lambda s: s.note("a", "handed", cluster="c1", version=merge(s).version)),
     (2, "never existed", lambda s: s.note("a", "handed", cluster="c1", version=10**12)),
+    (2, "never existed", release_weights_that_no_version_had),
     (2, "turn down", lambda s: s.note("a", "refused", reason="older_version")),
     (3, "another leg, version or step", lambda s: event(s, "a", "trained")["applied"][0].__setitem__(1, 1)),
     (3, "another leg, version or step", lambda s: event(s, "a", "trained")["applied"][0].__setitem__(2, 1)),
