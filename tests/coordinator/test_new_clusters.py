@@ -1,9 +1,15 @@
 """Founding a cluster is no way round the gate: it answers to the one whose adapter its devices were using."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
 import pytest
+from msgspec.structs import replace
 
 from fleettune.coordinator.releases import judging
+from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
 from fleettune.ledger import records as r
+from fleettune.wire import fleet_pb2 as pb
 from tests.coordinator.test_releases import Fleet
 from tests.coordinator.test_witnesses import marks
 
@@ -68,3 +74,55 @@ def test_a_new_task_on_the_devices_of_one_with_an_evaluation_set_waits_for_the_o
     for name in fleet.kinds:
         fleet.measure(name)
     assert fleet.review().outcome == "released"
+
+
+def two_tasks() -> Fleet:
+    """d0 and d1 are in c1, and the others in c2."""
+    fleet = Fleet(devices=5)
+    fleet.night("right", off=["d2", "d3", "d4"])
+    fleet.home = fleet.found("c1")
+    fleet.night("other", off=["d0", "d1"])
+    return fleet
+
+
+def visit(fleet: Fleet, loss: float) -> str:
+    """d0 trains in c2, whose release has this loss on its answers. Returns whose adapter it is told to use."""
+    fleet.work("other", off=["d1"])
+    for name in fleet.cluster.measuring.awaited[:]:
+        own = {"nights": [fleet.state.round.number] * 8, "losses": [0.1] * 8, "released_losses": [loss] * 8}
+        fleet.measure(name, **own if name == "d0" else {})
+    assert fleet.review().outcome == "released"
+    return told(fleet)
+
+
+def told(fleet: Fleet) -> str:
+    state = fleet.state.steady_copy()
+    for each in state.clusters.values():
+        each.released = replace(each.released, weights="0" * 64)
+    downloads = AdapterDownloads(Mock(), Mock(state=state), AsyncMock(side_effect=state.devices.get))
+    cluster = downloads.announce(pb.HelloReply(), "d0", Mock(), 1.0).cluster
+    assert asyncio.run(downloads.fetch("d0", pb.AdapterRequest())).cluster == cluster
+    return cluster
+
+
+def test_a_night_of_spoilt_answers_does_not_hand_one_device_the_nearest_tasks_adapter():
+    fleet = two_tasks()
+    assert visit(fleet, loss=40.0) == "c1" and "d0" in fleet.cluster.reviews[-1].dissent
+    fleet.night("other", idle=["d0"], off=["d1"])
+    assert told(fleet) == "c1"
+    assert visit(fleet, loss=0.1) == "c2"
+
+
+def test_a_device_that_takes_up_another_clusters_work_has_its_adapter_in_the_morning():
+    assert visit(two_tasks(), loss=0.1) == "c2"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="nothing tells this from a device that has taken up the other cluster's task",
+)
+def test_wrong_answers_that_are_exactly_another_clusters_do_not_take_a_device_past_its_evaluation_set():
+    fleet = two_tasks()
+    fleet.propose(r.EvaluationSet("c1", "set"))
+    assert visit(fleet, loss=0.1) == "c1"

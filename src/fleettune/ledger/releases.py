@@ -70,8 +70,9 @@ def review(state: State, record: Review) -> str | None:
     used = cluster.measuring.released if cluster.measuring.home else witnesses.in_use(state, cluster)
     if record.scores and not cluster.has_own_release:  # a task's evaluation set follows its devices
         cluster.evaluation_set = cluster.evaluation_set or record.scores.evaluation_set
+    witnesses.turn_away(state, record.cluster, record.strays)
     if record.is_release:
-        witnesses.serve(state, record.cluster, cluster.unreviewed)
+        witnesses.serve(state, record.cluster, [each for each in cluster.unreviewed if each not in record.strays])
     carried = Counter[str]()
     for saved in cluster.pending.values():
         carried[saved.device] += saved.update.work.examples

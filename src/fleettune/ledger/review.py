@@ -52,6 +52,8 @@ class Review(msgspec.Struct, frozen=True):
     """How far releases have slipped from the best of them, which counts against the next one's tolerance."""
     failed: list[str] = []
     """The devices whose own examples the version that they will use gets wrong."""
+    strays: list[str] = []
+    """Those that came from another cluster with the same prompts, and answers that this one's release did not know."""
 
     @property
     def is_release(self) -> bool:

@@ -264,6 +264,12 @@ class Device(Struct, gc=False):
     """The hashes of the keys that have joined under its name. Each replaces those before it."""
     uses: str | None = None
     """The last cluster with a release of its own in which it ended a night."""
+    strayed_to: str | None = None
+    """A cluster whose release did not know its answers. While it is there, it keeps the adapter that it `uses`."""
+
+    @property
+    def served_by(self) -> str | None:
+        return self.uses if self.cluster and self.cluster == self.strayed_to else self.cluster
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

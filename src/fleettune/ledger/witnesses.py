@@ -34,8 +34,14 @@ def in_use(state: State, cluster: Cluster) -> Version:
 
 def note_what_is_used(state: State) -> None:
     for device in state.devices.values():
-        if device.cluster and state.clusters[device.cluster].has_own_release:
-            device.uses = device.cluster
+        if device.cluster not in (None, device.strayed_to) and state.clusters[device.cluster or ""].has_own_release:
+            device.uses, device.strayed_to = device.cluster, None
+
+
+def turn_away(state: State, name: str, strays: Collection[str]) -> None:
+    for each in strays:
+        if (device := state.devices[each]).cluster == name:
+            device.uses, device.strayed_to = former_cluster(state, each), name
 
 
 def take_attendance(state: State, name: str) -> None:
@@ -62,7 +68,7 @@ def serve(state: State, name: str, devices: Collection[str]) -> None:
         if not (device := state.devices[each]).revoked and (device.cluster == name or each in measured):
             cluster.served[each] = state.round.number
         if device.cluster == name:
-            device.uses = name
+            device.uses, device.strayed_to = name, None
 
 
 def former_cluster(state: State, device: str) -> str | None:

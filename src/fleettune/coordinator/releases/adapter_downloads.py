@@ -27,7 +27,7 @@ class AdapterDownloads:
     def announce(self, hello: pb.HelloReply, device: str, config: ModelConfig, mb_s: float) -> pb.HelloReply:
         """Each device has its own turn, so that the whole fleet's downloads stay under `mb_s`."""
         state = self._state
-        hello.cluster, hello.reviewed = state.devices[device].cluster or "", state.reviewed
+        hello.cluster, hello.reviewed = state.devices[device].served_by or "", state.reviewed
         if hello.reviewed or state.round.open:
             live = ((name, cluster.released) for name, cluster in state.clusters.items() if not cluster.ended)
             hello.released.update({name: version.number for name, version in live if version.weights})
@@ -46,7 +46,7 @@ class AdapterDownloads:
 
     async def _offer(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
         asker, clusters = await self._enrolled(device), self._state.clusters
-        wanted = request.cluster or asker.cluster
+        wanted = request.cluster or asker.served_by
         if not (name := next((name for name, each in clusters.items() if wanted in (name, each.label or name)), "")):
             return pb.AdapterReply()
         cluster = clusters[name]

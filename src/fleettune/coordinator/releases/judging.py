@@ -75,9 +75,10 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
             verdict = verdict._replace(outcome="changed")
     head, (outcome, why, is_noise, drift) = cluster.head, verdict
     failed = outliers.failed_devices(evidence.reports, night, outcome in ("released", "changed"))
-    dissent = "; and ".join(filter(None, [dissent, outliers.in_words(failed) if failed else ""]))
+    strays = outliers.strays(state, name, evidence)
+    dissent = "; and ".join(filter(None, [dissent, outliers.in_words(failed, strays)]))
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
-    return Review(*about, scores, dissent, is_noise, drift=drift, failed=failed)
+    return Review(*about, scores, dissent, is_noise, drift=drift, failed=failed, strays=strays)
 
 
 def _is_new_work(state: State, evidence: Evidence, home: str | None) -> bool:
