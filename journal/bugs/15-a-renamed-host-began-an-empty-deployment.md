@@ -9,7 +9,11 @@ was up. Devices were told that they were not enrolled, and erased their held-bac
 rename the folders or to move them away. However else a store comes to be empty, a ledger that has no device and was
 never restored tells callers to try again, so they erase nothing and go on once it is put back.
 
-**Test.** `tests/ops/operator/test_devices_after_a_restore.py`, which also follows that advice. The empty ledger's is in
+That left two ways in. A changed `data` began an empty store too, so each node's keys now have a note of where its disk
+was. And the guard on devices ended as soon as one joined the empty ledger, so `enroll` notes the store's identity
+beside the authority, and refuses an empty store that has another.
+
+**Test.** `tests/ops/operator/test_second_ledgers.py` and `tests/ops/operator/test_devices_after_a_restore.py`, which also follows that advice. The empty ledger's is in
 `tests/device/test_state_folder.py`.
 
-**Cost.** None.
+**Cost.** To begin again with no devices under the same authority, remove `authority/store.txt`.

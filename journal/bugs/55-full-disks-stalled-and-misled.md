@@ -10,6 +10,8 @@ anew. The node's disk probe threw its errors away.
 its update, so a disk that stays full costs no training. The count comes from the position at which the round began,
 which is in the notes. The probe keeps its error and looks at the room, and the node's health says that first.
 
+A disk that filled while a device stayed for its last releases ended it with a traceback, and is now named in one line.
+
 **Test.** `tests/device/test_setbacks.py` and `tests/ops/launch/test_vitals.py`.
 
 **Cost.** A store node with under 64 MB free calls itself unwell before a write has failed.

@@ -7,7 +7,8 @@ folder was refused.
 authority.
 
 **Fix.** A long host is cut in a server's name, and ends in a part of its hash. A host that no certificate can name is
-refused first. An `init` that fails removes the authority and the keys that it made.
+refused first. The file is written first as `cluster.unfinished` and renamed last, and until then the authority that it
+names may be made anew. Removing the authority after a failure was tried first, and did not outlast a kill.
 
 **Test.** `tests/ops/operator/test_founding.py`.
 

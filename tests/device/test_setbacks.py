@@ -15,6 +15,7 @@ from fleettune.device.disk import Disk
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.lines import LINE, Status
 from fleettune.device.trainer import Trainer
+from fleettune.errors import UserError
 from fleettune.wire import calls
 from tests.device.test_limits import limited
 from tests.device.test_night import history, night
@@ -102,8 +103,14 @@ def test_a_write_that_fails_gives_its_room_back(tmp_path):
 def test_a_held_back_line_that_was_away_while_the_position_went_back_is_new_again(position):
     lines = np.zeros(2, LINE)
     lines["status"], lines["position"] = (Status.SAVED, Status.HELD_BACK), position
-    inventory = Inventory(position=position + 1, gone=[lines.copy()])
+    inventory = Inventory(position=position + 1, gone=[lines])
     inventory.catch_up(position, None)
-    lines["status"], lines["position"] = Status.NEW, 0
-    inventory.reread([lines])
-    assert inventory.count(Status.NEW) == 2
+    assert all((each["status"] == Status.NEW).all() for each in inventory.gone)  # or they are forgotten
+
+
+def test_a_disk_that_fills_after_the_last_night_is_named_in_one_line(tmp_path, monkeypatch):
+    (tmp_path / "coordinators").touch(), (tmp_path / "fleettune.lock").touch()
+    monkeypatch.setattr(Trainer, "_identify", Mock())
+    monkeypatch.setattr(Trainer, "_take_part", Mock(return_value=(1, Mock(morning=Mock(side_effect=FULL)))))
+    with Trainer(tmp_path) as trainer, pytest.raises(UserError, match="No space"):
+        trainer.train_nightly(tmp_path / "data", nights=1)

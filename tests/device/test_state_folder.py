@@ -8,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from fleettune.coordinator.catch_up import LedgerCatchUp
-from fleettune.device import adapter
+from fleettune.coordinator.releases import adapter_downloads
+from fleettune.device import adapter, trainer
 from fleettune.device.adapter import Adapters
+from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
 from fleettune.device.releases import Subscription
@@ -19,6 +21,8 @@ from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.ledger.state import Cluster, State, Version
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.enrollment import write_token
+from fleettune.wire.identity import Authority
 from fleettune.wire.refusals import Refused, TryAgain
 from tests.device.test_adapter import CONFIG, Coordinator, in_use, subscribed
 
@@ -144,3 +148,30 @@ def test_after_a_rebase_an_old_adapter_is_not_given_for_a_new_cluster_of_its_nam
     with pytest.raises(UserError):
         Adapters(coordinator, CONFIG, coordinator.folder, Limits()).update("chat", Mock())
     assert [path.name for path in coordinator.folder.rglob("*")] == ["adapters", "lock"]
+
+
+def test_a_process_that_withdraws_an_adapter_spares_the_one_that_another_has_just_fetched(coordinator):
+    def answer_after_the_other_has_fetched(request):
+        coordinator.fetch()
+        return coordinator.adapter(request)
+
+    coordinator.release("c1", 5), coordinator.fetch(), coordinator.release("c1", 7)
+    coordinator.state.era = 6
+    AdapterFolder(coordinator.folder).drop_undone(Mock(adapter=answer_after_the_other_has_fetched), 6)
+    assert in_use(coordinator) == 7
+
+
+def test_a_fetch_that_the_devices_training_overtakes_gives_the_adapter_that_it_has(coordinator, monkeypatch):
+    monkeypatch.setattr(adapter_downloads, "PIECE_BYTES", 4096)
+    coordinator.release("c1", 5), coordinator.fetch(), coordinator.release("c1", 6)
+    coordinator.meddle = lambda _: setattr(coordinator.state.devices["a"], "highest_version", 7)
+    assert coordinator.fetch() == 5
+
+
+def test_a_device_that_lost_all_of_its_keys_trusts_nothing_that_it_was_told_under_them(coordinator, monkeypatch):
+    (coordinator.folder / "fleettune.lock").touch()
+    coordinator.release("c1", 5), subscribed(coordinator, Limits())()
+    credentials = Authority.create(coordinator.folder.parent / "authority").issue("device", "a")
+    monkeypatch.setattr(trainer, "join", lambda *_: credentials)
+    Trainer(coordinator.folder, write_token(bytes(16), ["h:1"], ["h:2"], credentials.servers_ca_pem, b"", "a")).close()
+    assert not (coordinator.folder / "adapter").exists() and not Disk(coordinator.folder).notes.highest_version

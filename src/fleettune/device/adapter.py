@@ -102,7 +102,7 @@ class Adapters:
         return offer
 
     def _install(self, offer: pb.AdapterReply, on_offer: Callable[[pb.AdapterReply], None]) -> bool:
-        """False if another version is released meanwhile. Weights that it has under another number are not fetched."""
+        """False if the offer is replaced or withheld meanwhile. Weights that it has already are not fetched."""
         folder = self._folder.place_for(offer)
         draft = folder.with_name(f"{folder.name}.draft")
         try:
@@ -112,7 +112,7 @@ class Adapters:
                 self._limits.require(self._bytes_to_come(offer, draft))
             on_offer(offer)
             while not Facts.read(folder) and (reply := self._fetch_piece(offer, draft)):
-                if reply.sha256 != offer.sha256:
+                if not reply.data:
                     return False
             with self._folder.alone():
                 if not Facts.read(folder):
@@ -140,7 +140,7 @@ class Adapters:
             return None
         offset = draft.stat().st_size if draft.exists() else 0
         reply = self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, sha256=offer.sha256, offset=offset))
-        if reply.sha256 == offer.sha256 and not reply.data:
+        if reply.version and reply.sha256 == offer.sha256 and not reply.data:
             raise UserError(f"Version {offer.version} is not for the model that this device has.")
         with self._folder.alone(), draft.open("ab") as file:
             if file.tell() == offset:

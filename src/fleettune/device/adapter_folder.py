@@ -93,24 +93,27 @@ class AdapterFolder:
     def keep_only(self, clusters: Collection[str]) -> None:
         """Deletes other clusters' adapters, except the one that `adapter` points at."""
         for cluster in self._own().keys() - {*clusters, self._preferred()}:
-            self._drop(cluster)
+            with self.alone():
+                self._drop(cluster)
 
     def clear(self) -> None:
         for cluster in self._own():
-            self._drop(cluster)
+            with self.alone():
+                self._drop(cluster)
 
     def drop_undone(self, servers: Servers, era: int) -> None:
         """After a restore or a rebase, keeps only the weights that are still their cluster's release."""
         for cluster in self._own():
             if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
                 offer = servers.adapter(pb.AdapterRequest(cluster=cluster))
-                if (offer.model, offer.sha256.hex()) != (facts.model, facts.sha256):
-                    self._drop(cluster)
-                    log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
-                    continue
                 with self.alone():
-                    if Facts.read(link) == facts:
+                    if Facts.read(link) != facts:  # another process has seen to it
+                        continue
+                    if (offer.model, offer.sha256.hex()) == (facts.model, facts.sha256):
                         facts._replace(cluster=offer.label or cluster, era=offer.era).write(link)
+                        continue
+                    self._drop(cluster)
+                log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
 
     @contextmanager
     def alone(self) -> Iterator[None]:
@@ -120,13 +123,12 @@ class AdapterFolder:
             yield
 
     def _drop(self, cluster: str) -> None:
-        """The links go first, so that none leads to half of an adapter."""
-        with self.alone():
-            is_copy = not self.in_use.is_symlink() and _is_own(self.in_use)
-            if is_copy or self._preferred() == cluster:
-                remove(self.in_use)
-            for path in self._own().get(cluster, []):
-                remove(path)
+        """Call `alone`. The links go first, so that none leads to half of an adapter."""
+        is_copy = not self.in_use.is_symlink() and _is_own(self.in_use)
+        if is_copy or self._preferred() == cluster:
+            remove(self.in_use)
+        for path in self._own().get(cluster, []):
+            remove(path)
 
     def _preferred(self) -> str:
         target = self.in_use.readlink() if self.in_use.is_symlink() else Path()

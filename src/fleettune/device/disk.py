@@ -37,6 +37,8 @@ def forget_examples(folder: Path) -> int:
 class Notes:
     highest_version: int = 0
     epoch: int = 0
+    era: int = 0
+    """The one in which it last trained."""
     model: str = ""
     clusters: dict[str, int] = field(default_factory=dict)
     """Those whose releases it fetches, each with the last round in which it trained there."""
@@ -109,6 +111,15 @@ class Disk:
             self.held_back.drop_unconfirmed(position=0)
         if self.notes.model != identity:
             self.notes.model = identity
+            self.save_notes()
+
+    def train_in(self, era: int, former_era: int) -> None:
+        """A backup from another era than its own may have trained other examples, which only the bookmark can tell."""
+        if self.notes.era not in (era, former_era):
+            self.inventory = Inventory()
+            self.save_inventory()
+        if self.notes.era != era:
+            self.notes.era = era
             self.save_notes()
 
     def distrust_servers(self) -> None:

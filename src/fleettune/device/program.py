@@ -11,11 +11,12 @@ from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.held_back import places_in_runs
+from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
-from fleettune.device.releases import Subscription
+from fleettune.device.releases import LONGEST_REST_S, Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints
@@ -62,7 +63,7 @@ class Device:
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
         self._disk = Disk(folder)
-        self._notes, self._inventory = self._disk.notes, self._disk.inventory
+        self._notes = self._disk.notes
         self._bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
         self._given_base, self._download = base, Download(self._servers, self._disk.model)
         self._sources = sources
@@ -109,7 +110,7 @@ class Device:
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
             self._fetch_if_due(hello)
-            why = self._train() if hello.open else "the round has closed"
+            why = self._train(hello) if hello.open else "the round has closed"
         except Refused as refusal:
             self._disk.record(self._night, "refused", reason=refusal.reason, why=refusal.why)
             if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL, Reason.NEW_ERA):
@@ -149,6 +150,10 @@ class Device:
             self._subscription.fetch(hello, self._base.config)
 
     @property
+    def _inventory(self) -> Inventory:
+        return self._disk.inventory
+
+    @property
     def _will_measure(self) -> bool:
         return bool(self._most_held_back and self._disk.held_back.nights)
 
@@ -170,6 +175,9 @@ class Device:
                 self._prepare(hello)
             self._fetch_if_due(hello)
             self._servers.rest(hello.call_again_s)
+            hello = self._hello()
+        while self._fetches and hello.fetch_in_s and self._subscription.is_left_without(hello):
+            self._servers.rest(min(hello.fetch_in_s, LONGEST_REST_S))
             hello = self._hello()
         return hello
 
@@ -243,8 +251,9 @@ class Device:
         )
         return backlog
 
-    def _train(self) -> str:
+    def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
+        self._disk.train_in(hello.era, hello.former_era)
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
         self._notes.began = self._night, self._inventory.position - self._saved
         backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)

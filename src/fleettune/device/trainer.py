@@ -154,9 +154,17 @@ class Trainer:
             said, retry_s = "", FIRST_RETRY_S
             if nights is not None and device.progress is not None:
                 nights -= 1
-                if not nights:
-                    with suppress(Refused, Stopped):
-                        nights = 0 if device.morning() else 1
+                if not nights and not self._stay_for_releases(device):
+                    nights = 1
+
+    def _stay_for_releases(self, device: Device) -> bool:
+        """False if a restore has undone its last night."""
+        try:
+            return device.morning()
+        except (Refused, Stopped):
+            return True
+        except OSError as error:
+            raise UserError(self._disk_trouble(error)) from None
 
     def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool) -> tuple[int, Device]:
         try:
@@ -198,7 +206,7 @@ class Trainer:
             )
         if not (keys / KEY_FILE).exists():
             refuse_a_second_name(self._folder, token)
-        if (trusted := keys / SERVERS_CA_FILE).exists() and trusted.read_bytes() != servers_ca_pem(token):
+        if not (trusted := keys / SERVERS_CA_FILE).exists() or trusted.read_bytes() != servers_ca_pem(token):
             Disk(self._folder).distrust_servers()
         addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"
         if not path.exists() or path.read_text() != addresses:

@@ -341,6 +341,8 @@ class State(Struct):
     """The identity of the store in which this ledger began, once a restore has moved it to another."""
     era: int = 0
     """The number of the latest restore or rebase. What devices were told before it may no longer hold."""
+    former_era: int = 0
+    """That in which the latest restored backup was taken. A position from any other may count other examples."""
 
     @property
     def number(self) -> int:

@@ -86,9 +86,13 @@ class Authority:
 
     @classmethod
     def create(cls, folder: Path) -> "Authority":
+        cls.refuse_a_second(folder)
+        return cls.replace(folder)
+
+    @staticmethod
+    def refuse_a_second(folder: Path) -> None:
         if (folder / _SEAL_FILE).exists():
             raise UserError(f"{folder} already holds a certificate authority: use it, or choose another folder.")
-        return cls.replace(folder)
 
     @classmethod
     def replace(cls, folder: Path) -> "Authority":

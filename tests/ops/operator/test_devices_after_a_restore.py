@@ -4,6 +4,7 @@ import json
 
 from fleettune.device.trainer import Trainer
 from fleettune.ledger import records
+from fleettune.ledger.state import EPOCH
 from fleettune.ops.operator import session
 from tests.support.site import restore, running_site, until
 
@@ -58,3 +59,26 @@ def test_a_corrected_host_name_is_refused_until_the_stores_folders_are_renamed_t
             folder.rename(folder.with_name(f"localhost-{folder.name}"))
         site.up()
         assert site.json("status", "--device", "anna")["device"] == "anna"
+
+
+def test_a_device_whose_adapter_a_restore_withdraws_fetches_the_backups_before_it_trains_on(tmp_path):
+    """Once it has trained, that release is too old for it."""
+    link = tmp_path / "van/.fleettune/adapter"
+    with running_site(tmp_path, "coordinator.download_mb_s=0.05") as site:
+        site.write("van/day.jsonl", 200)
+        site.device("van", "--not-now", "off")
+        site.run("open", "--wait")
+        until(link.exists)
+        backed_up = link.resolve()
+        (tmp_path / "off").touch()
+        site.write("van/day.jsonl", 200)
+        site.run("open")
+        site.run("backup", "backup")
+        (tmp_path / "off").unlink()
+        until(lambda: link.resolve() != backed_up)
+        tickets = len(site.history("van", "handed"))
+        restore(site, "backup")
+        until(lambda: len(site.history("van", "handed")) > tickets)
+        first = site.history("van", "handed")[tickets]
+        lines = map(json.loads, (link.parent / "history.jsonl").read_text().split("\n")[:-1])
+        assert any("to_use" in line and line["version"] // EPOCH and line["t"] < first["t"] for line in lines)

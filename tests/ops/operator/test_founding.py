@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+from pathlib import Path
 
 import pytest
 from safetensors.numpy import load_file, save_file
@@ -76,3 +77,28 @@ def test_a_rekey_that_is_cut_off_at_any_write_starts_no_server_until_it_is_run_a
         assert {Credentials.load(deployment.keys_of(each)).servers_ca_pem for each in servers} == {trusted}
         assert not lacking_keys(deployment, servers)
     assert writes > 20
+
+
+def test_an_init_that_is_killed_at_any_write_can_be_given_again(tmp_path, monkeypatch):
+    def copy_and_rename(*paths):
+        left_by_kills.append(shutil.copytree(tmp_path / "site", tmp_path / str(len(left_by_kills))))
+        return rename(*paths)
+
+    left_by_kills, rename = [], Path.replace
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "replace", copy_and_rename)
+        init(tmp_path / "site")
+    assert len(left_by_kills) > 20
+    for deployment in map(init, left_by_kills):
+        trusted, servers = Credentials.load(deployment.operator_keys).servers_ca_pem, deployment.servers.values()
+        assert {Credentials.load(deployment.keys_of(each)).servers_ca_pem for each in servers} == {trusted}
+
+
+def test_no_init_replaces_the_authority_of_a_deployment_that_has_lost_its_file(tmp_path):
+    deployment = init(tmp_path)
+    (tmp_path / "cluster.toml").unlink()
+    seal_key = Authority.load(deployment.authority).seal_key
+    for _ in range(2):
+        with pytest.raises(UserError, match="already holds"):
+            init(tmp_path)
+    assert Authority.load(deployment.authority).seal_key == seal_key

@@ -60,6 +60,7 @@ class CheckInService:
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
             era=state.era,
+            former_era=state.former_era,
             replace=self._replace,
             held_back=self._settings.held_back,
         )

@@ -1,7 +1,9 @@
 """Finds what would keep a server from starting on a changed deployment file, while its predecessor still runs."""
 
 import asyncio
+import os
 from collections.abc import Sequence
+from contextlib import suppress
 
 from fleettune.errors import UserError
 from fleettune.ops.launch.deployment import Deployment, Server
@@ -13,8 +15,10 @@ from fleettune.store.context import check_terms
 from fleettune.store.follower import Ledger
 from fleettune.store.node import check_place
 from fleettune.store.server import DATA_FOLDER
+from fleettune.wire.files import replace_file
 
 _PATIENCE_S = 30.0
+_DISK_NOTE = "disk.txt"
 
 
 async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> None:
@@ -30,15 +34,28 @@ async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> No
 
 
 def check_no_disk_is_left_out(deployment: Deployment, servers: Sequence[Server]) -> None:
-    """A node's folder is named after its host, so under a corrected name it would begin a second, empty ledger."""
+    """A node's folder is named after `data` and its host, so a change of either would begin a second, empty ledger."""
     named = set(map(deployment.folder, deployment.of_role("store")))
     disks = {path.parent for path in deployment.data.glob(f"*/{DATA_FOLDER}")}
+    for note in deployment.keys.glob(f"*/*/{_DISK_NOTE}"):
+        with suppress(OSError):
+            if ((former := (note.parent / note.read_text()).resolve()) / DATA_FOLDER).is_dir():
+                disks.add(former)
     empty = [each for each in servers if each.role == "store" and deployment.folder(each) not in disks]
     if empty and (left_out := sorted(disks - named)):
         raise UserError(
-            f"{empty[0].name} would start empty, and no node would have the store's disk {left_out[0]}. If a host was "
-            "renamed, rename each such folder after its node too. If those are not wanted, move them away."
+            f"{empty[0].name} would start empty, and no node would have the store's disk {left_out[0]}. If you have "
+            f"changed a host or `data`, move each such folder to its node's, as {deployment.folder(empty[0])}. "
+            "If those are not wanted, move them away."
         )
+
+
+def note_disks(deployment: Deployment, servers: Sequence[Server]) -> None:
+    """Beside their keys, where the note outlasts a change of `data`. Those may be on a disk that takes no writes."""
+    for node in (server for server in servers if server.role == "store"):
+        keys = deployment.keys_of(node).resolve()
+        with suppress(OSError):  # relative, so that a copy of the deployment's folder does not claim the first's disks
+            replace_file(keys / _DISK_NOTE, os.path.relpath(deployment.folder(node), keys).encode())
 
 
 async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server]) -> None:

@@ -10,11 +10,14 @@ from pathlib import Path
 
 from fleettune.errors import UserError
 from fleettune.ledger import records
+from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.session import enact
 from fleettune.ops.status.stages import awaited
+from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
 from fleettune.wire.enrollment import digest, write_token
+from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials, derive_key
 
 _NAME = re.compile(r"[\w.-]{1,40}", re.ASCII)
@@ -22,15 +25,31 @@ _END_IT = "wait for it, or end it with `fleettune close`"
 FIRST_WORD_S, NEXT_WORD_S = 5.0, 30.0
 
 
-async def invite(deployment: Deployment, ledger: Ledger, name: str, depot_size: int | None, lifetime_s: float) -> str:
+async def invite(
+    deployment: Deployment, store: Store, ledger: Ledger, name: str, depot_size: int | None, lifetime_s: float
+) -> str:
     if not _NAME.fullmatch(name):
         raise UserError(f"{name!r} cannot be a name: use up to 40 letters, digits, dots and dashes.")
+    _check_is_the_fleets(deployment, store.identity, ledger.state)
     secret, coordinators = secrets.token_bytes(16), deployment.of_role("coordinator")
     invitation = records.Invite(digest(secret), name, depot_size is not None, depot_size or 1, lifetime_s)
     await enact(ledger, invitation, "choose another name")
     join_addresses = list(map(deployment.join_address, coordinators))
     own, addresses = Credentials.load(deployment.operator_keys), list(map(deployment.public_address, coordinators))
     return write_token(secret, join_addresses, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name), name)
+
+
+def _check_is_the_fleets(deployment: Deployment, store: str, state: State) -> None:
+    """Once one device has joined a store that began empty by mistake, it tells the rest that they are not enrolled."""
+    note = deployment.authority / "store.txt"
+    if not state.epoch and not state.devices and note.exists() and note.read_text() != store:
+        raise UserError(
+            "This store began empty, and devices were enrolled in another: put its disks back, or restore a backup. "
+            f"To begin again with no devices, remove {note}."
+        )
+    if not note.exists():
+        with suppress(OSError):
+            replace_file(note, store.encode())
 
 
 async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:

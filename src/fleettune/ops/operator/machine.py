@@ -18,7 +18,7 @@ from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import health_of, troubles
 from fleettune.ops.launch.keys import issue_keys, lacking_keys
 from fleettune.ops.launch.logs import LOG_FILE, trim_log
-from fleettune.ops.launch.preflight import check_no_disk_is_left_out, check_servers
+from fleettune.ops.launch.preflight import check_no_disk_is_left_out, check_servers, note_disks
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
 from fleettune.store.presence import BEAT_S
@@ -130,6 +130,7 @@ def prepare(deployment: Deployment, servers: Sequence[Server]) -> None:
                 f"and copy the folder {lacking[0].host} into {deployment.keys}."
             )
         issue_keys(deployment, Authority.load(deployment.authority), lacking)
+    note_disks(deployment, servers)
 
 
 async def reload(deployment: Deployment, host: str) -> None:

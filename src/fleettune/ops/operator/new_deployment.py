@@ -1,7 +1,6 @@
 """A new deployment's folder: its file, its authorities, and the keys of its servers and its operator."""
 
 import os
-import shutil
 import socket
 from collections.abc import Sequence
 from itertools import groupby
@@ -33,7 +32,7 @@ def found(
     assignments: Sequence[str],
     cores: int | None = None,
 ) -> Deployment:
-    """Everything is checked before anything is written."""
+    """Everything is checked first. Until the file has its real name, the authority that it names may be made anew."""
     if (file := folder / DEPLOYMENT_FILE).exists():
         raise UserError(f"{file} exists already: edit it, or name another folder.")
     settings: dict[str, Any] = {"machines": machines(hosts or [LOOPBACK], port, cores)}
@@ -43,16 +42,17 @@ def found(
     deployment = Deployment.of(settings, folder, "The options")
     check_whole(deployment.model)
     _check_sizes(deployment)
-    new = [path for path in (deployment.authority, deployment.keys) if not path.exists()]
+    unfinished = file.with_suffix(".unfinished")
     try:
-        _equip(deployment, Authority.create(deployment.authority))
+        if not (unfinished.exists() and Deployment.load(unfinished).authority == deployment.authority):
+            Authority.refuse_a_second(deployment.authority)
+        folder.mkdir(parents=True, exist_ok=True)
+        replace_file(unfinished, as_toml(_portable(deployment, folder.resolve())).encode())
+        _equip(deployment, Authority.replace(deployment.authority))
         write_proxy_file(deployment, folder)
-        replace_file(file, as_toml(_portable(deployment, folder.resolve())).encode())
+        unfinished.replace(file)
     except OSError as error:
         raise UserError(f"Cannot write in {folder} ({error.strerror}): name a folder that you may write to.") from None
-    finally:
-        for path in () if file.exists() else new:  # or the half-made authority would bar the next try
-            shutil.rmtree(path, ignore_errors=True)
     return deployment
 
 

@@ -32,7 +32,7 @@ def enroll(name: str, depot: int | None, expires: float, deployment_file: Path, 
     from fleettune.ops.operator import fleet, session
 
     token = session.on_ledger(
-        deployment_file, lambda deployment, _, ledger: fleet.invite(deployment, ledger, name, depot, expires)
+        deployment_file, lambda deployment, store, ledger: fleet.invite(deployment, store, ledger, name, depot, expires)
     )
     click.echo(
         json.dumps({"name": name, "uses": depot or 1, "expires_in_s": expires, "token": token}) if as_json else token

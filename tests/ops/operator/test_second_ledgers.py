@@ -1,0 +1,30 @@
+"""A store that has lost sight of its disks does not become the deployment's."""
+
+from fleettune.device.trainer import Trainer
+from tests.support.site import running_site, until
+
+
+def test_a_changed_data_folder_is_refused_until_the_stores_folders_are_moved_too(tmp_path):
+    with running_site(tmp_path) as site:
+        Trainer(tmp_path / "anna", site.run("enroll", "anna")).close()
+        site.stop("up")
+        site.edit('data = "servers"', 'data = "big-disk"')
+        up = site.start("up", "up")
+        until(lambda: "are up" in site.log("up") or up.poll() is not None)
+        assert "store-1 would start empty" in site.log("up")
+        for folder in list(tmp_path.glob("servers/store-*")):
+            folder.rename(tmp_path / "big-disk" / folder.name)
+        site.up()
+        assert site.json("status", "--device", "anna")["device"] == "anna"
+
+
+def test_nobody_is_enrolled_in_a_store_that_began_empty_while_its_disks_were_away(tmp_path):
+    """With one device in it, it would tell all the others that they are not enrolled, and they would erase and end."""
+    with running_site(tmp_path) as site:
+        site.run("enroll", "anna")
+        site.stop("up")
+        (tmp_path / "servers").rename(tmp_path / "not-mounted")
+        site.up("--only", "store")
+        assert "restore a backup" in site.run("enroll", "ben", code=1)
+        (tmp_path / "authority/store.txt").unlink()
+        site.run("enroll", "ben")
