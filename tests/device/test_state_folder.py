@@ -15,6 +15,7 @@ from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
 from fleettune.device.releases import Subscription
+from fleettune.device.state_folder import claim
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
@@ -175,3 +176,11 @@ def test_a_device_that_lost_all_of_its_keys_trusts_nothing_that_it_was_told_unde
     monkeypatch.setattr(trainer, "join", lambda *_: credentials)
     Trainer(coordinator.folder, write_token(bytes(16), ["h:1"], ["h:2"], credentials.servers_ca_pem, b"", "a")).close()
     assert not (coordinator.folder / "adapter").exists() and not Disk(coordinator.folder).notes.highest_version
+
+
+def test_a_folder_that_was_wiped_but_for_the_devices_history_is_still_its_own(tmp_path):
+    Disk(tmp_path / "wiped").record(1, "finished")
+    claim(tmp_path / "wiped").close()
+    plant(tmp_path / "other/history.jsonl")
+    with pytest.raises(UserError, match="is not this device's"):
+        claim(tmp_path / "other")

@@ -18,7 +18,6 @@ from pathlib import Path
 
 import psutil
 
-from fleettune.device.state_folder import LOCK_FILE
 from fleettune.lab.emulator.faults.store_health import StoreHealth
 from fleettune.lab.emulator.sizing import free_ports
 from tests.support.site import FLEETTUNE, Site, until
@@ -97,7 +96,7 @@ class RunningDeployment:
         process.kill()
         process.wait()
         for path in state.iterdir() if disk == "empty" else ():
-            if path.name not in ("history.jsonl", LOCK_FILE):  # the lock shows whose history it is
+            if path.name != "history.jsonl":
                 shutil.rmtree(path) if path.is_dir() and not path.is_symlink() else path.unlink()
         note = {"t": time.time(), "night": night, "event": "injected", "what": "restart", "disk": disk}
         with (state / "history.jsonl").open("a") as history:

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import re
 import shutil
 from pathlib import Path
 from typing import IO
@@ -25,7 +26,7 @@ def claim(folder: Path) -> IO[str]:
     folder.mkdir(parents=True, exist_ok=True)
     if not ((folder / LOCK_FILE).exists() or (folder / "keys" / DEVICES_CA_FILE).exists()):
         for path in sorted(folder.iterdir()):
-            if path.stem in OWN_NAMES:
+            if path.stem in OWN_NAMES and not _is_a_devices_history(path):
                 raise UserError(f"{path} is not this device's, and it needs that name: give it a folder of its own.")
     lock = (folder / LOCK_FILE).open("a")
     try:
@@ -34,6 +35,14 @@ def claim(folder: Path) -> IO[str]:
         lock.close()
         raise UserError(f"Another process is using {folder}: give each device a folder of its own.") from None
     return lock
+
+
+def _is_a_devices_history(path: Path) -> bool:
+    """A wipe may spare it, for an audit."""
+    if path.stem != "history" or not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return bool(re.match(rb'{"t": [0-9.]+, "night": [0-9]+, "event": "', file.read(100)))
 
 
 def require_room(folder: Path, size: int, spare: int = SPARE_BYTES) -> None:
