@@ -17,5 +17,5 @@ in. And a download that the device's own training overtook was called another mo
 
 **Test.** `tests/device/test_state_folder.py` and `tests/ops/operator/test_devices_after_a_restore.py`.
 
-**Cost.** A device whose adapter is withdrawn has none until its turn to download, and in a reopened round it does not
+**Cost.** A device whose adapter is withdrawn has none until its turn to download, and it does not
 train until then. After a rekey every device downloads its adapter again.

@@ -184,3 +184,12 @@ def test_a_folder_that_was_wiped_but_for_the_devices_history_is_still_its_own(tm
     plant(tmp_path / "other/history.jsonl")
     with pytest.raises(UserError, match="is not this device's"):
         claim(tmp_path / "other")
+
+
+def test_a_device_without_an_adapter_waits_for_it_in_the_first_round_that_follows_a_restore(coordinator):
+    disk, hello = Disk(coordinator.folder), pb.HelloReply(open=True, epoch=1, era=7, cluster="c1", released={"c1": 6})
+    disk.notes.epoch = 1  # the restored round had closed
+    subscription = Subscription(coordinator, disk, coordinator.folder, Limits())
+    assert subscription.is_left_without(hello)
+    disk.train_in(7, 0)
+    assert not subscription.is_left_without(hello)

@@ -90,7 +90,7 @@ class Subscription:
         """Whether a restore has left it without a release, which will be too old for it once it has trained again."""
         released = self._followed(hello).intersection(hello.released)
         has_all = self._adapters.in_use.exists() and all(map(self._adapters.version_of, released))
-        return hello.open and hello.epoch > self._disk.notes.epoch and bool(released) and not has_all
+        return hello.open and hello.era != self._disk.notes.era and bool(released) and not has_all
 
     def _warn_of_failing(self, hello: pb.HelloReply) -> None:
         for cluster in hello.failing:
