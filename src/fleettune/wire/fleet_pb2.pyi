@@ -675,6 +675,7 @@ class HelloReply(_message.Message):
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
+    FORMER_ERA_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     REVIEWED_FIELD_NUMBER: _builtins.int
@@ -694,6 +695,8 @@ class HelloReply(_message.Message):
     """rises when a backup is restored, after which rounds and positions may have gone back"""
     era: _builtins.int
     """rises with a restore or a rebase, after which a cluster's name or release may be another"""
+    former_era: _builtins.int
+    """the one in which the latest restored backup was taken"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
     cluster: _builtins.str
@@ -727,6 +730,7 @@ class HelloReply(_message.Message):
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
         era: _builtins.int = ...,
+        former_era: _builtins.int = ...,
         held_back: _builtins.int = ...,
         cluster: _builtins.str = ...,
         reviewed: _builtins.bool = ...,
@@ -737,7 +741,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -55,7 +55,7 @@ def note_disks(deployment: Deployment, servers: Sequence[Server]) -> None:
     for node in (server for server in servers if server.role == "store"):
         keys = deployment.keys_of(node).resolve()
         with suppress(OSError):  # relative, so that a copy of the deployment's folder does not claim the first's disks
-            replace_file(keys / _DISK_NOTE, os.path.relpath(deployment.folder(node), keys).encode())
+            replace_file(keys / _DISK_NOTE, os.path.relpath(deployment.folder(node), keys).encode(), 0o600)
 
 
 async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server]) -> None:
