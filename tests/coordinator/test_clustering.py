@@ -167,12 +167,13 @@ def test_devices_with_too_little_to_tell_found_nothing_and_are_not_placed_by_noi
     assert len(centres) == 3 and not fleet.state.proposed
 
     def places(examples: int, last: str | None = None) -> set:
-        requests = (pb.CheckInRequest(fingerprint=noised(day[:examples], seed)) for seed, day in enumerate(chats))
+        fingerprints = (noised(day[:examples], seed) for seed, day in enumerate(chats))
+        requests = (pb.CheckInRequest(fingerprint=each, backlog=pb.Backlog(total=examples)) for each in fingerprints)
         return {cluster_for(request, centres, last) for request in requests}
 
     other = min(centres.keys() - {chat})
     assert places(1) == places(6) == {None} and places(1, other) == places(6, other) == {other}
-    assert places(100, other) == {chat}
+    assert places(40, other) == places(100, other) == {chat}
 
 
 def test_copies_of_a_fingerprint_are_no_task_of_their_own():
@@ -190,7 +191,8 @@ def test_made_up_fingerprints_found_no_cluster_and_move_no_centre():
     for fleet.reports in (honest | hostile, hostile, honest):
         assert not fleet.regroup() and fleet.state.all_centres == before
     for each in made_up:
-        assert cluster_for(pb.CheckInRequest(fingerprint=each), fleet.state.centres, "c1") in fleet.state.centres
+        request = pb.CheckInRequest(fingerprint=each, backlog=pb.Backlog(total=wire.TELLING))
+        assert cluster_for(request, fleet.state.centres, None) in fleet.state.centres
     assert not wire.is_valid(b"") and not wire.is_valid(b"x" * 5000)
 
 

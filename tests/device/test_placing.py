@@ -95,3 +95,9 @@ async def test_a_new_tasks_first_caller_waits_for_the_fleet_to_call_before_it_tr
         await servers.until(lambda: answers.count("stray_wait_s") > 2 or "ticket" in answers)
         await asyncio.gather(first, asyncio.to_thread(servers.device("second", chats(200, 500)).night))
         assert {name: each.trained for name, each in servers.ledger.state.clusters.items()} == {"c1": 0, "c2": 400}
+
+
+async def test_the_example_that_it_holds_back_counts_towards_showing_its_task(tmp_path, monkeypatch):
+    monkeypatch.setattr(clustering, "ODDS", math.inf)
+    async with two_tasks(tmp_path, held_back=8) as servers:
+        assert await night(servers, van=chats(wire.TELLING)) == {"c2": wire.TELLING - 1}

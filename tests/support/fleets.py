@@ -76,9 +76,10 @@ class Night:
 
     @property
     def together(self) -> float:
-        """The share of devices that are in their task's largest cluster."""
+        """The share of devices that are in their task's largest cluster. One that waits is in none."""
         largest = {task: self.largest(task) for task in {task for task, _ in self.homes.values()}}
-        return sum(largest[task] == home for task, home in self.homes.values()) / len(self.homes)
+        placed = sum(largest[task] == home for task, home in self.homes.values())
+        return placed / len(self.homes.keys() | self.unplaced)
 
     @property
     def misplaced(self) -> float:

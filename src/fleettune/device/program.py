@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
+import numpy as np
+
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
@@ -27,6 +29,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.fingerprint import TELLING
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
@@ -158,11 +161,12 @@ class Device:
         return bool(self._most_held_back and self._disk.held_back.nights)
 
     def _start_replacing(self, rules: Sequence[Rule]) -> None:
-        """Examples that were held back under fewer rules may have secrets, which measuring would send to a server."""
+        """What was held back or sketched under fewer rules may have secrets, which a server could learn from it."""
         self._replacer = Replacer(rules, self._replacing_key) if rules else None
         if (names := self._replacer.names if self._replacer else []) != self._notes.replacing:
             if set(names) - set(self._notes.replacing):
                 self._disk.held_back.erase()
+                self._disk.sketches.erase()
             self._notes.replacing = names
             self._disk.save_notes()
 
@@ -246,9 +250,11 @@ class Device:
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
         encoding = encoder(self._base.folder, self._token_limit)
         backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
-        self._chooser = Chooser(
-            Sketcher(self._base), backlog.examples, backlog.tasks, self._disk.sketches.before(backlog.examples)
-        )
+        sketcher, earlier_ED = Sketcher(self._base), self._disk.sketches.before(backlog.examples)
+        if len(backlog.examples) < TELLING:  # holding one back must not be what leaves too few
+            held = backlog.held_back.some(0, len(backlog.held_back))
+            earlier_ED = np.vstack([earlier_ED, *(sketcher.mean([each]) for each in held)])
+        self._chooser = Chooser(sketcher, backlog.examples, backlog.tasks, earlier_ED)
         return backlog
 
     def _train(self, hello: pb.HelloReply) -> str:

@@ -86,8 +86,8 @@ class CheckInService:
         if first := clustering.centres_for(request, state):
             return first
         is_waking = timing.is_fleet_waking(state, self._settings, self._ledger.now())
-        if wait := clustering.wait_for_founding(request, state, self._settings.discover_tasks, is_waking):
-            return wait
+        if request.is_stray and self._settings.discover_tasks:
+            return await self._wait_for_founding(name, device, request, is_waking)
         cluster = clustering.cluster_for(request, state.centres, device.cluster)
         if backlog.total == backlog.position:
             cluster = cluster or device.cluster
@@ -122,6 +122,17 @@ class CheckInService:
         if is_wasteful and not self._reporter.may_cause_record(name):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return await self._hold(waiting)
+
+    async def _wait_for_founding(
+        self, name: str, device: Device, request: pb.CheckInRequest, is_waking: bool
+    ) -> pb.CheckInReply:
+        """A device waits only so many times, so a silent ledger must first show that it could record a founding."""
+        state, view, now = self._ledger.state, self._view, self._ledger.now()
+        is_due = is_news(device, request, device.cluster) or now > state.time + REPORT_EVERY_S
+        if is_due and not await self._reporter.record(name, request, None):
+            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+        are_away = clustering.are_founders_away(state, view.census, self._settings.close_at_share, now)
+        return clustering.wait_for_founding(state, is_waking or are_away)
 
     def _is_too_early_to_place(self, device: Device, request: pb.CheckInRequest, is_waking: bool) -> bool:
         """A new device that cannot choose takes the only cluster, once it is clear that there is only one."""

@@ -5,6 +5,8 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
+from fleettune.coordinator.clusters.proposing import quorum
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger.state import State
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.fingerprint import TELLING, decode, decode_centres
@@ -15,10 +17,15 @@ Centres = Mapping[str, Sequence[bytes]]
 ODDS = 1000
 """How much likelier a fingerprint must be in one cluster than in any other, to place a device."""
 STRAY_WAIT_S, STRAY_CALLS_PER_S = 0.5, 10_000
+PATIENCE = 0.1
+"""The share of a window in which a device that fits no cluster waits for devices that are away."""
 
 
 def cluster_for(request: pb.CheckInRequest, centres: Centres, last: str | None) -> str | None:
-    """The device's own choice, or what its fingerprint shows beyond doubt, or where it was, or the only one."""
+    """The device's own choice, or what its fingerprint shows beyond doubt, or where it was, or the only one.
+
+    Only one with too few examples is left to wait, since more would not help any other.
+    """
     if request.cluster in centres:
         return request.cluster
     if not centres or not request.fingerprint:
@@ -30,7 +37,7 @@ def cluster_for(request: pb.CheckInRequest, centres: Centres, last: str | None) 
         (np.sum(((decode_centres(own) - point.means_ND) / point.noise_ND) ** 2, axis=1).min() / 2, name)
         for name, own in centres.items()
     )
-    if second - least > math.log(ODDS):
+    if second - least > math.log(ODDS) or not has_too_few_to_tell(request):
         return likeliest
     return last if last in centres and not request.is_other_work else None
 
@@ -45,15 +52,19 @@ def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | N
     return pb.CheckInReply(centres=centres_message(state)) if is_stale else None
 
 
-def wait_for_founding(
-    request: pb.CheckInRequest, state: State, discovers: bool, is_early: bool
-) -> pb.CheckInReply | None:
+def are_founders_away(state: State, census: FleetCensus, close_at_share: float, now: float) -> bool:
+    """Whether the round awaits enough devices to found a cluster with one more, and has time to spare for them."""
+    if now >= state.round.opened_at + PATIENCE * state.round.window_s:
+        return False
+    if census.round != state.round.number:
+        return True
+    return census.away + 1 >= quorum(census.enrolled) and 1 - census.away / census.enrolled < close_at_share
+
+
+def wait_for_founding(state: State, others_are_coming: bool) -> pb.CheckInReply:
     """The wait of a device that fits no cluster. One may be founded soon, and a leg can be a whole night."""
-    if not (discovers and request.is_stray):
-        return None
-    return pb.CheckInReply(
-        stray_wait_s=STRAY_WAIT_S + len(state.devices) / STRAY_CALLS_PER_S, others_are_coming=is_early
-    )
+    wait_s = STRAY_WAIT_S + len(state.devices) / STRAY_CALLS_PER_S
+    return pb.CheckInReply(stray_wait_s=wait_s, others_are_coming=others_are_coming)
 
 
 def centres_message(state: State) -> pb.Centres:

@@ -27,7 +27,8 @@ FAVOURITE = 0.48
 FAR = 2 * wire.SAME_FORM
 NO_SKETCHES = np.zeros((0, wire.WIDTH), np.float32)
 MOST_WAITS = 12
-"""How often a run that fits no cluster waits for one to be founded, before it trains in the nearest."""
+"""How often a run that fits no cluster waits for one to be founded, before it trains in the nearest. The count
+begins again when a centre is first proposed for it."""
 
 
 def nearest_cluster(likeness: Likeness, centres: pb.Centres) -> str:
@@ -75,6 +76,7 @@ class Chooser:
             self._forms_EF[rows], self._labels_E[rows] = sketcher.forms(some), labels_of(some)
         self._runs = runs_of(self._forms_EF, tasks)
         self._waits = dict.fromkeys(self._runs, 0)
+        self._proposed: set[Run] = set()
         self._unknown: set[str] = set()
 
     def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> list[range]:
@@ -103,7 +105,6 @@ class Chooser:
     def describe(self, request: pb.CheckInRequest, centres: pb.Centres, first: int) -> None:
         """Fills in the cluster for the examples from `first` on, and what the device sees of the centres."""
         run, request.grouping = self.run_at(first), centres.grouping
-        may_wait = first < run.stop and self._waits[run] < MOST_WAITS
         if run.start > self.run_at(end := len(self._examples)).start:
             self.describe(at_the_end := pb.CheckInRequest(), centres, end)
             request.home = at_the_end.cluster
@@ -111,7 +112,7 @@ class Chooser:
             request.cluster = centres.labels[run.task]
             return
         if len(self._examples) < wire.TELLING:
-            request.is_stray = may_wait and not all(centres.clusters)
+            request.is_stray = not all(centres.clusters)
             self._describe_few(request, centres)
         elif any(centres.clusters):
             centres_CD, likeness = wire.decode_centres(centres.centres), self._likeness(run, first)
@@ -119,7 +120,11 @@ class Chooser:
             is_far = np.linalg.norm(likeness.form_F - centres_CD[own, wire.FORM]) > FAR
             if sighting := self._sighting(run, own, centres.centres):
                 request.sighting.CopyFrom(sighting)
-            request.is_stray = may_wait and bool(not centres.clusters[own] or (sighting and is_far))
+            if not centres.clusters[own] and run not in self._proposed:
+                self._proposed.add(run)
+                self._waits[run] = 0
+            request.is_stray = bool(not centres.clusters[own] or (sighting and is_far))
+        request.is_stray &= first < run.stop and self._waits[run] < MOST_WAITS
         if run.task and request.cluster and run.task not in self._unknown:
             self._unknown.add(run.task)
             log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
