@@ -101,3 +101,14 @@ async def test_the_example_that_it_holds_back_counts_towards_showing_its_task(tm
     monkeypatch.setattr(clustering, "ODDS", math.inf)
     async with two_tasks(tmp_path, held_back=8) as servers:
         assert await night(servers, van=chats(wire.TELLING)) == {"c2": wire.TELLING - 1}
+
+
+async def test_sketches_do_not_outlive_a_new_rule_for_secrets(tmp_path):
+    async with two_tasks(tmp_path) as servers:
+        await night(servers, van=sums(20))
+        assert (sketches := tmp_path / "van" / "sketches").exists()
+        await servers.open_round([])
+        device = servers.device("van", [])
+        device._own_rules = ["phone"]
+        await asyncio.to_thread(device.night)
+        assert not sketches.exists()
