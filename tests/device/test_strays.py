@@ -77,6 +77,14 @@ async def test_its_patience_is_not_spent_while_the_store_can_found_nothing(tmp_p
         assert trained(servers) == {"c1": 0, "c2": 400}
 
 
+@pytest.mark.parametrize("count", [20, 60, 200])
+def test_a_first_caller_does_not_wait_long_beside_its_own_blurred_centre(count):
+    for number in range(10):
+        fleet, day = Fleet(), [("sum", each) for each in sums(count)]
+        fleet.night({f"van{number}": day})
+        assert not SimulatedDevice(day, 0).check_in(centres_message(fleet.state)).is_surely_stray
+
+
 def test_it_waits_afresh_once_a_centre_is_proposed_for_it():
     fleet, device = Fleet(), SimulatedDevice([("chat", each) for each in chats(200)], 0)
     fleet.night({f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)})

@@ -37,6 +37,8 @@ NEAR = 0.22
 """The distance in form within one task. Depots of free text are within 0.14, and most tasks 0.25 apart."""
 EXCUSED = 0.6
 """The share of a centre's blur that is taken off its distance. With all, a blurred one would win by luck."""
+LUCK = 1.75
+"""How many times its expected square the noise between two means may come to. That is four standard deviations."""
 
 _STEPS = 64
 """Values are int16, in this many steps to the unit."""

@@ -766,6 +766,7 @@ class CheckInRequest(_message.Message):
     CLUSTER_FIELD_NUMBER: _builtins.int
     SIGHTING_FIELD_NUMBER: _builtins.int
     IS_STRAY_FIELD_NUMBER: _builtins.int
+    IS_SURELY_STRAY_FIELD_NUMBER: _builtins.int
     IS_OTHER_WORK_FIELD_NUMBER: _builtins.int
     HOME_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
@@ -792,6 +793,8 @@ class CheckInRequest(_message.Message):
     """the one whose centre is nearest to its next examples"""
     is_stray: _builtins.bool
     """its next examples fit no cluster, and it would wait for one to be founded"""
+    is_surely_stray: _builtins.bool
+    """they are further from every cluster than its noise explains, so it would wait long"""
     is_other_work: _builtins.bool
     """its examples are too few to choose by, and unlike its earlier ones"""
     home: _builtins.str
@@ -827,6 +830,7 @@ class CheckInRequest(_message.Message):
         cluster: _builtins.str = ...,
         sighting: Global___Sighting | None = ...,
         is_stray: _builtins.bool = ...,
+        is_surely_stray: _builtins.bool = ...,
         is_other_work: _builtins.bool = ...,
         home: _builtins.str = ...,
         pause: _builtins.str = ...,
@@ -834,7 +838,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015

@@ -132,7 +132,7 @@ class CheckInService:
         if is_due and not await self._reporter.record(name, request, None):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         are_away = clustering.are_founders_away(state, view.census, self._settings.close_at_share, now)
-        return clustering.wait_for_founding(state, is_waking or are_away)
+        return clustering.wait_for_founding(state, is_waking or (are_away and request.is_surely_stray))
 
     def _is_too_early_to_place(self, device: Device, request: pb.CheckInRequest, is_waking: bool) -> bool:
         """A new device that cannot choose takes the only cluster, once it is clear that there is only one."""

@@ -14,7 +14,7 @@ from fleettune.coordinator.clusters.bisection import FAR_FORM, blur_of, divide, 
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
-from fleettune.wire.fingerprint import FORM, PAIRING, Points
+from fleettune.wire.fingerprint import FORM, LUCK, PAIRING, Points
 
 MOST_CENTRES = 48
 SAMPLE = 5000
@@ -25,8 +25,6 @@ MOST_BLUR = 0.4
 """About the square of a form's length. A noisier mean is worse than none, and is shrunk towards zero."""
 SHARP = 0.005
 """A centre with less blur never moves."""
-LUCK = 1.75
-"""How many times its expected square the noise between two means may come to. That is four standard deviations."""
 
 
 def quorum(fleet_size: float) -> int:

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Sequence
-from itertools import takewhile
+from itertools import compress, takewhile
 
 import numpy as np
 
@@ -117,13 +117,15 @@ class Chooser:
         elif any(centres.clusters):
             centres_CD, likeness = wire.decode_centres(centres.centres), self._likeness(run, first)
             request.cluster, own = nearest_cluster(likeness, centres), likeness.nearest(centres.centres)
-            is_far = np.linalg.norm(likeness.form_F - centres_CD[own, wire.FORM]) > FAR
+            apart_C = np.linalg.norm(likeness.form_F - centres_CD[:, wire.FORM], axis=1)
             if sighting := self._sighting(run, own, centres.centres):
                 request.sighting.CopyFrom(sighting)
             if not centres.clusters[own] and run not in self._proposed:
                 self._proposed.add(run)
                 self._waits[run] = 0
-            request.is_stray = bool(not centres.clusters[own] or (sighting and is_far))
+            request.is_stray = bool(not centres.clusters[own] or (sighting and apart_C[own] > FAR))
+            could_be_C = apart_C**2 < wire.NEAR**2 + wire.LUCK * wire.blurs(centres.centres)
+            request.is_surely_stray = bool(sighting) and not any(compress(centres.clusters, could_be_C))
         request.is_stray &= first < run.stop and self._waits[run] < MOST_WAITS
         if run.task and request.cluster and run.task not in self._unknown:
             self._unknown.add(run.task)
