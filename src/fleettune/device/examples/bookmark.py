@@ -5,9 +5,10 @@ cannot test a guess at an example against it. It describes the latest spans of t
 files together. What it verifies by a sum is saved; what it only finds traces of is unsure.
 """
 
+import math
 import struct
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import pairwise, product
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -46,16 +47,19 @@ class Bookmark(NamedTuple):
     @classmethod
     def of(cls, files: list[Lines], gone: list[Lines], starts: Sequence[int]) -> Self:
         """`starts` are the positions at which the latest nights began."""
-        spans: list[tuple[Span, Lines | None]] = [(span, file) for file in files for span in _spans(file, starts)]
-        spans += [(span, None) for file in gone for span in _spans(file, starts)]
-        spans.sort(key=lambda each: -each[0].newest)
-        older = [(span, file) for span, file in spans[SPANS:] if file is not None]
+        spans: list[tuple[float, Span, Lines | None]] = [
+            (rank, span, file) for file in files for rank, span in _ranked_spans(file, starts)
+        ]
+        spans += [(span.newest, span, None) for file in gone for _, span in _spans(file, starts)]
+        spans.sort(key=lambda each: -each[0])
+        latest = sorted((span for _, span, _ in spans[:SPANS]), key=lambda span: -span.newest)
+        older = [(span, file) for _, span, file in spans[SPANS:] if file is not None]
         openings = {int(file["digest"][0]) for _, file in older}
         bits = np.zeros(8 * min(FILTER_BYTES, 32 * len(openings)), bool)
         for opening in openings:
             bits[_bits_of(opening, len(bits))] = True
         newest, total = max((span.newest for span, _ in older), default=0), sum(span.total for span, _ in older)
-        return cls([span for span, _ in spans[:SPANS]], newest, total % 2**32, np.packbits(bits).tobytes())
+        return cls(latest, newest, total % 2**32, np.packbits(bits).tobytes())
 
     def encrypt(self, key: bytes) -> bytes:
         header = _HEADER.pack(len(self.spans), self.older_newest, self.older_total)
@@ -85,6 +89,8 @@ class Bookmark(NamedTuple):
             for reading in readings:
                 reading.settle(*reading.traces(span), span.newest, Status.UNSURE)
         if self.older_files and self.older_newest >= since:
+            for span, reading in product([span for span in self.spans if span.newest < since], readings):
+                reading.note_known(span)
             self._find_older([reading for reading in readings if len(reading.words)])
 
     def _find_older(self, readings: list["_Reading"]) -> None:
@@ -130,11 +136,26 @@ class _Reading:
             self.file["position"][rows], self.file["status"][rows], self.is_new[start:stop] = position, status, False
             self.first_in_a_span = min(self.first_in_a_span, start)
 
+    def note_known(self, span: Span) -> None:
+        """The older lines end before a span that this disk knows already, too."""
+        known = (start for start in self.whole(span) if not self.is_new[start : start + span.length].any())
+        self.first_in_a_span = min([self.first_in_a_span, *known])
+
     def _anchors(self, anchor: int, span: Span) -> list[int]:
         return np.flatnonzero(_windows(self.words, min(ANCHOR_LINES, span.length)) == anchor).tolist()
 
 
-def _spans(file: Lines, starts: Sequence[int]) -> Iterator[Span]:
+def _ranked_spans(file: Lines, starts: Sequence[int]) -> list[tuple[float, Span]]:
+    """The last first, and none below one that lies above it: only a file's unbroken opening can be told as older."""
+    ranked, rank, done = list[tuple[float, Span]](), 0.0, 0
+    for start, span in _spans(file, starts):
+        rank, done = max(rank, span.newest) if start == done else math.inf, start + span.length
+        ranked.append((rank, span))
+    return ranked[::-1]
+
+
+def _spans(file: Lines, starts: Sequence[int]) -> Iterator[tuple[int, Span]]:
+    """Each with its place among the file's usable lines."""
     lines = file[file["status"] != Status.SKIPPED]
     is_unsure = lines["status"] == Status.UNSURE
     kinds = np.where(is_settled(lines), 2 * np.searchsorted(starts, lines["position"], "right") + is_unsure, -1)
@@ -143,7 +164,7 @@ def _spans(file: Lines, starts: Sequence[int]) -> Iterator[Span]:
             words = lines["digest"][start:stop].astype(np.uint32)
             head, tail = (int(_windows(end, len(end))[0]) for end in (words[:ANCHOR_LINES], words[-ANCHOR_LINES:]))
             total = (int(words.sum()) + int(is_unsure[start])) % 2**32  # a wrong sum keeps unsure lines unsure
-            yield Span(int(lines["position"][start:stop].max()), len(words), total, head, tail)
+            yield start, Span(int(lines["position"][start:stop].max()), len(words), total, head, tail)
 
 
 def _windows(words: np.ndarray, width: int) -> np.ndarray:

@@ -1,0 +1,44 @@
+"""After a lost or an old disk, no line that was trained or held back is trained, however many spans there are."""
+
+import copy
+import random
+from functools import partial
+from itertools import count, islice
+
+import pytest
+
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.lines import Status
+from tests.device.test_inventory import Machine
+
+LAYOUTS = {
+    "one file": lambda day: ["log"],
+    "a file a day": lambda day: [f"day{day}"],
+    "many files a day": lambda day: [f"day{day}.{hour}" for hour in range(8)],
+    "on top": lambda day: ["left", "right"],
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("is_wiped", [True, False])
+def test_what_was_held_back_or_trained_in_nights_that_were_cut_short_stays_out(monkeypatch, layout, is_wiped):
+    def night(machine, most, hold_back):
+        monkeypatch.setattr("tests.device.test_inventory.Backlog", partial(Backlog, hold_back=hold_back))
+        return machine.night(most)
+
+    for seed in range(12):
+        rng, numbers, machine, held, old = random.Random(seed), count(), Machine(), set(), Inventory()
+        for day in range(rng.randint(2, 8)):
+            old = copy.deepcopy(machine.inventory) if rng.random() < 0.3 else old
+            for name in LAYOUTS[layout](day):
+                new, earlier = list(islice(numbers, rng.randint(20, 80))), machine.files.get(name, [])
+                machine.files[name] = new + earlier if layout == "on top" else earlier + new
+            night(machine, rng.choice([15, 60, 10**6]), hold_back=8)
+            for file, lines in zip(machine.files.values(), machine.inventory.files, strict=True):
+                held |= {n for n, status in zip(file, lines["status"], strict=True) if status == Status.HELD_BACK}
+        machine.inventory = Inventory() if is_wiped else old
+        night(machine, 10**6, hold_back=0)
+        trained = machine.ledger.trained
+        assert len(trained) == len(set(trained)) and held.isdisjoint(trained), seed
+        assert len(trained) + len(held) == next(numbers) or (layout == "on top" and machine.counts["unsure"]), seed
