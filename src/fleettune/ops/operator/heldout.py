@@ -53,7 +53,9 @@ async def evaluate(deployment: Deployment, store: Store, state: State, path: Pat
         raise UserError("The clusters have had no round yet: name the one to evaluate.")
     some = [examples[index] for index in range(min(len(examples), MOST_EXAMPLES))]
     name = versions.resolve(state, name) if name else choose(Sketcher(base), some, centres_message(state))
-    kept = [each.version for each in versions.kept_versions(state, name)]
+    listed = versions.kept_versions(state, name)
+    kept = [each.version for each in listed]
+    held = {each.version.number for each in listed if each.review and each.review.outcome == "held"}
     losses = {}
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
         if version.weights not in losses:
@@ -68,16 +70,20 @@ async def evaluate(deployment: Deployment, store: Store, state: State, path: Pat
         len(examples),
         float(losses[""].mean()),
         means,
-        _warn(state.title(name), by_version, losses[""]),
+        _warn(state.title(name), by_version, losses[""], held),
     )
 
 
-def _warn(name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray) -> str | None:
-    newest, best = max(by_version), min(by_version, key=lambda number: by_version[number].mean())
-    if is_worse(by_version[newest], by_version[best]):
-        return (
-            f"Version {newest} of {name} is worse than version {best}: to go back, `fleettune rollback {name} {best}`."
-        )
+def _warn(name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray, held: set[int]) -> str | None:
+    """A rollback to a version that was held is refused, so it is never advised."""
+    newest = max(by_version)
+    better = [number for number in by_version if is_worse(by_version[newest], by_version[number])]
+    if better:
+        best = min(better, key=lambda number: (number in held, by_version[number].mean()))
+        advice = f": to go back, `fleettune rollback {name} {best}`"
+        if best in held:
+            advice = ", which was held: `fleettune release` takes it until a later night has trained"
+        return f"Version {newest} of {name} is worse than version {best}{advice}."
     if is_worse(by_version[newest], base_E):
         return f"Version {newest} of {name} is worse than the base model: check that the fleet has examples like these."
     return None

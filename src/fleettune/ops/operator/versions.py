@@ -128,6 +128,17 @@ async def ask(
     )
 
 
+def _trained_in(state: State, kept: KeptVersion) -> int | str:
+    """By its weights, which a hold, a rollback or a restore gives a new number."""
+    cluster, version = state.clusters[kept.cluster], kept.version
+    if kept.review:
+        return kept.review.round
+    if not version.tokens or version.weights == cluster.founded_from.weights:
+        return "none: these are the weights that the cluster began with"
+    rounds = (number for number, each in cluster.kept.items() if each.weights == version.weights)
+    return min(rounds, default=f"before {min(cluster.kept, default=state.round.number)}")
+
+
 def _model_card(deployment: Deployment, state: State, base: BaseModel, kept: KeptVersion) -> str:
     config, version, review = base.config, kept.version, kept.review
     members = sum(device.cluster == kept.cluster and not device.revoked for device in state.devices.values())
@@ -146,7 +157,7 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 | --- | --- |
 | Base model | `{base.folder.name}`: {config.layers} layers of width {config.width}, identity `{identity_of(base)}` |
 | Rank | {version.rank or deployment.recipe.version_rank}, on all seven projections |
-| Last trained in round | {kept.round or "none since it was founded or rolled back"} |
+| Last trained in round | {_trained_in(state, kept)} |
 | Check | {f"{review.outcome}: {review.why}" if review else "none"} |
 | Devices in the cluster at export | {members} |
 | Longest example | {deployment.token_limit} tokens |

@@ -1,0 +1,53 @@
+"""What `evaluate` advises and what a model card says are so, although a hold has given old weights a new number."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fleettune.ledger import records as r
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.ops.operator import heldout, versions
+from tests.ledger.test_seams import TASK, Nights
+
+DEPLOYMENT = SimpleNamespace(token_limit=192)
+
+
+def after(*outcomes):
+    nights = Nights()
+    for night, outcome in enumerate(outcomes, 1):
+        nights.write(r.OpenRound(night, 1000))
+        if outcome:
+            nights.end_leg(nights.begin_leg("ann", TASK))
+        nights.write(r.CloseRound(night, ""))
+        nights.outcome = outcome
+        nights.review(TASK)
+    return nights
+
+
+@pytest.mark.parametrize("outcomes", [("released", "held"), ("released", "held", None)])
+def test_a_model_card_names_the_round_that_made_its_weights(outcomes):
+    state, base = after(*outcomes).state, BaseModel(SMALL_MODEL)
+    imported, released = versions.kept_versions(state, TASK)[0], versions.find(state, TASK, None)
+    assert "| Last trained in round | 1 |" in versions._model_card(DEPLOYMENT, state, base, released)
+    assert "| Last trained in round | none" in versions._model_card(DEPLOYMENT, state, base, imported)
+
+
+@pytest.mark.parametrize("first_loss", [2.0, 3.0])
+async def test_evaluate_advises_no_rollback_that_is_refused(tmp_path, monkeypatch, first_loss):
+    nights = after("released", "released", "held")
+    first, second, held = (review.weights for review in nights.task.reviews)
+    losses = {first: first_loss, second: 3.0, held: 1.0}
+
+    async def read(deployment, store, base, version):
+        return version.weights
+
+    monkeypatch.setattr(versions, "base_of", lambda *_: BaseModel(SMALL_MODEL))
+    monkeypatch.setattr(versions, "read", read)
+    monkeypatch.setattr(heldout, "_losses", lambda base, weights, *_: np.full(1, losses.get(weights, 9.0)))
+    (path := tmp_path / "own.jsonl").write_text('{"text": "Wet?", "label": "no"}\n')
+    warning = (await heldout.evaluate(DEPLOYMENT, None, nights.state, path, TASK)).warning
+    if first_loss < 3:
+        assert nights.write(r.Rollback(TASK, int(warning.rstrip("`.").split()[-1]))) is None
+    else:
+        assert "was held" in warning and "rollback" not in warning
