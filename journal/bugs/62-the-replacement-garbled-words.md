@@ -7,6 +7,10 @@
 **Fix.** Outside the place where a pattern matched, a short secret is replaced only as a whole word or number. Scripts
 without capitals have no such edges, so there it is replaced anywhere.
 
+That first left `the Smiths`, `Anns`, `annlee` and a short code inside a word as they stood, which the old code hid. A name
+with an s after it, a name's words run together, and a code of letters and digits are now mentions too.
+
 **Test.** `tests/device/test_spellings.py`, `test_a_word_or_a_number_that_only_holds_a_secret_s_letters_stays`.
 
-**Cost.** A name of under six letters that a function finds is left where it is part of a longer word.
+**Cost.** A name of under six letters that a function finds is left where it is part of any other longer word,
+as in `tomsmith`: nothing tells that from `tomorrow`.

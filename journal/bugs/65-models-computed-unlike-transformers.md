@@ -12,4 +12,4 @@ adapter in the model's folder, are refused.
 **Test.** `tests/model/test_as_transformers.py`.
 
 **Cost.** A harmless setting that is not on the list has to be removed by hand. The list was checked against the
-configuration classes, and not against a hub's files.
+configuration classes and a few published files. That added notes which trainers leave, such as `model_name`.

@@ -40,6 +40,16 @@ def test_a_linked_file_is_one_file_in_the_task_of_either_name(tmp_path, link):
         assert [each.task for each in with_tasks(folder_sources(tmp_path), {name: "damage"})] == ["damage"]
 
 
+def test_a_file_in_a_linked_folder_is_one_file_in_the_task_of_either_name(tmp_path):
+    (tmp_path / "apps").mkdir()
+    (tmp_path / "apps/monday.jsonl").write_bytes(jsonl(*notes(0, 1)))
+    (tmp_path / "chat").symlink_to("apps")
+    (tmp_path / "apps/back").symlink_to("../chat")
+    assert night(Inventory(), tmp_path) == {"usable": 1}
+    for name in "apps/*", "chat/*":
+        assert [each.task for each in with_tasks(folder_sources(tmp_path), {name: "chat", "*": "other"})] == ["chat"]
+
+
 @pytest.mark.parametrize("count", [2, 60])
 def test_a_copy_made_before_the_night_is_unsure_and_check_agrees(tmp_path, count):
     (tmp_path / "monday.jsonl").write_bytes(jsonl(*notes(0, count)))

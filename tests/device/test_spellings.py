@@ -147,3 +147,32 @@ def test_the_work_on_a_hostile_line_grows_with_its_length(unit):
         return time.process_time() - started
 
     assert seconds(80_000) < 24 * seconds(10_000) + 1
+
+
+@pytest.mark.parametrize(
+    ("secret", "mention", "other"),
+    [("Smith", "the Smiths", "blacksmiths"), ("Ann", "Anns Paket", "Annual"), ("Okafor", "OKAFORS", "okafornia"),
+     ("New", "the News", "news"), ("Ann Lee", "annlee", "ann, lee"), ("Ann Lee", "ann.lee", "joannlee"),
+     ("ab12", "userab12", "ab1")],
+)  # fmt: skip
+def test_a_short_secret_is_hidden_with_an_ending_and_in_a_user_s_name(secret, mention, other):
+    rules = [lambda text: [secret] * (secret in text)]
+    assert replaced(f"Tell {secret}.", mention, rules)[1] != mention
+    assert replaced(f"Tell {secret}.", other, rules)[1] == other
+
+
+@pytest.mark.parametrize(
+    ("secret", "after"),
+    [("4111 2222 3333 4444", " 12/27"), ("4111 2222 3333 4444", " - 250 EUR"), ("555-0134", " (2 boxes)"),
+     ("(415) 555-0134", " 3 times")],
+)  # fmt: skip
+def test_a_count_after_a_whole_number_stays(secret, after):
+    text, _ = replaced(secret + after)
+    assert text.endswith(after) and secret[-4:] not in text
+
+
+@pytest.mark.parametrize(
+    "secret", ["+33 6 12 34 56 78", "0612-345 678", "+49 30 1234567-89", "4111 2222 3333 4444 555"]
+)
+def test_a_number_s_own_last_digits_are_hidden(secret):
+    assert len({replaced(f"{day}: on {secret} please")[0][-9:] for day in ("Mon", "Tue", "Wed")}) > 1

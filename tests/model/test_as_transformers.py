@@ -44,6 +44,7 @@ def assert_same_loss(folder):
         ("mistral", {"sliding_window": 7, "layer_types": ["full_attention", "sliding_attention", "full_attention"]}),
         ("mistral", {"attention_bias": True}),
         ("qwen2", {"use_mrope": False, "torch_dtype": "float32", "unsloth_version": "2025.1"}),
+        ("qwen3", {"model_name": "someone/tuned", "seq_length": 8, "max_new_tokens": 5, "suppress_tokens": [1]}),
         ("llama", {"is_llama_config": True, "rope_interleaved": False, "transformers.js_config": {"dtype": "q4"}}),
         ("gemma3_text", {"hidden_act": "gelu", "cache_implementation": "hybrid", "layer_types": ["full_attention"] * 3,
                          "rope_parameters": {"full_attention": {"rope_theta": 50.0}},
@@ -142,6 +143,9 @@ def test_llama_2_s_spaces_are_transformers(tmp_path, settings):
     [
         ({"eos_token": "<|endoftext|>", "added_tokens_decoder": {"4096": THINK}}, {}),
         ({"eos_token": "<|endoftext|>", "additional_special_tokens": ["<think>"]}, {}),
+        ({"eos_token": "<|endoftext|>", "model_specific_special_tokens": {"think_token": "<think>"}}, {}),
+        ({"eos_token": "t", "extra_special_tokens": {"a_token": "<a>"}, "additional_special_tokens": ["<think>"]}, {}),
+        ({"eos_token": "<|endoftext|>", "padding": True, "truncation": True, "max_seq_length": 2, "token": "x"}, {}),
         ({"eos_token": "<|endoftext|>"}, {"added_tokens.json": {"<think>": 4096}}),
         ({}, {"special_tokens_map.json": {"eos_token": {"content": "<|endoftext|>"}}}),
         ({"eos_token": "the"}, {"special_tokens_map.json": {"eos_token": "<|endoftext|>"}}),

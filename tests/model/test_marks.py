@@ -64,3 +64,26 @@ def test_an_earlier_call_is_scored_although_the_list_of_tools_has_moved(tmp_path
     ids, mask = ours(folder, {"messages": turns, "tools": TOOLS})
     scored = Encoder(folder).decode([token for token, is_scored in zip(ids, mask, strict=True) if is_scored])
     assert scored == 'CALL {"name": "weigh", "arguments": {"box": "SEVEN"}}\nNo\nYes\n'
+
+
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("mark", [{"weight": "0.00"}, {"weight": "-1"}, {"train": False}])
+def test_other_spellings_of_a_line_s_mark_are_honoured_and_a_parcel_s_details_are_not_marks(shape, mark):
+    with pytest.raises(Broken, match=next(iter(mark))):
+        parse_example(shape | mark)
+    for details in {"weight": "2 kg", "train": "ICE 42"}, {"weight": float("nan")}, {"weight": 10**400}:
+        assert parse_example(shape | details) == parse_example(shape)
+
+
+@pytest.mark.parametrize(
+    "marked",
+    [
+        {"content": [{"type": "text", "text": "Yes. ", "train": False}, {"type": "text", "text": "No"}]},
+        {"train_detail": [{"begin_offset": 0, "end_offset": 1, "train": False}]},
+        {"loss_mask": 0},
+    ],
+)
+def test_a_mark_on_a_part_of_a_turn_is_honoured(marked):
+    with pytest.raises(Broken, match="is not 1 or true"):
+        parse_example({"messages": [ASKED, ANSWERED | marked]})
+    assert parse_example({"messages": [ASKED | marked, ANSWERED]})

@@ -127,6 +127,7 @@ def device(
         mb_a_night,
         lambda: _reason_in(not_now) if not_now else None,
         replace=[*replace, *finders],
+        data=data,
     ) as trainer:
 
         def stop(*_: object) -> None:

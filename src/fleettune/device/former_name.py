@@ -15,33 +15,48 @@ from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
 
 
-def note_name(state: Path, credentials: Credentials) -> None:
-    """In the first place that takes it."""
+def note_name(state: Path, data: Path | None, credentials: Credentials) -> None:
+    """In the first place that takes it, and with the examples, which may outlast the machine's own disk."""
     note = f"{_deployment(credentials.servers_ca_pem)} {credentials.name}\n".encode()
-    for place in _places(state):
+    beside, in_cache, *with_examples = _places(state, data)
+    if not _write(beside, note):
         with suppress(OSError):
-            if not place.exists() or place.read_bytes() != note:
-                place.parent.mkdir(parents=True, exist_ok=True)
-                replace_file(place, note)
-            return
+            in_cache.parent.mkdir(parents=True, exist_ok=True)
+        _write(in_cache, note)
+    for place in with_examples:
+        _write(place, note)
 
 
-def refuse_a_second_name(state: Path, token: pb.Token) -> None:
-    for place in _places(state):
+def _write(place: Path, note: bytes) -> bool:
+    with suppress(OSError):
+        if not place.exists() or place.read_bytes() != note:
+            replace_file(place, note)
+        return True
+    return False
+
+
+def refuse_a_second_name(state: Path, data: Path | None, token: pb.Token) -> None:
+    former = dict[str, str]()
+    for place in _places(state, data):
         with suppress(OSError, ValueError):
             deployment, name = place.read_text().split()
             if deployment == _deployment(servers_ca_pem(token)) and name != token.name:
-                raise UserError(
-                    f"{state} was the device {name}, and under a new name it would train its saved examples again: "
-                    f"give it a token from `fleettune enroll {name}`, or remove {place} if this is another device."
-                )
+                former[str(place)] = name
+    if name := next(iter(former.values()), ""):
+        raise UserError(
+            f"{state} was the device {name}, and under a new name it would train its saved examples again: give it a "
+            f"token from `fleettune enroll {name}`, or remove {' and '.join(former)} if this is another device."
+        )
 
 
-def _places(state: Path) -> list[Path]:
+def _places(state: Path, data: Path | None) -> list[Path]:
     state = Path(os.path.abspath(state))  # noqa: PTH100 (a link's target may be what is lost)
     cache = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))  # noqa: PTH111
     path_digest = hashlib.sha256(os.fsencode(state)).hexdigest()[:16]
-    return [state.parent / f".{state.name.lstrip('.')}.joined", cache / "fleettune" / "joined" / path_digest]
+    places = [state.parent / f".{state.name.lstrip('.')}.joined", cache / "fleettune" / "joined" / path_digest]
+    if data and data.resolve() not in (state.resolve(), state.parent.resolve()):
+        places.append(data / f".fleettune-{path_digest}.joined")
+    return places
 
 
 def _deployment(ca_pem: bytes) -> str:

@@ -43,6 +43,7 @@ class Trainer:
         not_now: NotNow = lambda: None,
         replace: Sequence[Rule] = (),
         on_progress: Callable[[Progress], None] = lambda _: None,
+        data: Path | str | None = None,
     ) -> None:
         """`folder` is the device's own, for its key, its layers and its notes. `token` is needed the first time.
 
@@ -53,6 +54,7 @@ class Trainer:
         expression, or a function that lists the secrets in a text.
 
         `on_progress` is called in the training thread, when the examples have been read and whenever more are saved.
+        `data` is the examples' folder, if they have one: a hidden note there tells a wiped device its former name.
         """
         self._replace = [replace] if isinstance(replace, str) else list(replace)
         Replacer(self._replace)  # a mistake is reported now, and not in the night
@@ -67,7 +69,7 @@ class Trainer:
         with ExitStack() as stack:
             try:
                 stack.enter_context(claim(self._folder))
-                self._credentials = self._identify()
+                self._credentials = self._identify(Path(data) if data else None)
                 self._coordinators = (self._folder / "coordinators").read_text().split()
             except OSError as error:
                 raise UserError(self._disk_trouble(error)) from None
@@ -191,7 +193,7 @@ class Trainer:
         self.progress = Progress(sum(one.acknowledged for one in each), sum(one.usable for one in each))
         self._on_progress(self.progress)
 
-    def _identify(self) -> Credentials:
+    def _identify(self, data: Path | None) -> Credentials:
         """A device that has joined keeps its name, and takes from a later token only the coordinators' addresses."""
         keys, token = self._folder / "keys", self._token
         known = Credentials.load(keys) if (keys / CERTIFICATE_FILE).exists() else None
@@ -205,13 +207,13 @@ class Trainer:
                 f"or remove {keys / CERTIFICATE_FILE} if this one has been given new keys."
             )
         if not (keys / KEY_FILE).exists():
-            refuse_a_second_name(self._folder, token)
+            refuse_a_second_name(self._folder, data, token)
         if not (trusted := keys / SERVERS_CA_FILE).exists() or trusted.read_bytes() != servers_ca_pem(token):
             Disk(self._folder).distrust_servers()
         addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"
         if not path.exists() or path.read_text() != addresses:
             replace_file(path, addresses.encode())
-        note_name(self._folder, known := known or join(token, keys))
+        note_name(self._folder, data, known := known or join(token, keys))
         return known
 
     def _disk_trouble(self, error: OSError) -> str:

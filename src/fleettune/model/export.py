@@ -17,7 +17,8 @@ _PLAIN_SETTINGS = {
     "peft_type", "peft_version", "task_type", "auto_mapping", "base_model_name_or_path", "revision", "inference_mode",
     "r", "rank_pattern", "lora_alpha", "use_rslora", "lora_dropout", "init_lora_weights", "eva_config", "bias",
     "target_modules", "exclude_modules", "layers_to_transform", "layers_pattern", "modules_to_save", "fan_in_fan_out",
-    "ensure_weight_tying", "megatron_core", "qalora_group_size", "runtime_config",
+    "ensure_weight_tying", "megatron_core", "qalora_group_size", "runtime_config", "merge_weights",
+    "unsloth_training_method",
 }  # fmt: skip
 """Those that are followed, change nothing, or show in the tensors if they do. Any other must be off."""
 _PLAIN_STARTS = ("true", "false", "gaussian", "eva", "orthogonal")

@@ -16,12 +16,14 @@ MODEL = {
     "max_position_embeddings", "max_sequence_length", "use_cache", "cache_implementation", "attn_implementation",
     "gradient_checkpointing", "chunk_size_feed_forward", "return_dict", "output_attentions", "output_hidden_states",
     "id2label", "label2id", "problem_type", "is_decoder", "tie_encoder_decoder", "torchscript", "use_bfloat16",
-    "tf_legacy_loss",
+    "tf_legacy_loss", "model_name", "num_labels", "finetuning_task", "output_past", "model_max_length", "seq_length",
+    "max_seq_len", "tokenizer_model_max_length", "tokenizer_padding_side", "use_flash_attention", "neftune_noise_alpha",
     # How it generates.
     "max_length", "min_length", "do_sample", "early_stopping", "num_beams", "num_beam_groups", "diversity_penalty",
     "temperature", "top_k", "top_p", "typical_p", "repetition_penalty", "length_penalty", "no_repeat_ngram_size",
     "encoder_no_repeat_ngram_size", "num_return_sequences", "output_scores", "return_dict_in_generate",
-    "remove_invalid_values",
+    "remove_invalid_values", "max_new_tokens", "min_new_tokens", "bad_words_ids", "suppress_tokens", "prefix",
+    "begin_suppress_tokens", "exponential_decay_length_penalty", "task_specific_params",
 }  # fmt: skip
 ROPE = {"rope_type", "type", "rope_theta", "factor", "low_freq_factor", "high_freq_factor"}
 ROPE |= {"original_max_position_embeddings"}
@@ -35,7 +37,8 @@ TOKENIZER = {
     "spaces_between_special_tokens", "errors", "sp_model_kwargs", "use_default_system_prompt", "processor_class",
     "name_or_path", "special_tokens_map_file", "tokenizer_file", "vocab_file", "merges_file", "vocab_size",
     "is_local", "local_files_only", "from_slow", "use_fast", "fast", "trust_remote_code", "response_schema",
-    "response_template",
+    "response_template", "padding", "truncation", "return_tensors", "max_seq_length", "device_map", "torch_dtype",
+    "cache_dir", "revision", "token", "model_type", "tool_parser_type",
 }  # fmt: skip
 _USUAL_VALUES = {
     "is_causal": True, "partial_rotary_factor": 1, "use_bidirectional_attention": False, "rope_interleaved": False,

@@ -13,7 +13,8 @@ SHAPES = '"messages" with an assistant\'s turn, or "prompt" and "completion", or
 _SHAREGPT_ROLES = {"human": "user", "gpt": "assistant"}
 _ANSWER_FIELDS = ("answer", "category", "class", "labels", "output", "response", "summary", "target")
 """Beside a `text`, any of these is probably what the model should learn to say."""
-_LINE_MARKS, _TURN_MARKS = ("label", "kto_tag"), ("label", "weight", "train", "training", "loss")
+_LINE_MARKS = ("label", "kto_tag")
+_TURN_MARKS = ("label", "weight", "train", "training", "loss", "loss_mask", "train_detail", "training_detail")
 """Fields by which trainers are told whether to learn an answer. Only true, or 1, is known to say yes."""
 _TURN_FIELDS = ("role", "content", "name", "tool_calls", "tool_call_id", "reasoning_content", "reasoning", "thinking")
 _CALL_FIELDS = ("id", "type", "function", "name", "arguments")
@@ -119,14 +120,25 @@ def _is_nested(value: object) -> bool:
 def _check_marks(record: Mapping[str, Any], example: Example) -> None:
     """A line's `weight` may be a parcel's, so only none at all is a mark. A text's `label` is its answer."""
     weight = record.get("weight")
-    if weight in ("0", "0.0") or (isinstance(weight, int | float) and weight <= 0):
+    if isinstance(weight, int | float | str) and _is_nothing(weight):
         raise Broken('it has a "weight" of 0, which marks an answer that should not be learnt')
     is_labelled_text = "messages" not in example and record.get("completion") is None
     if mark := _objection(record, _LINE_MARKS[is_labelled_text:]):
-        raise Broken(f'its "{mark}" is not true, which may mark an answer that should not be learnt')
+        raise Broken(f'its "{mark}" is not true, which may mark a bad answer (if it means something else, rename it)')
+    if mark := next((mark for mark in ("train", "training") if record.get(mark) is False), None):
+        raise Broken(f'its "{mark}" is false, which marks an answer that should not be learnt')
 
 
-def _objection(fields: Mapping[str, Any], marks: tuple[str, ...]) -> str | None:
+def _is_nothing(weight: float | str) -> bool:
+    try:
+        return float(weight) <= 0
+    except (ValueError, OverflowError):
+        return False
+
+
+def _objection(fields: object, marks: tuple[str, ...]) -> str | None:
+    if not isinstance(fields, Mapping):
+        return None
     return next((mark for mark in marks if fields.get(mark) not in (None, True)), None)
 
 
@@ -148,7 +160,9 @@ def _conversation(prompt: list[Any], rest: list[Any], record: Mapping[str, Any])
         raise Broken("an assistant's turn is empty")
     if any(turn.get("function_call") for turn in answers):
         raise Broken('a turn has a "function_call", which templates do not write (put it in "tool_calls")')
-    if mark := next(filter(None, (_objection(turn, _TURN_MARKS) for turn in answers)), None):
+    written = (turn for turn in rest if turn.get("role") == "assistant" and isinstance(turn.get("content"), list))
+    parts = [part for turn in written for part in turn["content"]]
+    if mark := next(filter(None, (_objection(each, _TURN_MARKS) for each in answers + parts)), None):
         raise Broken(f'a turn\'s "{mark}" is not 1 or true (put the turns that are not to be learnt in "prompt")')
     tools, options = record.get("tools"), record.get("chat_template_kwargs") or {}
     try:

@@ -80,12 +80,14 @@ def _boiled_down(folder: Path, stored: dict[str, Any], tokenizer: Tokenizer) -> 
         raise Unsupported(f"an 'added_tokens_decoder' without {min(lost)!r}")
     check_known(stored, known_settings.TOKENIZER)
 
-    more = stored.get("extra_special_tokens") or stored.get("additional_special_tokens") or []
-    named = _USUAL_TOKENS[kind] | stored | (more if isinstance(more, dict) else {})
+    extra = stored.get("extra_special_tokens") or {}
+    unnamed = extra if isinstance(extra, list) else stored.get("additional_special_tokens") or []
+    named = _USUAL_TOKENS[kind] | stored | (stored.get("model_specific_special_tokens") or {})
+    named |= extra if isinstance(extra, dict) else {}
     named = {name: token for name, token in named.items() if name.endswith("_token") and isinstance(token, str | dict)}
     tokens = [_flags(_added(listed[index])) for index in sorted(listed, key=int)]
     tokens = [token for token in tokens if token != in_file.get(token["content"])]
-    for token in [*named.values(), *(more if isinstance(more, list) else [])]:
+    for token in [*named.values(), *unnamed]:
         if (content := _added(token).content) not in in_file and all(content != each["content"] for each in tokens):
             tokens.append(_flags(_added(token, special=True)))
 

@@ -182,13 +182,23 @@ def _is_mention(secret: str, text: str, start: int, stop: int) -> bool:
     part = text[start:stop]
     if sum(map(str.isdecimal, secret)) >= LONG_NUMBER:
         return part == secret or not (DATE_OR_TIME.fullmatch(part) or re.search(r"[,;] ", part))
-    if part == secret and len(secret) >= LONG_NAME and not secret.isdecimal():
+    is_code = len(secret) >= SHORT_NUMBER and any(map(str.isdecimal, secret))
+    if part == secret and (len(secret) >= LONG_NAME or is_code) and not secret.isdecimal():
         return True
     if len(secret) <= SHORT_NUMBER and secret.isdecimal():
         before, after = text[max(0, start - 2) : start], text[stop : stop + 2]
         if re.fullmatch(r"\d[.,:/-]", before) or re.fullmatch(r"[.,:/-]\d", after):
             return False
-    return _is_edge(text, start) and _is_edge(text, stop) and _outline(part) == _outline(secret)
+    if not (_is_edge(text, start) and (_is_edge(text, stop) or _has_an_ending(secret, text, start, stop))):
+        return False
+    is_user_name = len(secret) >= LONG_NAME and part.lower() in (secret.lower().replace(" ", gap) for gap in ("", "."))
+    return is_user_name or _outline(part) == _outline(secret)
+
+
+def _has_an_ending(secret: str, text: str, start: int, stop: int) -> bool:
+    """As in "the Smiths" and "Anns Paket". A short name must keep its capital, or "New" would change "news"."""
+    is_name = len(secret) >= LONG_NAME or (len(secret) > 2 and text[start] == secret[0])
+    return is_name and text[stop] in "sS" and secret[-1] not in "sS" and _is_edge(text, stop + 1)
 
 
 def _is_edge(text: str, place: int) -> bool:

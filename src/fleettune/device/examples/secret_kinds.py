@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 
 Span = tuple[int, int]
 
+_FULL_PHONE, _FULL_CARD = 10, 16
 _YEAR, _MONTH, _DAY = r"(?:19|20)\d\d", r"(?:0?[1-9]|1[0-2])", r"(?:[0-2]?\d|3[01])"
 _DAY_AND_MONTH = rf"(?:{_DAY}[-./]{_MONTH}|{_MONTH}[-./]{_DAY})"
 DATE_OR_TIME = re.compile(
@@ -42,8 +43,22 @@ def _numbers(pattern: re.Pattern[str], least_digits: int, text: str) -> Iterator
     for match in pattern.finditer(text):
         if match.lastgroup:
             start, stop = _within_a_sentence(text, *match.span(match.lastgroup))
-            if sum(map(str.isdecimal, text[start:stop])) >= least_digits:
-                yield start, stop
+            if _digits(text[start:stop]) >= least_digits:
+                yield start, _before_a_count(text, start, stop, least_digits)
+
+
+def _digits(text: str) -> int:
+    return sum(map(str.isdecimal, text))
+
+
+def _before_a_count(text: str, start: int, stop: int, least_digits: int) -> int:
+    """Leaves out a count, a price or a month that is set apart from a number which is whole without it."""
+    *parts, gap, last = ["", *re.split(r"(\D+)", text[start:stop])]
+    if len(last) > 3 or " " not in gap or not re.match(r" ?[^\W\d]|[/%]", text[stop : stop + 2]):
+        return stop
+    digits = _digits(text[start:stop]) - len(last)
+    is_apart = "(" in gap or (digits >= _FULL_PHONE and gap not in parts) or (digits == _FULL_CARD and len(last) < 3)
+    return stop - len(gap + last) if is_apart and digits >= least_digits else stop
 
 
 def _within_a_sentence(text: str, start: int, stop: int) -> Span:

@@ -23,6 +23,8 @@ log = logging.getLogger(__name__)
 MAX_LINE_BYTES = 1 << 20
 MAX_DOCUMENT_BYTES = 8 << 20
 """A file that is one JSON array has to be parsed whole, which takes several times its size."""
+MAX_FOLDER_NAMES = 8
+"""A folder is listed under each of its names, since a task's pattern may match any. Links can give it very many."""
 _ROTATED = r"([.-][\d_.-]+)?"
 """The endings that logrotate gives a name: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
 _JSON_FILE = re.compile(rf"(.*\.(?:jsonl?|ndjson)){_ROTATED}(\.gz)?", re.IGNORECASE)
@@ -73,14 +75,16 @@ def with_tasks(sources: Iterable[Source], tasks: Mapping[str, str]) -> list[Sour
 
 def files_in(folder: Path) -> list[Path]:
     """All but hidden files and a device's own state. A folder that cannot be listed stands for its files."""
-    found, seen = list[Path](), set[Path]()
+    found, names_of = list[Path](), defaultdict[Path, list[Path]](list)
     walk = os.walk(folder, onerror=lambda error: found.append(Path(error.filename)), followlinks=True)
     for root, folders, files in walk:
         here = Path(root)
-        if here.resolve() in seen or os.access(here / "keys" / CERTIFICATE_FILE, os.F_OK):
+        names = names_of[here.resolve()]
+        is_loop = len(names) == MAX_FOLDER_NAMES or any(map(here.is_relative_to, names))
+        if is_loop or os.access(here / "keys" / CERTIFICATE_FILE, os.F_OK):
             folders.clear()
             continue
-        seen.add(here.resolve())
+        names.append(here)
         folders[:] = sorted(name for name in folders if not name.startswith(".") and name != "lost+found")
         found += [here / name for name in sorted(files) if not name.startswith(".")]
     return found
