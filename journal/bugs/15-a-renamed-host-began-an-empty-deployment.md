@@ -13,7 +13,7 @@ That left two ways in. A changed `data` began an empty store too, so each node's
 was. And the guard on devices ended as soon as one joined the empty ledger, so `enroll` notes the store's identity
 beside the authority, and refuses an empty store that has another.
 
-**Test.** `tests/ops/operator/test_second_ledgers.py` and `tests/ops/operator/test_devices_after_a_restore.py`, which also follows that advice. The empty ledger's is in
-`tests/device/test_state_folder.py`.
+**Test.** `tests/ops/operator/test_second_ledgers.py` and `test_devices_after_a_restore.py`, which also follow that
+advice. The empty ledger's is in `tests/device/test_state_folder.py`.
 
 **Cost.** To begin again with no devices under the same authority, remove `authority/store.txt`.
