@@ -6,7 +6,10 @@ from dataclasses import replace
 import pytest
 
 from fleettune.errors import UserError
+from fleettune.store.disk_probe import DiskProbe
+from fleettune.store.gate import Gate
 from fleettune.store.gate_rules import Report, Step, decide, must_stop
+from fleettune.store.identity import identity_of, mark_disk
 from tests.support.store import NODES, Trio, running_trio
 from tests.support.store_traffic import read_log
 
@@ -91,6 +94,26 @@ async def test_a_client_goes_on_after_a_power_cut_though_all_that_it_read_is_tri
         trio.start(*NODES)
         await trio.connect()
         await store.log.append(b"goes on")
+
+
+@pytest.mark.parametrize("was_running", [False, True], ids=["as it starts", "as it wakes"])
+async def test_a_node_that_was_replaced_does_not_run_beside_its_successor(tmp_path, caplog, was_running):
+    caplog.set_level("INFO")
+    async with running_trio(tmp_path) as trio:
+        await trio.wait_until_level()
+        (folder := tmp_path / "given up").mkdir()
+        gate = Gate(replace(trio.nodes[2], folder=folder, listen_host="127.0.0.2"), DiskProbe(folder))
+        if was_running:
+            mark_disk(folder / "data", identity_of(trio.nodes[2].data_folder))
+            (folder / "vouched").touch()
+            await gate.wait_for_leave_to_start()
+            await asyncio.wait_for(gate.wait_for_call_to_stop(), 60)
+        else:
+            starting = asyncio.create_task(gate.wait_for_leave_to_start())
+            while not starting.done() and "another node at its address" not in caplog.text:
+                await asyncio.sleep(0.05)
+            assert starting.cancel()
+        assert "another node at its address" in caplog.text
 
 
 def disks(*identities: str) -> list[Report]:

@@ -44,6 +44,8 @@ logger = logging.getLogger(__name__)
 
 _VOUCHED_FILE = "vouched"
 _SYNC_TIME = "sync time"
+_SPELL_OF = "spell of "
+_REPLACED = "its peers reach another node at its address; stop one of the two for good"
 _QUICKEST_POLL_S, _SLOWEST_POLL_S = 0.1, 1.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 2.0, 6.0
 _REQUEST_S = 10.0
@@ -108,7 +110,7 @@ class Gate:
         not_served = set(self._node.streams)
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(self._strike_off_once_served(not_served))
-            watches = [tasks.create_task(self._watch(not_served)), tasks.create_task(self._watch_disk())]
+            watches = list(map(tasks.create_task, [self._watch(not_served), self._watch_disk(), self._watch_place()]))
             reason = await next(asyncio.as_completed(watches))
             logger.warning("%s: stopping the server, because %s", self._node.name, reason)
             for task in (reading, *watches):
@@ -143,7 +145,10 @@ class Gate:
         # Two equal answers from each peer prove that there was one moment at which all of them were true.
         while peers != (again := await self._ask_peers()):
             peers = again
-        return decide(me, peers, len(self._node.streams))
+        decision = decide(me, peers, len(self._node.streams))
+        if decision.step is not Step.WAIT and await self._is_replaced(me):
+            return Decision(Step.WAIT, _REPLACED)
+        return decision
 
     async def _watch(self, not_served: set[str]) -> str:
         """Returns when there is a reason to stop the server."""
@@ -163,6 +168,17 @@ class Gate:
                 return trouble
             await asyncio.sleep(_SLOWEST_POLL_S)
         return "both peers wait to compare disks, or belong to another store"
+
+    async def _watch_place(self) -> str:
+        assert self._report is not None
+        while not await self._is_replaced(self._report):
+            await asyncio.sleep(_SLOWEST_POLL_S)
+        return _REPLACED
+
+    async def _is_replaced(self, me: Report) -> bool:
+        """A machine that was given up may wake. NATS would let it vote and acknowledge beside its successor."""
+        spells = await asyncio.gather(*map(self._ask_own_spell, self._node.peers))
+        return any(spell not in ("", me.spell) for spell in spells)
 
     async def _watch_disk(self) -> str:
         """Returns once the server leads on a slow disk. NATS would keep the lead, and every write would wait.
@@ -259,6 +275,14 @@ class Gate:
                 return float(await reader.readline()) if report.is_running else None
         return None
 
+    async def _ask_own_spell(self, peer: Address) -> str:
+        """The spell of the gate that a peer reaches at this node's address, if it reaches any."""
+        with suppress(OSError, ValueError):
+            async with asyncio.timeout(_LEAST_PATIENCE_S), self._call(peer) as (_, reader, writer):
+                writer.write(f"{_SPELL_OF}{self._node.index}\n".encode())
+                return (await reader.readline()).decode().strip()
+        return ""
+
     def _be_more_patient(self) -> None:
         self._patience_s = min(1.5 * self._patience_s, _MOST_PATIENCE_S)
 
@@ -276,7 +300,7 @@ class Gate:
                 writer.transport.abort()
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        """Answers with this node's report. The caller may then name a folder to copy, or ask how slow the disk is."""
+        """Answers with this node's report. The caller may then name a folder to copy, or ask one question."""
         with closing(writer), suppress(OSError, RuntimeError, ValueError):  # the peer has hung up, or is no gate
             if (report := self._report) is not None:
                 writer.write(json.dumps(asdict(report)).encode() + b"\n")
@@ -284,6 +308,9 @@ class Gate:
                 offered = [*map(stream_path, self._node.streams), *map(raft_path, report.positions)]
                 if path == _SYNC_TIME:
                     writer.write(f"{self._disk.slowest_s}\n".encode())
+                elif path.startswith(_SPELL_OF):
+                    heard = await self._ask(Address.parse(self._node.addresses[int(path.removeprefix(_SPELL_OF))]))
+                    writer.write(f"{heard.spell if heard else ''}\n".encode())
                 elif path in offered and not report.is_running:
                     await send_folder(writer, self._node.data_folder / path, lambda: self._report is report)
 
