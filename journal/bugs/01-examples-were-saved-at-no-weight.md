@@ -13,3 +13,9 @@ plan is not undercut, and a quarter of the allowance is kept for lost legs.
 **Test.** `tests/ledger/test_allowance.py`, with 200 random fleets, orders, second tasks and lost legs. The audit and check 1b now fail on such a weight.
 
 **Cost.** A device with over 300 times the usual examples, and at least 30,000, may need more than one night. An `Assignment` has two more fields, and there are two more reasons for a refusal.
+
+**A hole, mended.** A leg's weight spread one cluster's allowance over the device's examples of every task. With 1,000 of another task queued behind them, 100 examples were saved at 0.27,
+and behind 30,000 they would have been at a hundredth. A check-in now says how many of the later examples have chosen other clusters, and those do not count. A lie gains nothing, since the
+allowance is the same. It costs a field, and a choice for each run whenever the centres change. The test is `tests/device/test_small_task_first.py`.
+
+**The least weight is learnt.** One device had 30,000 examples, a third of them with labels of its own, among twelve with 100. The released adapter got 64 of 64 of those labels right, and 64 of 64 of the others.

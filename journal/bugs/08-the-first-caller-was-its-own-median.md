@@ -12,3 +12,7 @@ The same goes for the tokens in a usual answer. Steps that are stored after thei
 **Cost.** Until half of a cluster's devices have called, each counts for at most 300 examples, so a night's first legs may weigh less. A cluster of a few devices stays
 so while more than that many are silent. Its steps are then shorter, by about the fourth root of the weight. In four nights of 24 devices and three tasks, some of them with eight times the usual examples,
 the mean weight was 0.57 to 0.73 and the least 0.16. A census of 40,000 devices takes 69 ms, not 38.
+
+**Open.** A crowd of small devices that nobody expected lowers the median after a large one has trained. No rule can prevent that, short of an allowance of 400 for everyone, since a depot can be
+enrolled at any time. Counting each unused place of a depot's token, or every device of another cluster, as small would hold most fleets at that least allowance all night.
+`test_a_crowd_that_comes_late_leaves_no_device_over_its_allowance` shows it.

@@ -9,3 +9,6 @@
 **Test.** `tests/ledger/test_lineage.py`.
 
 **Cost.** Legs in flight in those clusters are trained again.
+
+**Open.** The new lineage drops the momentum and keeps the lead, which holds up to three quarters of the latest steps, the revoked device's among them. It is one sum, so dropping it would take
+other devices' acknowledged work out of the adapter, which is worse. `tests/aggregator/test_revoked_lead.py` shows it.

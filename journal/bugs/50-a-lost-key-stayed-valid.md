@@ -8,4 +8,8 @@
 
 **Test.** `tests/security/test_lost_key.py`.
 
-**Cost.** 32 bytes of state for each key, and a certificate parsed for each new caller. A backup from before the second enrollment does not know of it.
+**Cost.** 32 bytes of state for each key, and a certificate parsed for each new caller.
+
+**A hole, mended.** Restoring a backup from before the second enrollment brought the lost key back. A key that had joined after the backup was accepted for ever, even once it was replaced.
+`enroll` now notes a second token beside the authority, a restore shuts out those names' keys, and coordinators accept only a key that the ledger knows. So after a restore such a device needs
+a new token, even if its second one was never used, and `restore` names it.

@@ -161,3 +161,17 @@ def test_legs_that_others_revocations_end_are_not_held_against_a_device():
         night.assign(name)
         night.write(r.Revoke(name))
     assert night.state.devices["ann"].excuse is None
+
+
+@pytest.mark.xfail(strict=True, reason="what a device has taught cannot be taken back when the median then falls")
+def test_a_crowd_that_comes_late_leaves_no_device_over_its_allowance():
+    night = Night("box1", "box2", "box3")
+    for name in night.state.devices:
+        night.report_backlog(name, 3000)
+    while night.state.devices["box1"].remaining:
+        night.train(night.leg("box1"))
+    night.write(r.Enroll(vans := [f"van{n}" for n in range(10)]))
+    for name in vans:
+        night.report_backlog(name, 100)
+        night.train(night.leg(name))
+    assert night.pulls["box1", "c1"] <= 4 * usual.usual_in(night.state)["c1"].examples

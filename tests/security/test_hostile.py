@@ -190,6 +190,16 @@ async def test_absurd_claims_shut_nobody_out_and_take_no_share(rig):
     assert state.legs[boast.leg].assignment.allowance == ALLOWANCE_TIMES * 100 and boast.weight <= LEAST_WEIGHT
     assert FleetCensus.of(state).examples["c1"] < 50 * 800
 
+    for name in NAMES[2:]:
+        await rig.ledger.propose(records.BacklogReport(name, 1, "scanner", 800, "c1"))
+    async with asyncio.timeout(120):  # until a census has seen them
+        while state.legs[boast.leg].assignment.allowance != ALLOWANCE_TIMES * 800:
+            await asyncio.sleep(0.5)
+            boast = (await eve.get_ticket(check_in(total=10**7))).ticket
+            await rig.ledger.propose(records.Tick())
+    assert boast.weight <= LEAST_WEIGHT and boast.weight * boast.max_examples <= ALLOWANCE_TIMES * 800
+    assert (await rig.light("d0").get_ticket(check_in())).ticket.weight > 0.99
+
 
 @with_rig
 async def test_a_device_that_never_trains_cannot_fill_the_ledger(rig):

@@ -7,10 +7,12 @@ import pytest
 from fleettune.device.joining import join
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import read_token
 from fleettune.wire.refusals import Reason, Refused
 from tests.support.light import Light, check_in
-from tests.support.site import running_site
+from tests.support.site import restore, running_site
 from tests.support.states import Script
 
 
@@ -45,3 +47,25 @@ def test_a_change_of_the_base_model_does_not_bring_it_back():
     script.write(r.CloseRound(1, ""))
     script.write(r.Rebase(r.Terms("another", 32)))
     assert [script.state.devices["van"].is_shut_out(key) for key in ("lost", "new")] == [True, False]
+
+
+def test_nor_does_a_restore_of_a_backup_from_before_the_keys_were_replaced(tmp_path):
+    async def refusal(device: Light) -> Reason | None:
+        try:
+            await device.call(device.coordinator, calls.HELLO, pb.HelloRequest())
+        except Refused as refused:
+            return refused.reason
+        return None
+
+    def enroll(name: str, folder: str) -> Light:
+        token = read_token(site.run("enroll", name))
+        return Light(join(token, tmp_path / folder), token.coordinators[0])
+
+    with running_site(tmp_path) as site:
+        devices = {"lost": enroll("van", "lost"), "other": enroll("box", "other")}
+        site.run("backup", "backup")
+        devices["lost too"], _ = enroll("van", "lost too"), enroll("van", "new")
+        report = restore(site, "backup")
+        refusals = {name: asyncio.run(refusal(device)) for name, device in devices.items()}
+        assert refusals == {"lost": Reason.NOT_ENROLLED, "lost too": Reason.NOT_ENROLLED, "other": None}
+        assert report["enroll_again"] == ["van"] and asyncio.run(refusal(enroll("van", "new"))) is None

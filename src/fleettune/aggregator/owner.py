@@ -24,7 +24,7 @@ from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
 from fleettune.model.probe import probe
 from fleettune.model.replica import Replica
 from fleettune.store.context import Context, running
-from fleettune.store.errors import BlobMissing, StoreUnavailable
+from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import VERSION, Label
 from fleettune.store.versions import read_version, write_version
@@ -189,6 +189,8 @@ class Owner:
             except StoreUnavailable as error:
                 log.warning("cluster %s: a version is not stored yet: %s", self._name, error)
                 draft.stepper.is_refused = True
+                if isinstance(error, StoreFull):
+                    self._context.vitals.found_store_full_at = time.monotonic()
                 await asyncio.sleep(RETRY_S)
         draft.stepper.is_refused = False
         if not weights or (self._cluster.head.generation, self._cluster.head.weights) != (draft.parent + 1, weights):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from contextlib import suppress
 from typing import NoReturn
 
@@ -21,7 +22,7 @@ from fleettune.store.context import Context, running, start_duty
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.pins import Pins
-from fleettune.store.presence import BEAT_S, Roster, announce, beat
+from fleettune.store.presence import BEAT_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire.serving import Limits, serving
@@ -30,6 +31,7 @@ from fleettune.wire.tree import Tree
 log = logging.getLogger(__name__)
 
 SWEEP_EVERY_S = 5
+FULL_LATELY_S = 20
 MAX_SLOTS = 16
 """More updates at once than this gain nothing: intake is then bound by the processor, not by the store's delay."""
 MAX_CONNECTIONS = 384
@@ -46,6 +48,11 @@ async def run(context: Context, settings: Settings) -> None:
     peers = await Roster.of(context.store, "aggregator")
     tree = Tree(context.credentials, context.route)
     workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach)
+
+    def describe() -> Member:
+        is_full = time.monotonic() < context.vitals.found_store_full_at + FULL_LATELY_S
+        return context.member(is_cut_off=tree.is_cut_off, finds_store_full=is_full)
+
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
         intake = Intake(context, ledger, cache, slots)
@@ -54,7 +61,7 @@ async def run(context: Context, settings: Settings) -> None:
             serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, reach.admit),
             running(reach.watch(), updates_thread.fail_if_stuck()),
             running(
-                announce(context.store, lambda: context.member(is_cut_off=tree.is_cut_off)),
+                announce(context.store, describe),
                 _own_clusters(context, ledger, peers, cache, intake, workers),
                 _sweep_if_first(context, ledger, peers),
                 _compact_if_first(context, ledger, peers, settings),

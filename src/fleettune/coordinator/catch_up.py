@@ -29,10 +29,15 @@ class LedgerCatchUp:
         self._limiter = RateLimiter(burst=8, every_s=2.0)
 
     async def enrolled(self, name: str) -> Device:
-        await self._catch_up_if(name, lambda: name not in self._ledger.state.devices)
+        def is_unknown() -> bool:
+            """As a key is that joined after the backup which was restored, and may have been replaced since."""
+            device = self._ledger.state.devices.get(name)
+            return device is None or bool(device.keys and caller_key() not in device.keys)
+
+        await self._catch_up_if(name, is_unknown)
         if not (self._ledger.state.devices or self._ledger.state.epoch):  # so its certificate is from another ledger
             raise TryAgain("the ledger is empty: its disks or its backup have yet to be put back")
-        if (device := self._ledger.state.devices.get(name)) is None or device.is_shut_out(caller_key()):
+        if is_unknown() or (device := self._ledger.state.devices[name]).is_shut_out(caller_key()):
             raise Refused(
                 Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked or replaced: give it a new token"
             )

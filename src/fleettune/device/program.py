@@ -334,6 +334,7 @@ class Device:
         if len(examples):
             request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop)
             self._chooser.describe(request, self._centres, first)
+            request.for_other_clusters = self._chooser.for_other_clusters(self._centres, first, request.cluster)
         return request
 
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:

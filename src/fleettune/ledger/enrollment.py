@@ -5,6 +5,8 @@ from fleettune.ledger.state import Device, Invitation, State
 
 FRESH_S = 300.0
 """A token's first minutes, which no leap of the store's clock takes from it."""
+UNKNOWN_KEY = "unknown"
+"""Stands for one that joined after the backup which was restored. No caller has it."""
 
 
 def invite(state: State, record: Invite) -> str | None:
@@ -46,11 +48,14 @@ def join(state: State, record: Join) -> str | None:
     if why := why_not_join(state, record, state.time):
         return why
     state.invitations[record.token].used_by[record.key] = record.device
-    device = state.devices.setdefault(record.device, Device())
-    if device.keys[-1:] != (record.key,):
-        device.keys = (*(key for key in device.keys if key != record.key), record.key)
-        state.void_leg(device)
+    replace_key(state, state.devices.setdefault(record.device, Device()), record.key)
     return None
+
+
+def replace_key(state: State, device: Device, key: str) -> None:
+    if device.keys[-1:] != (key,):
+        device.keys = (*(each for each in device.keys if each != key), key)
+        state.void_leg(device)
 
 
 def why_not_join(state: State, record: Join, now: float) -> str | None:

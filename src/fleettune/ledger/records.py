@@ -375,6 +375,8 @@ class Restored(Record, frozen=True):
     rollbacks: list[Rollback] = []
     """The operator's, since the backup."""
     retirements: list[Retire] = []
+    enrolled_again: list[str] = []
+    """The devices whose keys may have been replaced since the backup."""
 
 
 AnyRecord = (

@@ -283,6 +283,8 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     for name in record.revoked:
         state.devices.setdefault(name, Device()).revoked = True
         releases.strike_off(state, name)
+    for name in record.enrolled_again:
+        enrollment.replace_key(state, state.devices.setdefault(name, Device()), enrollment.UNKNOWN_KEY)
     recovery.do_without(state, set(record.missing))
     for each in record.rollbacks:
         releases.roll_back(state, each)

@@ -38,6 +38,7 @@ class Vitals:
     member: Member | None = None
     beat_at: float = 0.0
     ledger: Ledger | None = None
+    found_store_full_at: float = float("-inf")
 
 
 @dataclass(frozen=True)

@@ -39,6 +39,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
 
     is_cut_off: bool = False
     """From an aggregator: it reaches none of its workers, so another should own its clusters."""
+    finds_store_full: bool = False
+    """From an aggregator: the store has lately had no room for a version."""
 
     wants: int = 0
     """From a split server: how many more legs it could use."""

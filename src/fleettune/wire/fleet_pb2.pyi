@@ -769,6 +769,7 @@ class CheckInRequest(_message.Message):
     IS_SURELY_STRAY_FIELD_NUMBER: _builtins.int
     IS_OTHER_WORK_FIELD_NUMBER: _builtins.int
     HOME_FIELD_NUMBER: _builtins.int
+    FOR_OTHER_CLUSTERS_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
     round: _builtins.int
@@ -799,6 +800,8 @@ class CheckInRequest(_message.Message):
     """its examples are too few to choose by, and unlike its earlier ones"""
     home: _builtins.str
     """if only a few last examples of another task are left: the cluster of its work"""
+    for_other_clusters: _builtins.int
+    """how many of its later examples have chosen another cluster than `cluster`"""
     pause: _builtins.str
     """A check-in with either of these only says why the device has stopped.
     the application's reason; it will call again when it may
@@ -833,12 +836,13 @@ class CheckInRequest(_message.Message):
         is_surely_stray: _builtins.bool = ...,
         is_other_work: _builtins.bool = ...,
         home: _builtins.str = ...,
+        for_other_clusters: _builtins.int = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "grouping", b"grouping", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015

@@ -19,6 +19,7 @@ from fleettune.ops.status.progress import progress
 from fleettune.wire.refusals import Reason
 from tests.support.emulation import calm_workload, start, trouble_devices
 from tests.support.scripted import Script
+from tests.support.site import running_site, until
 
 
 @pytest.fixture
@@ -169,3 +170,23 @@ def test_it_passes_on_what_a_store_node_says_of_itself(script, console_of):
     console = console_of(script)
     console.watch.store_troubles = {"store-2": "its disk is slow"}
     assert "store-2 runs, but its disk is slow." in explain_round(console.overview()).sentences
+
+
+def test_it_waits_for_a_split_server_though_the_deployment_lists_none(script, console_of):
+    console = console_of(script, down={"split-1", "split-2"})
+    del console.watch.deployment.servers["split-1"], console.watch.deployment.servers["split-2"]
+    assert "a server in the role split" in console.overview().waiting_for
+
+
+def test_one_devices_absurd_claim_is_shown_apart_from_what_is_left(script, console_of):
+    script.propose(r.BacklogReport("unheard", 1, "scanner", 2**32 - 1, None, lines=r.LineCounts(unsure=2**32 - 1)))
+    view = console_of(script).overview()
+    assert view.examples_left == 400 and any("unheard says that it has 8,589,934,590" in each for each in view.warnings)
+
+
+def test_it_says_when_no_version_fits_the_store(tmp_path):
+    with running_site(tmp_path, "store.max_gb=0.01", "recipe.version_rank=256") as site:
+        site.write("van/day.jsonl", 100)
+        site.device("van")
+        site.run("open")
+        until(lambda: "no room for the next version" in site.run("status"), 120)

@@ -80,7 +80,8 @@ class Scheduler:
         state, request, backlog = self._ledger.state, waiting.request, waiting.request.backlog
         device, left = state.devices[waiting.name], backlog.total - backlog.position
         usual, pull = self._view.usual(waiting.cluster), device.pulls.get(waiting.cluster, 0.0)
-        if not (share := legs.share_of(left, pull, usual.examples)).most_examples:
+        here = max(1, left - request.for_other_clusters) if request.cluster == waiting.cluster else left
+        if not (share := legs.share_of(here, pull, usual.examples)).most_examples:
             return waiting.answer(ASK_AGAIN)
         examples = legs.leg_examples(left, waiting.plan.batch, len(self._view.servers), is_first=not pull)
         assignment = Assignment(

@@ -78,6 +78,8 @@ class Chooser:
         self._waits = dict.fromkeys(self._runs, 0)
         self._proposed: set[Run] = set()
         self._unknown: set[str] = set()
+        self._chosen_among = pb.Centres()
+        self._chosen: dict[Run, str] = {}
 
     def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> list[range]:
         """The runs that are surely of one task each, or else the longest, if these examples came after its own."""
@@ -145,6 +147,16 @@ class Chooser:
 
         following = (each for each in self._runs if run.stop <= each.start < first + 4 * wire.MOST_EXAMPLES)
         return max(each.stop for each in (run, *takewhile(belongs, following)))
+
+    def for_other_clusters(self, centres: pb.Centres, first: int, cluster: str) -> int:
+        """How many later examples will not draw on its allowance in that cluster."""
+        if centres != self._chosen_among:
+            self._chosen_among, self._chosen = centres, {}
+        later = [run for run in self._runs if run.start > first]
+        for run in (run for run in later if run not in self._chosen):
+            self.describe(request := pb.CheckInRequest(), centres, run.start)
+            self._chosen[run] = request.cluster
+        return sum(run.stop - run.start for run in later if self._chosen[run] not in ("", cluster))
 
     def _describe_few(self, request: pb.CheckInRequest, centres: pb.Centres) -> None:
         if len(alike_ED := self._latest_alike()) < wire.TELLING:

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from fleettune.ops.console.watch import Watch
 from fleettune.ops.operator.versions import in_words
-from fleettune.ops.status.data_health import fleet_in_words
+from fleettune.ops.status.data_health import NAMED, fleet_in_words
 from fleettune.ops.status.explain import Explanation
 from fleettune.ops.status.progress import Progress
 from fleettune.ops.status.stages import STAGES
@@ -42,12 +42,12 @@ def overview(progress: Progress, watch: Watch) -> Overview:
     unreleased = [in_words(each.review, each.title) for each in progress.clusters if each.review and each.has_notice]
     view = Overview(
         **msgspec.structs.asdict(progress),
-        warnings=_warnings(watch, servers) + unreleased,
+        warnings=_warnings(watch, servers) + unreleased + [*map(_doubt_in_words, progress.doubted.items())][:NAMED],
         servers=servers,
         calls_refused=dict(refused.most_common()),
     )
     if view.open:
-        missing = {server.role for server in servers} - {server.role for server in servers if server.health == "up"}
+        missing = {"store", *watch.rosters} - {server.role for server in servers if server.health == "up"}
         view.waiting_for = [*(f"a server in the role {role}" for role in sorted(missing)), *view.waiting_for]
     return view
 
@@ -89,6 +89,10 @@ def explain_round(view: Overview) -> Explanation:
     return Explanation(sentences, msgspec.to_builtins(view))
 
 
+def _doubt_in_words(claim: tuple[str, int]) -> str:
+    return f"{claim[0]} says that it has {claim[1]:,} examples left, far more than is usual. They are not counted here."
+
+
 def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     warnings = [f"{name} runs, but {trouble}." for name, trouble in watch.store_troubles.items()]
     if watch.store_answered_at is None:
@@ -98,6 +102,8 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     stream, used = watch.fullest_stream
     if used > NEARLY_FULL:
         warnings.append(f"The store's {stream} stream is {used:.0%} full: run `fleettune trim`, or raise store.max_gb.")
+    if any(member.finds_store_full for member in watch.members()):
+        warnings.append("The store has no room for the next version, so training has stopped: raise store.max_gb.")
     if down := [server.name for server in servers if server.health == "down"]:
         warnings.append(f"Down: {', '.join(down[:5])}{f' and {len(down) - 5} more' if down[5:] else ''}.")
     return warnings

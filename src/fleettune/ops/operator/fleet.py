@@ -12,6 +12,7 @@ from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.operator.lost_keys import note_new_token
 from fleettune.ops.operator.session import enact
 from fleettune.ops.status.stages import awaited
 from fleettune.store.client import Store
@@ -34,6 +35,8 @@ async def invite(
     secret, coordinators = secrets.token_bytes(16), deployment.of_role("coordinator")
     invitation = records.Invite(digest(secret), name, depot_size is not None, depot_size or 1, lifetime_s)
     await enact(ledger, invitation, "choose another name")
+    if not invitation.is_depot:
+        note_new_token(deployment, ledger.state, name)
     join_addresses = list(map(deployment.join_address, coordinators))
     own, addresses = Credentials.load(deployment.operator_keys), list(map(deployment.public_address, coordinators))
     return write_token(secret, join_addresses, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name), name)

@@ -4,7 +4,7 @@ import asyncio
 import datetime
 import secrets
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from fleettune.errors import UserError
@@ -15,6 +15,7 @@ from fleettune.ledger.versioning import RULES, version_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.backing_up import copy_ledger
 from fleettune.ops.operator.fleet import ever_revoked
+from fleettune.ops.operator.lost_keys import in_doubt
 from fleettune.ops.operator.retirements import retirements_since
 from fleettune.ops.operator.rollbacks import rollbacks_since
 from fleettune.store import backup, snapshots
@@ -39,6 +40,8 @@ class Contents:
     lost_versions: list[int]
     bare_versions: list[int]
     """It has their weights, but not their lead or their optimizer."""
+    enroll_again: list[str] = field(default_factory=list)
+    """After a restore: the devices that it shut out, since their keys may have been replaced."""
 
 
 async def back_up(store: Store, folder: Path) -> Contents:
@@ -56,7 +59,8 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
     state = _replay(folder, taken := backup.verified(folder))
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(deployment, state)
     since = rollbacks_since(deployment, state), retirements_since(deployment, state)
-    restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store, *since)
+    doubted = in_doubt(deployment, state)
+    restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store, *since, doubted)
     closing_entry = records.encode(records.Envelope(restored, secrets.randbits(63), None))
     try:
         await backup.restore(store, folder, closing_entry)
@@ -64,7 +68,7 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
         await snapshots.save(store, state)
         await store.log.trim(state.sequence)
         await backup.restore(store, folder, closing_entry)
-    return _contents(state, taken), epoch
+    return replace(_contents(state, taken), enroll_again=doubted), epoch
 
 
 async def running_servers(store: Store) -> list[str]:

@@ -50,6 +50,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
         "kind": kind,
         "stage": stage,
         "reason": "revoked" if device.revoked else device.excuse,
+        "pause": (device.backlog_report and device.backlog_report.pause) or None,
         "cluster": device.cluster,
         "highest_version": device.highest_version,
         "examples_saved": saved,

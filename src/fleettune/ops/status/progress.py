@@ -1,9 +1,11 @@
 """The round's progress by the ledger: what it is waiting for, and when it will end."""
 
 from collections import Counter, defaultdict
+from statistics import median_low
 
 from msgspec import Struct
 
+from fleettune.coordinator.rounds.usual import UNKNOWN
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State
 from fleettune.ops.status.data_health import Problem, problems
@@ -15,6 +17,8 @@ from fleettune.ops.status.words import count, duration, plural
 
 MOST_KINDS = 8
 PACE_OVER_S = 300
+BELIEVED_TIMES = 1000
+"""No device can save so many times the usual examples in a night."""
 
 
 class ClusterView(Struct):
@@ -49,6 +53,8 @@ class Progress(Struct):
     examples_saved: int
     examples_left: int
     """What is left to the devices that have called."""
+    doubted: dict[str, int]
+    """The claims that are too large to be counted in that."""
     examples_per_s: float
     data_problems: dict[str, Problem]
     stages: dict[Stage, int]
@@ -70,6 +76,8 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
     left, pace = sum(device.remaining for device in devices.values()), pace_of(trend, elapsed_s)
     ends_in_s, outlook = _forecast(digest, now, stages, pace, close_at_share)
     excuses = Counter(str(device.excuse) for device in devices.values() if device.excuse and not device.strikes)
+    claims = {name: device.unsaved for name, device in devices.items()}
+    most = BELIEVED_TIMES * max(median_low([device.backlog for device in devices.values()] or [0]), UNKNOWN.examples)
     return Progress(
         round=this.number,
         open=this.open,
@@ -79,7 +87,8 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
         outlook=outlook,
         waiting_for=_waiting_for(state, stages, left),
         examples_saved=sum(cluster.trained for cluster in state.clusters.values()),
-        examples_left=sum(device.unsaved for device in devices.values()),
+        examples_left=sum(each for each in claims.values() if each <= most),
+        doubted={name: each for name, each in claims.items() if each > most},
         examples_per_s=pace,
         data_problems=problems(state),
         stages=stages,

@@ -50,6 +50,8 @@ def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
     click.echo(f"Lost: whatever happened after {contents.until}. Devices train again what they still have.")
     click.echo("Your revocations, rollbacks and retirements since then still hold.")
     click.echo("Every token is withdrawn, and a device that joined after that time needs a new one.")
+    if contents.enroll_again:
+        click.echo(f"So do these, whose keys may have been replaced since: {', '.join(contents.enroll_again)}.")
     _say_what_is_missing(contents)
     click.echo("Next, stop `fleettune up --only store` and run `fleettune up`.")
 
