@@ -14,5 +14,8 @@ gets the others'. `status` shows that with what to do, and the device's log has 
 **Cost.** A review and a reply to `Hello` each have one more field. The device is still given the release, since it may have nothing better.
 Only a device that is drawn to measure, and has four examples to do it with, can be noticed.
 
+**A hole in that fix.** "The others" were a clipped mean, which two failed devices of six raised so far that neither was named. It is now
+the median: `test_two_failed_devices_of_six_do_not_hide_each_other`.
+
 **Open.** Only the silence is mended. Until the tasks are declared, such devices still train in the wrong cluster and get its adapter. That is
 the known issue of tasks that look alike, which `test_two_small_tasks_of_one_form_each_get_a_cluster` shows.

@@ -26,6 +26,14 @@ def test_a_review_names_the_device_that_its_release_fails_and_not_one_with_a_wro
     assert review.outcome == "released" and "examples of odd:" in review.dissent and fleet.cluster.has_notice
 
 
+def test_two_failed_devices_of_six_do_not_hide_each_other():
+    fleet = Fleet(6)
+    fleet.work("right")
+    for name in fleet.kinds:
+        fleet.measure(name, losses=[4.0 if name in ("d4", "d5") else GOOD] * 8)
+    assert fleet.review().failed == ["d4", "d5"]
+
+
 async def test_a_device_that_answers_the_same_prompts_otherwise_is_warned(tmp_path, caplog):
     """Only the examples that it holds back differ, so that no order of training can teach the version its answers."""
     gathered = {name: desks(1000) for name in "abc"} | {"odd": desks(160) + desks(8, shift=1)}

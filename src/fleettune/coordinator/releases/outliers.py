@@ -26,7 +26,7 @@ def failed_devices(reports: Sequence[Measurement], night: int, is_released: bool
         rows_E = is_tonight_E | (is_tonight_E.sum() < FEWEST_EXAMPLES)
         before[each.device] = badness(each.released_losses)[rows_E]
         served[each.device] = badness(each.losses if is_released else each.released_losses)[rows_E]
-    usual = consensus([*served.values()]) if served else 0.0
+    usual = float(np.median([own_E.mean() for own_E in served.values()])) if served else 0.0
 
     def is_failed(name: str) -> bool:
         bars = [before[name], *([usual] if usual < MARGIN else [])]
@@ -45,7 +45,7 @@ def strays(state: State, name: str, evidence: Evidence) -> list[str]:
         each.device
         for each in evidence.reports
         if night in each.nights and not each.is_new_work and each.device not in cluster.served
-        if state.devices[each.device].cluster == name and former_cluster(state, each.device)
+        if former_cluster(state, each.device) and state.devices[each.device].cluster == name
         if rise([badness(each.released_losses)[np.equal(each.nights, night)] - usual], FAR) == Rise.CLEAR
     )
 
