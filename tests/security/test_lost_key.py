@@ -1,12 +1,14 @@
 """A key stops working once another has joined under its name."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
 from fleettune.device.joining import join
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
+from fleettune.ops.operator.lost_keys import in_doubt, note_new_token
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import read_token
@@ -69,3 +71,17 @@ def test_nor_does_a_restore_of_a_backup_from_before_the_keys_were_replaced(tmp_p
         refusals = {name: asyncio.run(refusal(device)) for name, device in devices.items()}
         assert refusals == {"lost": Reason.NOT_ENROLLED, "lost too": Reason.NOT_ENROLLED, "other": None}
         assert report["enroll_again"] == ["van"] and asyncio.run(refusal(enroll("van", "new"))) is None
+
+
+def test_a_restore_doubts_a_key_only_while_a_token_waits_to_replace_it(tmp_path):
+    script, deployment = Script(), SimpleNamespace(authority=tmp_path)
+
+    def enroll(token: str) -> None:
+        script.write(r.Invite(token, "van", False, 1, 1000))
+        note_new_token(deployment, script.state, "van")
+
+    enroll("first"), script.write(r.Join("first", "van", "lost"))
+    enroll("mislaid"), enroll("third")
+    assert in_doubt(deployment, script.state) == ["van"]
+    script.write(r.Join("third", "van", "new"))
+    assert in_doubt(deployment, script.state) == []
