@@ -1,6 +1,10 @@
 """A job is stuck when it has stopped using the processor, however long another takes."""
 
 import asyncio
+import os
+import signal
+import subprocess
+import sys
 import threading
 import time
 
@@ -50,3 +54,35 @@ async def test_a_job_of_a_late_rank_is_not_put_off_for_ever(monkeypatch):
     finally:
         for each in others:
             each.cancel()
+
+
+SERVER = """
+import asyncio, os, signal, sys, time
+from unittest.mock import MagicMock
+from fleettune import threads
+from fleettune.ops.launch import serve
+
+async def run(*_):
+    await asyncio.sleep(0.1)
+    if sys.argv[1] == "hangs":
+        time.sleep(60)
+    os.kill(os.getpid(), signal.SIGSTOP)
+    await asyncio.sleep(0.5)
+
+threads.LOOK_EVERY_S, serve._run, serve.Monitor = 0.01, run, MagicMock()
+serve.Monitor().listening().__aexit__.return_value = False
+serve.uvloop.run(serve._run_monitored(None, MagicMock(), None))
+"""
+
+
+@pytest.mark.parametrize(("mishap", "code"), [("hangs", os.EX_SOFTWARE), ("is paused", os.EX_OK)])
+def test_a_server_ends_if_its_loop_hangs_but_not_if_it_was_only_paused(mishap, code):
+    with subprocess.Popen([sys.executable, "-c", SERVER, mishap]) as server:
+        try:
+            if mishap == "is paused":
+                os.waitpid(server.pid, os.WUNTRACED)
+                time.sleep(3)
+                server.send_signal(signal.SIGCONT)
+            assert server.wait(50) == code
+        finally:
+            server.kill()

@@ -1,6 +1,8 @@
 """Threads that can tell a job which is stuck from one which is only long: the long one uses the processor."""
 
 import asyncio
+import faulthandler
+import os
 import threading
 import time
 from collections import deque
@@ -12,6 +14,27 @@ from typing import Any, NoReturn, TypeVar
 T = TypeVar("T")
 
 STUCK_S = 15.0
+HUNG_LOOP_S = 120
+LOOK_EVERY_S = 1.0
+
+
+def exit_if_the_loop_hangs() -> None:
+    """Ends the process, so that it is started afresh. Looks are counted, so one that was only paused goes on."""
+    loop, has_turned = asyncio.get_running_loop(), threading.Event()
+
+    def watch() -> None:
+        while True:
+            has_turned.clear()
+            try:
+                loop.call_soon_threadsafe(has_turned.set)
+            except RuntimeError:  # it is closed
+                return
+            time.sleep(LOOK_EVERY_S)
+            if not any(has_turned.wait(LOOK_EVERY_S) or loop.is_closed() for _ in range(HUNG_LOOP_S)):
+                faulthandler.dump_traceback()
+                os._exit(os.EX_SOFTWARE)
+
+    threading.Thread(target=watch, name="watchdog", daemon=True).start()
 
 
 @dataclass(eq=False)

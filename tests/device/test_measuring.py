@@ -16,7 +16,7 @@ from tests.support.servers import sums
 
 
 def test_a_long_answer_reports_its_whole_loss(tmp_path, monkeypatch):
-    def a_tenth_a_token(link, base, ticket, examples, positions, counts):
+    def a_tenth_a_token(link, base, ticket, examples, positions, counts, known):
         return [[0.1] * count for count in counts]
 
     monkeypatch.setattr(measuring, "losses_under", a_tenth_a_token)
@@ -68,7 +68,7 @@ def test_another_days_serial_numbers_make_no_other_work():
     ids=["capitals", "a template", "another task"],
 )
 def test_the_same_prompts_in_another_form_are_not_new_work(tonight, reformat, is_new_work, tmp_path, monkeypatch):
-    monkeypatch.setattr(measuring, "losses_under", lambda *given: [[0.1] * count for count in given[-1]])
+    monkeypatch.setattr(measuring, "losses_under", lambda *given, known: [[0.1] * count for count in given[-1]])
     monkeypatch.setattr(measuring, "measuring_bytes", Mock())
     disk, encoder = Mock(held_back=HeldBack(tmp_path / "held")), Encoder(SMALL_MODEL)
     for night, task, form in (1, "damage", str), (2, tonight, reformat):

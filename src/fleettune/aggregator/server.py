@@ -25,7 +25,7 @@ from fleettune.store.pins import Pins
 from fleettune.store.presence import BEAT_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
-from fleettune.wire.serving import Limits, serving
+from fleettune.wire.serving import Handlers, Limits, serving
 from fleettune.wire.tree import Tree
 
 log = logging.getLogger(__name__)
@@ -56,9 +56,12 @@ async def run(context: Context, settings: Settings) -> None:
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
         intake = Intake(context, ledger, cache, slots)
+        handlers: Handlers = {calls.HAND_IN: intake.hand_in}
         reach = StoreReach(context.store, intake.admit)
         async with (
-            serving(context.listen, context.credentials, {calls.HAND_IN: intake.hand_in}, limits, reach.admit),
+            serving(
+                context.listen, context.credentials, handlers, limits, reach.admit, may_be_proxied=context.is_proxied
+            ),
             running(reach.watch(), updates_thread.fail_if_stuck()),
             running(
                 announce(context.store, describe),

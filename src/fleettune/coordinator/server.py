@@ -73,10 +73,12 @@ async def run(context: Context, settings: Settings) -> None:
             calls.ADAPTER: adapters.fetch,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}
-        reach = StoreReach(store)
+        reach, is_proxied = StoreReach(store), context.is_proxied
         async with (
-            serving_strangers(joining.listen, context.credentials, enrollment) if joining else nullcontext(),
-            serving(context.listen, context.credentials, handlers, LIMITS, reach.admit),
+            serving_strangers(joining.listen, context.credentials, enrollment, is_proxied)
+            if joining
+            else nullcontext(),
+            serving(context.listen, context.credentials, handlers, LIMITS, reach.admit, may_be_proxied=is_proxied),
             running(reach.watch(), view.keep_census()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), keep_clusters(view, settings.discover_tasks, leader.leads)),

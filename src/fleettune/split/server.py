@@ -75,7 +75,7 @@ async def run(context: Context, settings: Settings) -> None:
     async with (
         running(reach.watch(), server.watch_thread(settings.gpu)),
         serving_steps(context.peer_listen, context.credentials, server.worker.step),
-        serving(context.listen, context.credentials, handlers, limits, admit, server.has_business),
+        serving(context.listen, context.credentials, handlers, limits, admit, server.has_business, context.is_proxied),
         running(server.tidy(), announce(context.store, server.describe), coordinators.keep_checking_rules()),
     ):
         await context.stopping.wait()

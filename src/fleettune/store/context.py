@@ -68,6 +68,10 @@ class Context:
     def name(self) -> str:
         return self.credentials.name
 
+    @property
+    def is_proxied(self) -> bool:
+        return "@" in self.address
+
     def route(self, peer_address: str) -> str:
         """The address to dial for a peer: its own, unless a relay stands in between."""
         return self.routes.get(peer_address, peer_address)

@@ -49,7 +49,11 @@ class Guest:
 
 class Door:
     def __init__(
-        self, places: int, has_business: Callable[[str], bool] = lambda name: False, lobby: int = ROOM
+        self,
+        places: int,
+        has_business: Callable[[str], bool] = lambda name: False,
+        lobby: int = ROOM,
+        may_be_proxied: bool = False,
     ) -> None:
         """A device that `has_business` here keeps its place between calls, however long."""
         self.inside = f"fleettune-{secrets.token_hex(8)}"
@@ -58,7 +62,7 @@ class Door:
         self._loop, self._numbers, self._lobby = (
             asyncio.get_running_loop(),
             itertools.count(),
-            Lobby(self._let_in, lobby),
+            Lobby(self._let_in, lobby, may_be_proxied),
         )
         self._guests: dict[str, Guest] = {}
         self._trusted: dict[str, Guest] = {}

@@ -29,8 +29,8 @@ class Arrival:
 
 
 class Lobby:
-    def __init__(self, on_hello: Callable[[], None], room: int) -> None:
-        self._room = room
+    def __init__(self, on_hello: Callable[[], None], room: int, may_be_proxied: bool) -> None:
+        self._room, self._may_be_proxied = room, may_be_proxied
         self._loop, self._on_hello = asyncio.get_running_loop(), on_hello
         self._silent: dict[Arrival, None] = {}
         self._queues: dict[str, list[Arrival]] = {}
@@ -65,7 +65,7 @@ class Lobby:
         try:
             data = caller.socket.recv(_LONGEST_HELLO)
             caller.hello += data
-            if data and not _has_said_hello(caller):
+            if data and not _has_said_hello(caller, self._may_be_proxied):
                 return
             address = _address_of(caller.host)
         except BlockingIOError:
@@ -73,12 +73,23 @@ class Lobby:
         except (OSError, ValueError):
             data = b""
         self._stop_hearing(caller)
-        if not data or self.queued >= self._room * (1 if address in self._queues else 2):
+        if not data or not self._make_room(address):
             return caller.socket.close()
         caller.since = time.monotonic()
         self._queues.setdefault(address, []).append(caller)
         self.queued += 1
         self._on_hello()
+
+    def _make_room(self, address: str) -> bool:
+        """In a full lobby, the address with the most callers gives up its latest to one with fewer."""
+        own = len(self._queues.get(address, ()))
+        if self.queued < self._room * (1 if own else 2):
+            return True
+        if len(longest := max(self._queues.values(), key=len)) <= own + 1:
+            return False
+        longest.pop().socket.close()
+        self.queued -= 1
+        return True
 
     def _stop_hearing(self, caller: Arrival) -> Arrival:
         del self._silent[caller]
@@ -86,14 +97,14 @@ class Lobby:
         return caller
 
 
-def _has_said_hello(caller: Arrival) -> bool:
+def _has_said_hello(caller: Arrival, may_be_proxied: bool) -> bool:
     """Whether TLS's first message is all there, so that the server must answer it. `ValueError` if it never will be.
 
-    A proxy may first say whose connection it is. That is believed only from a private address.
+    A proxy may first say whose connection it is. That is believed only where there is one, and from a private address.
     """
     if caller.hello.startswith(b"PROXY ") and b"\r\n" in caller.hello:
         line, _, caller.hello = caller.hello.partition(b"\r\n")
-        if len(words := line.decode().split()) > 2 and not _ip(caller.host).is_global:
+        if may_be_proxied and len(words := line.decode().split()) > 2 and not _ip(caller.host).is_global:
             caller.host = words[2]
     hello = caller.hello
     if len(hello) < _RECORD_HEAD + _MESSAGE_HEAD or (hello.startswith(b"PROXY ") and len(hello) < _LONGEST_HELLO):

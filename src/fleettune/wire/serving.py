@@ -59,6 +59,7 @@ async def serving(
     limits: Limits,
     admit: Admission = lambda device, call: nullcontext(),
     has_business: Callable[[str], bool] = lambda device: False,
+    may_be_proxied: bool = True,
 ) -> AsyncIterator[None]:
     server = grpc.aio.server(
         options=[
@@ -94,12 +95,15 @@ async def serving(
         if not calling[device]:
             del calling[device]
 
-    async with _started(server, listen, tls, handlers, admit_few, limits, has_business):
+    door = Door(limits.connections, has_business, limits.lobby, may_be_proxied)
+    async with _started(server, listen, tls, handlers, admit_few, limits, door):
         yield
 
 
 @asynccontextmanager
-async def serving_strangers(listen: str, credentials: Credentials, handlers: Handlers) -> AsyncIterator[None]:
+async def serving_strangers(
+    listen: str, credentials: Credentials, handlers: Handlers, may_be_proxied: bool = True
+) -> AsyncIterator[None]:
     """Serves callers with no certificate, with tight limits on connections, time and request size. Their name is
     empty."""
     limits = Limits(request_bytes=512, read_s=STRANGER_S, connections=MAX_STRANGERS, idle_s=0, lobby=MAX_STRANGERS)
@@ -116,7 +120,8 @@ async def serving_strangers(listen: str, credentials: Credentials, handlers: Han
         ]
     )
     tls = grpc.ssl_server_credentials([(credentials.key_pem, credentials.certificate_pem)])
-    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext(), limits):
+    door = Door(limits.connections, lobby=limits.lobby, may_be_proxied=may_be_proxied)
+    async with _started(server, listen, tls, handlers, lambda device, call: nullcontext(), limits, door):
         yield
 
 
@@ -128,9 +133,8 @@ async def _started(
     handlers: Handlers,
     admit: Admission,
     limits: Limits,
-    has_business: Callable[[str], bool] = lambda device: False,
+    door: Door,
 ) -> AsyncIterator[None]:
-    door = Door(limits.connections, has_business, limits.lobby)
     for call, handler in handlers.items():
         # On the wire a stream of one request is a unary call. Served as a stream, it is read only when asked for.
         method: Any = grpc.stream_unary_rpc_method_handler(_answerer(call, handler, admit, limits, door))

@@ -18,6 +18,9 @@ from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
 from fleettune.wire.tensors import refusing_bad_tensors
 
+Known = dict[tuple[int, str, bytes, str], float]
+"""Mean losses, by version and example."""
+
 
 def losses_under(
     link: Link,
@@ -26,22 +29,29 @@ def losses_under(
     examples: Sequence[Tokens],
     max_positions: int = 0,
     counts: Sequence[int] = (),
+    known: Known | None = None,
 ) -> list[list[float]]:
     """For each version of the ticket, each example's mean loss. Raises `Refused` or `TryAgain` if it cannot go on.
 
     Examples share a round trip while they fit in `max_positions`. `counts` limits each version to its first so many.
+    Each loss goes into `known` as it comes, so that a try with the next ticket goes on where this one stopped.
     """
-    ticket = pb.EvaluationTicket.FromString(sealed.body)
+    ticket, losses = pb.EvaluationTicket.FromString(sealed.body), {} if known is None else known
 
     def under(version: pb.FixedVersion, examples: Sequence[Tokens]) -> list[float]:
-        if not examples:
-            return []
+        keys = [(version.number, version.weights, each[0].tobytes(), repr(each[1:])) for each in examples]
+        if missing := {key: each for key, each in zip(keys, examples, strict=True) if key not in losses}:
+            for key, loss in zip(missing, measured(version, [*missing.values()]), strict=True):
+                losses[key] = loss
+        return [losses[key] for key in keys]
+
+    def measured(version: pb.FixedVersion, examples: Sequence[Tokens]) -> Iterator[float]:
         opening = pb.EvaluateRequest(ticket=sealed, version=version.number, examples=len(examples))
         opened = link.call(ticket.server_address, calls.EVALUATE, opening, TIMEOUT_S)
         with refusing_bad_tensors():
             layers = unpack(opened.adapter, base.config, range(1), version.rank, VERSION_CODEC)
         half = DeviceHalf(base, layers, cut=1, rank=1, exact=False)
-        return [loss for batch in _batches(examples, max_positions) for loss in losses_of(half, batch, version.number)]
+        return (loss for batch in _batches(examples, max_positions) for loss in losses_of(half, batch, version.number))
 
     def losses_of(half: DeviceHalf, batch: Batch, version: int) -> list[float]:
         layout, hidden = batch.layout, encode(half.forward(batch), Codec(ticket.codec))

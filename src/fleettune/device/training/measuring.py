@@ -13,7 +13,7 @@ from fleettune.device.disk import Disk
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
-from fleettune.device.training.evaluation import losses_under
+from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
 from fleettune.model.tokenizer_settings import open_tokenizer
@@ -31,6 +31,7 @@ def measure(
     servers: Servers, link: Link, base: BaseModel, disk: Disk, night: int, token_limit: int, limits: Limits
 ) -> None:
     request, failures = pb.MeasureRequest(round=night), 0
+    known: Known = {}
     while True:
         request.held.extend(pb.HeldBack(night=each.number, cluster=each.cluster) for each in disk.held_back.nights)
         reply, request = servers.measure(request), pb.MeasureRequest(round=night)
@@ -50,7 +51,7 @@ def measure(
         if not held or not limits.affords(measuring_bytes(base.config, ticket, examples + swapped)):
             continue  # to say so, since it is awaited
         try:
-            under = partial(_whole_losses, link, base, reply.ticket, token_limit)
+            under = partial(_whole_losses, link, base, reply.ticket, token_limit, known)
             new, released, untrained, *candidate = under(examples, len(held), len(held), len(tonight), len(tonight))
             new_swapped, _, _, *candidate_swapped = under(swapped, len(swapped), 0, 0, len(swapped))
         except (Refused, TryAgain) as failure:
@@ -72,12 +73,18 @@ def measure(
 
 
 def _whole_losses(
-    link: Link, base: BaseModel, sealed: pb.Sealed, token_limit: int, examples: Sequence[Tokens], *counts: int
+    link: Link,
+    base: BaseModel,
+    sealed: pb.Sealed,
+    token_limit: int,
+    known: Known,
+    examples: Sequence[Tokens],
+    *counts: int,
 ) -> list[list[float]]:
     """Summed over each answer, since one token of a long answer may be all that matters."""
     versions = len(pb.EvaluationTicket.FromString(sealed.body).versions)
     scored_E = np.array([Batch.of([each]).scored_A.sum() for each in examples])
-    measured = losses_under(link, base, sealed, examples, token_limit - 1, counts[:versions])
+    measured = losses_under(link, base, sealed, examples, token_limit - 1, counts[:versions], known=known)
     return [np.nan_to_num((scored_E[: len(each)] * each).astype(np.float32), nan=1e30).tolist() for each in measured]
 
 

@@ -33,7 +33,7 @@ from fleettune.store.node import StoreNode, run_store_node
 from fleettune.store.presence import BEAT_S
 from fleettune.store.snapshots import check_is_whole
 from fleettune.store.tls import tls_context
-from fleettune.threads import WatchedThreads
+from fleettune.threads import WatchedThreads, exit_if_the_loop_hangs
 from fleettune.wire.identity import Credentials, Signer, load_seal_key
 from fleettune.wire.seal import Seal
 
@@ -66,6 +66,7 @@ def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> Non
 
 async def _run_monitored(deployment: Deployment, server: Server, wiring: Wiring) -> None:
     log.info("starting %s at %s", server.name, server.address)
+    exit_if_the_loop_hangs()
     async with (monitor := Monitor(server)).listening():
         try:
             await _run(deployment, server, wiring, monitor)
