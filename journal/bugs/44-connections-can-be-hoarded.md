@@ -16,3 +16,10 @@ served at the same rate (one run each). A worker that falls silent is given up a
 configuration has changed, so `fleettune keys` must write it again.
 
 **Not tried.** A higher bound with a sweep of idle sockets: a caller that redials at once would take every place that the sweep freed.
+
+**Two holes, mended** (`tests/wire/test_lobby.py`). Once one address had filled the lobby, all the devices behind another could have only one caller waiting; now
+the address with the most gives way. And a stranger at any private address could claim a new address for each socket, as a proxy does, and so take every turn; now
+that is believed only where the deployment has a proxy.
+
+**Open.** A stranger who shares the devices' address can still fill the lobby before them, and so can one who reaches a proxied server directly from a private
+address. Before a handshake there is nothing else to tell callers apart by. `test_a_stranger_at_the_devices_own_address_keeps_none_of_them_out`.

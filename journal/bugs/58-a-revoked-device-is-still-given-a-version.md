@@ -9,4 +9,8 @@ says fewer, and ends a measurement that began with one. A short ticket would hav
 
 **Test.** `test_no_ticket_outlasts_its_devices_revocation`, in `tests/split/test_idlers.py`.
 
-**Cost.** A new field in both tickets and in a heartbeat. A measurement that is still going on 10 s after any revocation begins again.
+**Cost.** A new field in both tickets and in a heartbeat. A measurement that is still going on 10 s after any revocation needs a new ticket.
+
+**A hole, mended.** At first such a measurement began again from nothing, so one that took longer than the time between revocations never ended. Nor did
+one that outlasted its ticket, or found the server crowded between two versions. A device now keeps the losses that it has, by version and example
+(`tests/split/test_interrupted_measuring.py`).
