@@ -105,7 +105,8 @@ def test_a_held_back_line_that_was_away_while_the_position_went_back_is_new_agai
     lines["status"], lines["position"] = (Status.SAVED, Status.HELD_BACK), position
     inventory = Inventory(position=position + 1, gone=[lines])
     inventory.catch_up(position, None)
-    assert all((each["status"] == Status.NEW).all() for each in inventory.gone)  # or they are forgotten
+    remembered = [each["status"].tolist() for each in inventory.gone]
+    assert remembered == ([[Status.NEW, Status.NEW]] if position else [])  # at 0, every line is met anew
 
 
 def test_a_disk_that_fills_after_the_last_night_is_named_in_one_line(tmp_path, monkeypatch):
