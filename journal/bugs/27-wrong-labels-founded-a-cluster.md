@@ -32,3 +32,7 @@ numbers were all that was left, and wrong labels were released as a new task. So
 `tests/coordinator/test_new_clusters.py` and `test_the_same_prompts_in_another_form_are_not_new_work` show them. It costs a field
 in `MeasureRequest`, `Measurement`, `Measuring` and `Device`. A really new task on the devices of one that has an evaluation set
 waits for `fleettune release` or a name, unless it was declared. Nothing is set aside meanwhile.
+
+**Open.** With no evaluation set, wrong labels whose prompts share nothing with the earlier ones are released on their first night.
+Their devices report just what those of a true new task would, and the better comparison above only narrowed the gap.
+`test_wrong_labels_whose_prompts_are_wholly_rewritten_are_not_released_as_a_new_task` is expected to fail.

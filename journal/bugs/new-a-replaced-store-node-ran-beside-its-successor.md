@@ -8,4 +8,6 @@
 
 **Test.** `tests/store/test_identity.py`.
 
-**Cost.** Four more TLS handshakes a second for each node, and one more question in the gates' protocol. A stray that wakes in a store which was not restored still runs for a second or two, until it has asked and its server has stopped.
+**Cost.** Four more TLS handshakes a second for each node, and one more question in the gates' protocol.
+
+**Open.** A stray that wakes in a store which was not restored still runs for a second or two, until it has asked and its server has stopped. Its peers would have to refuse it, and NATS knows it by the same name as its successor. No fix was tried. `test_the_peers_of_a_replaced_node_do_not_hear_it_when_it_wakes`, in `test_known_limits.py`, is expected to fail.

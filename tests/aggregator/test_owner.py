@@ -109,6 +109,21 @@ async def test_a_new_owner_goes_on_from_the_weights_that_were_acknowledged(event
     assert later.rate == pytest.approx(earlier.rate)
 
 
+@pytest.mark.parametrize("is_held", [False, True], ids=["a rollback", "a hold"])
+async def test_an_owner_keeps_nothing_of_the_versions_that_its_cluster_went_back_from(is_held):
+    bench = Bench()
+    good, keeper = (await bench.trained_draft()).replica, bench.new_owner()
+    next_night(bench)
+    kept, spoilt = bench.cluster.head, await keeper._load()
+    await bench.train(spoilt, 30)
+    assert await keeper._publish(spoilt, await spoilt.stepper.snapshot())
+    lineage.begin(bench.state, "c1", kept, "held") if is_held else bench.script.write(r.Rollback("c1", kept.number))
+    later = (await keeper._load()).replica
+    assert np.std(later.parameters - good.parameters) < np.std(spoilt.replica.parameters - good.parameters) / 100
+    assert later.tokens == bench.cluster.head.tokens == kept.tokens
+    assert later.optimizer.steps <= good.optimizer.steps
+
+
 async def test_a_lone_devices_steps_do_the_same_under_a_new_owner():
     """It must know how many passes are usual, and what the fleet's gradients were like."""
     bench, moves = Bench(), []

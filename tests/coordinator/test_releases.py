@@ -338,7 +338,8 @@ def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
     for devices in (1, 3, 30, 256):
         assert sum(rise(rng.normal(0, 0.3, (devices, 8)), 0.05) == Rise.CLEAR for _ in range(200)) < 16
     assert rise(rng.normal(0.1, 0.3, (256, 8)), 0.05) == Rise.CLEAR
-    assert is_worse(rng.normal(0.06, 0.2, 8000), np.zeros(8000))
+    assert is_worse(rises_E := rng.normal(0.06, 0.2, 8000), np.zeros(8000))
+    assert rise([rises_E]) == Rise.CLEAR
     assert is_worse(np.array([0, 0, 5, 7.0]), np.zeros(4))
     assert rise([np.array([0, 0, 5, 7.0])]) != Rise.NONE
 

@@ -1,5 +1,7 @@
 """What a device reports: the loss of whole answers, on the examples that bear on the cluster's task."""
 
+import codecs
+from functools import partial
 from random import Random
 from unittest.mock import Mock
 
@@ -12,6 +14,7 @@ from fleettune.lab.workloads import kestrel
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
+from tests.coordinator.test_releases import Fleet
 from tests.support.servers import sums
 
 
@@ -58,16 +61,8 @@ def test_another_days_serial_numbers_make_no_other_work():
     assert not measuring.asks_otherwise(*([(np.array(each.ids), each.answer) for each in day] for day in days))
 
 
-@pytest.mark.parametrize(
-    ("tonight", "reformat", "is_new_work"),
-    [
-        ("damage", str.upper, False),
-        ("damage", "[scanner firmware 2: give one label and no more] {} -- over, and thank you".format, False),
-        ("booking", str, True),
-    ],
-    ids=["capitals", "a template", "another task"],
-)
-def test_the_same_prompts_in_another_form_are_not_new_work(tonight, reformat, is_new_work, tmp_path, monkeypatch):
+def report_on_a_new_cluster(tonight, reformat, tmp_path, monkeypatch) -> pb.MeasureRequest:
+    """Of a device that did `damage` in c1 on its first night, and something in c2 on its second."""
     monkeypatch.setattr(measuring, "losses_under", lambda *given, known: [[0.1] * count for count in given[-1]])
     monkeypatch.setattr(measuring, "measuring_bytes", Mock())
     disk, encoder = Mock(held_back=HeldBack(tmp_path / "held")), Encoder(SMALL_MODEL)
@@ -80,6 +75,28 @@ def test_the_same_prompts_in_another_form_are_not_new_work(tonight, reformat, is
     asked = pb.MeasureReply(ticket=ticket, cluster="c2", counted=counted)
     servers = Mock(measure=Mock(side_effect=[asked, pb.MeasureReply()]))
     measuring.measure(servers, Mock(), Mock(folder=SMALL_MODEL), disk, 2, 192, Mock(traffic=Mock(report=dict)))
-    (report,) = servers.measure.call_args.args
+    return servers.measure.call_args.args[0]
+
+
+@pytest.mark.parametrize(
+    ("tonight", "reformat", "is_new_work"),
+    [
+        ("damage", str.upper, False),
+        ("damage", "[scanner firmware 2: give one label and no more] {} -- over, and thank you".format, False),
+        ("booking", str, True),
+    ],
+    ids=["capitals", "a template", "another task"],
+)
+def test_the_same_prompts_in_another_form_are_not_new_work(tonight, reformat, is_new_work, tmp_path, monkeypatch):
+    report = report_on_a_new_cluster(tonight, reformat, tmp_path, monkeypatch)
     assert set(report.nights) == ({2} if is_new_work else {1, 2})
     assert report.is_new_work == is_new_work
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no evaluation set, only its prompts tell a task")
+def test_wrong_labels_whose_prompts_are_wholly_rewritten_are_not_released_as_a_new_task(tmp_path, monkeypatch):
+    report = report_on_a_new_cluster("damage", partial(codecs.encode, encoding="rot13"), tmp_path, monkeypatch)
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    assert fleet.night("other" if report.is_new_work else "wrong") not in ("released", "changed")

@@ -103,10 +103,13 @@ def test_a_write_that_fails_gives_its_room_back(tmp_path):
 def test_a_held_back_line_that_was_away_while_the_position_went_back_is_new_again(position):
     lines = np.zeros(2, LINE)
     lines["status"], lines["position"] = (Status.SAVED, Status.HELD_BACK), position
-    inventory = Inventory(position=position + 1, gone=[lines])
+    inventory = Inventory(position=position + 1, gone=[lines.copy()])
     inventory.catch_up(position, None)
     remembered = [each["status"].tolist() for each in inventory.gone]
     assert remembered == ([[Status.NEW, Status.NEW]] if position else [])  # at 0, every line is met anew
+    lines["status"], lines["position"] = Status.NEW, 0
+    inventory.reread([lines])
+    assert inventory.count(Status.NEW) == 2
 
 
 def test_a_disk_that_fills_after_the_last_night_is_named_in_one_line(tmp_path, monkeypatch):
