@@ -93,6 +93,7 @@ EVENTS = {
     "the next night": next_night,
     "another device's revocation": lambda bench: lineage.begin(bench.state, "c1", bench.cluster.head, "revoked"),
     "a rollback to it": rollback,
+    "a restore": lambda bench: lineage.resume_from_backup(bench.state),
 }
 
 
@@ -122,6 +123,18 @@ async def test_an_owner_keeps_nothing_of_the_versions_that_its_cluster_went_back
     assert np.std(later.parameters - good.parameters) < np.std(spoilt.replica.parameters - good.parameters) / 100
     assert later.tokens == bench.cluster.head.tokens == kept.tokens
     assert later.optimizer.steps <= good.optimizer.steps
+
+
+@pytest.mark.xfail(strict=True, reason="Neither the momentum nor the optimizer's latest correlations are stored.")
+async def test_a_new_owner_takes_the_step_that_the_old_one_would_have():
+    bench, moves = Bench(), []
+    earlier = await bench.trained_draft()
+    gradient = bench.gradient(earlier)
+    for replica in earlier.replica, (await bench.new_owner()._load()).replica:
+        before = replica.parameters.copy()
+        replica.step(gradient, 64, 16)
+        moves.append(replica.parameters - before)
+    assert np.std(moves[1] - moves[0]) < 0.05 * np.std(moves[0])
 
 
 async def test_a_lone_devices_steps_do_the_same_under_a_new_owner():

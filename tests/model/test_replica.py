@@ -8,7 +8,7 @@ from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, p
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
 from fleettune.model.recipe import Recipe, pass_examples
-from fleettune.model.replica import LEAST_SHARE, Replica
+from fleettune.model.replica import Replica
 from tests.support.models import random_adapter
 
 CONFIG = ModelConfig(layers=3, width=32, mlp_width=48, heads=2, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
@@ -91,22 +91,36 @@ def trained_on_uneven_columns():
     return replica, spreads
 
 
+def harm(method, passes, begins_again=False):
+    first, spreads = trained_on_uneven_columns()
+    replica, pull = first, spreads * noise(np.random.default_rng(2))
+    if begins_again:
+        replica = Replica(CONFIG, first.published(), 1, first.tokens)
+        replica.resume(*first.stride)
+        replica.optimizer.load(first.optimizer.save())
+    before = flatten(replica.published())
+    for _ in range(20):
+        getattr(replica, method)(pull, TOKENS, passes)
+    return np.sum((flatten(replica.published()) - before)[spreads == 1] ** 2)
+
+
 @pytest.mark.parametrize("method", ["step", "add_slow_step"])
-@pytest.mark.parametrize("begins_again", [False, True])
-def test_one_device_in_the_tail_harms_the_fleet_far_less_than_a_mixture_of_as_many_tokens_could(method, begins_again):
-    def harm(method, passes):
-        first, spreads = trained_on_uneven_columns()
-        replica, pull = first, spreads * noise(np.random.default_rng(2))
-        if begins_again:
-            replica = Replica(CONFIG, first.published(), 1, first.tokens)
-            replica.resume(*first.stride)
-            replica.optimizer.load(first.optimizer.save())
-        before = flatten(replica.published())
+@pytest.mark.parametrize(("passes", "begins_again"), [(1, False), (1, True), (9, False)])
+def test_few_devices_in_the_tail_harm_the_fleet_far_less_than_a_mixture_of_as_many_tokens(method, passes, begins_again):
+    assert harm(method, passes, begins_again) < harm("step", 16) / 8
+
+
+@pytest.mark.xfail(strict=True, reason="Ten or more devices begin to speak for a cluster, however large it is.")
+def test_a_hundredth_of_a_large_cluster_does_not_speak_for_it():
+    def harm_among(usual_passes):
+        replica, spreads = trained_on_uneven_columns()
+        replica.resume(*replica.stride[:2], usual_passes)
+        before, pull = flatten(replica.published()), spreads * noise(np.random.default_rng(2))
         for _ in range(20):
-            getattr(replica, method)(pull, TOKENS, passes)
+            replica.step(pull, TOKENS / 4, 16)
         return np.sum((flatten(replica.published()) - before)[spreads == 1] ** 2)
 
-    assert harm(method, 1) < harm("step", 16) / 8
+    assert harm_among(1600) < harm_among(16) / 8
 
 
 def test_a_device_that_began_beside_the_others_is_not_then_kept_out_of_its_own_direction():
@@ -135,15 +149,16 @@ def test_lone_devices_get_only_so_far_in_one_direction_and_take_nothing_from_one
         replica.resume(*first.stride)
         replica.optimizer.load(first.optimizer.save())
     assert 0 < moved_by(replica, thieves, 20) < 0.2
-    assert moved_by(replica, honest, 4) > 1.5
+    assert moved_by(replica, honest, 4) > 2.2
 
 
 def test_a_tail_of_tiny_steps_moves_the_published_mean_no_further_than_their_tokens_allow():
+    """They have three usual steps' tokens, of which a quarter must enter."""
     replica, pull = trained_towards(flatten(UPPER), 300), noise(np.random.default_rng(2))
     before, usual_step = flatten(replica.published()), replica.rate * TOKENS
     for _ in range(300):
         replica.step(pull, TOKENS // 100, 16)
-    assert np.std(flatten(replica.published()) - before) < 3 * (LEAST_SHARE + 0.1 / 3) * usual_step
+    assert np.std(flatten(replica.published()) - before) < (3 / 4 + 0.1) * usual_step
 
 
 def test_a_slow_replicas_step_does_not_depend_on_what_the_quick_lane_did_meanwhile():

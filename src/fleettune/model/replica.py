@@ -31,9 +31,9 @@ LEAST_SHARE = 0.25
 SLOW_WEIGHT = 0.5
 MIXED_PASSES = 16
 """A step of so many devices' passes is a fair mixture of the fleet's data."""
-CAUTIOUS_LENGTH = 1.75
+CAUTIOUS_LENGTH = 2.5
 """A cautious direction teaches less than the usual one, so it is followed further."""
-CAUTIOUS_REACH, LEAST_BEYOND = 3.25, 0.01
+CAUTIOUS_REACH, LEAST_BEYOND = 3.0, 0.01
 """In a night, cautious steps go about so many usual steps in one direction. Beyond, they are this much shorter."""
 TRAIL_SAMPLE = slice(None, None, 61)
 
@@ -152,8 +152,8 @@ class Replica:
         return min(1.0, passes / min(self._usual_passes, MIXED_PASSES))
 
     def _mixing(self, passes: int) -> float:
-        """How far a step speaks for the fleet: not at all with 30% of the usual passes, and wholly with 60%."""
-        return min(max(self._fullness(passes) / 0.3 - 1, 0.0), 1.0)
+        """How far a step speaks for the fleet: not at all with 60% of the usual passes, and wholly with 90%."""
+        return min(max(self._fullness(passes) / 0.3 - 2, 0.0), 1.0)
 
     def _change(self, gradient: Floats, tokens: float, passes: int, weight: float) -> Change:
         """A few devices may be thieves, or the only ones to know something, and nothing here can tell which.
@@ -187,7 +187,7 @@ class Replica:
         self.faded += forgetting
 
     def _keep_within_reach(self, cautious: Floats) -> None:
-        """Thieves push one way for as long as they may. A device with something else to teach has all of its reach."""
+        """Thieves push one way for as long as they may. Each direction has a reach of its own."""
         sample = cautious[TRAIL_SAMPLE]
         gone = float(self._trail @ sample) / (float(np.linalg.norm(sample)) * math.sqrt(len(sample)) + 1e-30)
         reaches = max(gone, 0.0) / (CAUTIOUS_REACH * self.rate * self._usual_tokens)
