@@ -10,7 +10,7 @@ from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
 from fleettune.ledger import records as r
 from fleettune.wire import fleet_pb2 as pb
-from tests.coordinator.test_releases import Fleet
+from tests.coordinator.test_releases import UNTRAINED, Fleet
 from tests.coordinator.test_witnesses import marks
 
 FAILED = judging.Evaluated("set", marks(20, 2.0), marks(0), marks(20, 7.0))
@@ -74,6 +74,19 @@ def test_a_new_task_on_the_devices_of_one_with_an_evaluation_set_waits_for_the_o
     for name in fleet.kinds:
         fleet.measure(name)
     assert fleet.review().outcome == "released"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the new version is compared with the base model")
+def test_a_stand_in_that_is_worse_than_the_base_model_is_not_served():
+    fleet = Fleet()
+    fleet.night("right")
+    parents, fleet.home = fleet.cluster.released, fleet.found("c1")
+    fleet.held = {name: [] for name in fleet.kinds}
+    fleet.work("wrong")
+    for name in fleet.kinds:
+        fleet.measure(name, released_losses=[2 * UNTRAINED] * 8)
+    fleet.review()
+    assert fleet.cluster.released.weights != parents.weights
 
 
 def two_tasks() -> Fleet:
