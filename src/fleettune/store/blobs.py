@@ -27,10 +27,6 @@ _NODE_LAG_S = 2.0  # how long "not found" is doubted when a node could not be as
 _LISTING_BATCH = {"batch": 256, "max_bytes": CHUNK_BYTES}
 
 
-async def _nothing() -> set[str]:
-    return set()
-
-
 class Blobs:
     def __init__(self, streams: Sequence[Stream]) -> None:
         self._streams = streams
@@ -101,16 +97,20 @@ class Blobs:
                 holders.update(await _keys_on(stream, link, last))
         return holders
 
-    async def scrub(self, needed: Callable[[], Awaitable[set[str]]] = _nothing) -> list[str]:
+    async def scrub(self, needed: Callable[[], Awaitable[set[str]]] | None = None) -> list[str]:
         """Says which node lacks what the caller needs, what the leader lists, or what the two other nodes supply.
 
-        `needed` is asked again at the end, since a blob may be deleted meanwhile.
+        `needed` is asked again at the end, since a blob may be deleted meanwhile. A blob that is not needed, and that
+        no node has whole, is an upload that was cut off.
         """
-        keys = sorted({*await needed(), *await self.keys(), *await self.holders()})
+        keys = sorted({*(await needed() if needed else ()), *await self.keys(), *await self.holders()})
         suspects = [(link, key) for key in keys for link in self._stream_of(key).links]
         for _ in range(SCRUB_TRIES):
             suspects = [(link, key) for link, key in suspects if not await self._supplies(link, key)]
-        kept = {*await self.keys(), *await needed()}
+        kept = set(await self.keys())
+        if needed:
+            on_no_node = {key for key, nodes in Counter(key for _, key in suspects).items() if nodes == NODES_PER_GROUP}
+            kept = (kept - on_no_node) | await needed()
         for key in {key for _, key in suspects} - kept:
             if sum([await self._supplies(link, key) for link in self._stream_of(key).links]) == NODES_PER_GROUP - 1:
                 kept.add(key)

@@ -23,6 +23,7 @@ from fleettune.store.blobs import Blobs
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
 from fleettune.store.follower import Ledger
+from fleettune.store.layout import CHUNK_BYTES
 from fleettune.store.positions import messages_folder
 from fleettune.store.stream import Stream
 from tests.support.states import Script
@@ -98,6 +99,23 @@ async def test_a_head_that_no_node_has_fails_the_backup_and_the_scrub(tmp_path):
 
         await trio.wait_until_level()
         assert await scrub(None, store) == [f"{address} cannot supply the blob {head}" for address in trio.addresses]
+
+
+async def test_an_upload_that_was_cut_off_does_not_fail_the_scrub(tmp_path, monkeypatch):
+    async def write_only_the_first(stream, subject, *rest):
+        if not subject.endswith(".0"):
+            return
+        await write(stream, subject, *rest)
+
+    async with running_trio(tmp_path) as trio:
+        store, write = await trio.connect(), Stream.write
+        await Night(store).new_version()
+        with monkeypatch.context() as patch:
+            patch.setattr(Stream, "write", write_only_the_first)
+            torn = await store.blobs.put("version-c1.2", os.urandom(CHUNK_BYTES + 1))
+
+        await trio.wait_until_level()
+        assert torn in await store.blobs.keys() and await scrub(None, store) == []
 
 
 async def test_a_leader_that_has_lost_blobs_hides_them_from_neither_scrub_nor_backup(tmp_path):
