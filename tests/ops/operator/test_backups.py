@@ -118,6 +118,23 @@ async def test_an_upload_that_was_cut_off_does_not_fail_the_scrub(tmp_path, monk
         assert torn in await store.blobs.keys() and await scrub(None, store) == []
 
 
+async def test_a_snapshot_that_is_damaged_on_every_node_fails_the_scrub(tmp_path, monkeypatch):
+    async def write_backwards(stream, subject, chunk, *rest):
+        await write(stream, subject, chunk[::-1], *rest)
+
+    async with running_trio(tmp_path) as trio:
+        store, write = await trio.connect(), Stream.write
+        await Night(store).new_version()
+        state = await snapshots.latest_state(store)
+        with monkeypatch.context() as patch:
+            patch.setattr(Stream, "write", write_backwards)
+            await snapshots.save(store, state)
+
+        await trio.wait_until_level()
+        ((damaged,), _), findings = await snapshots.listed(store), await scrub(None, store)
+        assert findings == [f"{address} cannot supply the blob {damaged.key}" for address in trio.addresses]
+
+
 async def test_a_leader_that_has_lost_blobs_hides_them_from_neither_scrub_nor_backup(tmp_path):
     async with running_trio(tmp_path) as trio:
         store = await trio.connect()

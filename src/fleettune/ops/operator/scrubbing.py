@@ -19,6 +19,7 @@ async def scrub(_: Deployment, store: Store) -> list[str]:
 
     async def needed() -> set[str]:
         await snapshots.catch_up(store, state)
-        return needed_blobs(state)
+        whole, _ = await snapshots.listed(store)
+        return needed_blobs(state) | {each.key for each in whole}
 
     return [*findings, *await store.blobs.scrub(needed)]
