@@ -106,3 +106,9 @@ bring on. The lanes are now stopped one by one, there is never a stale replica, 
 
 The split server passed by luck: its readings wandered between 144 and 194 MB. Listing what the collector found showed three more cycles, each through an
 exception's traceback: a step that was given up, a refused pass, and a bad tensor, which kept the graphs of every pass in its product, outside the budget. All three are gone.
+
+## A failure of the fuzz test that is not explained
+
+`test_fuzz.py` failed once in eight runs on crowded cores, at or near its end, and its message was lost. No server had crashed or logged an error. The likeliest
+cause is its limit on memory. The aggregator keeps what it frees, and its size rises in steps of up to 16 MB at no fixed time: in one of the other runs it ended
+12 MB above the first half's peak, where 15 is allowed. Whether that levels off is not shown. The limit is unchanged.
