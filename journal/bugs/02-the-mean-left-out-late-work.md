@@ -32,5 +32,5 @@ And each latecomer undoes some of the last one's labels. Less cautious direction
 
 **Test.** `tests/model/test_replica.py`, and `test_latecomer.py`, where what is open is expected to fail. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
 
-**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). Ten or more that train together have [more say than they had](new-a-few-thieves-speak-for-a-large-cluster.md),
+**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). Ten or more that train together have [more say than they had](83-a-few-thieves-speak-for-a-large-cluster.md),
 and then only the release gate stops them. A step of few devices takes a second direction to be worked out. An ordinary night learns no less.

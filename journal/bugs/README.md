@@ -1,3 +1,117 @@
 # Bugs
 
-One file for each: how it showed, its cause, the fix, the test, and what the fix cost.
+One file for each: how it showed, its cause, the fix, the test, and what the fix cost. Bugs 1 to 77 were reproduced on `850ef65`.
+The rest were found while those were mended, or were known limits. What is open is also among [the known issues](../../README.md#known-issues).
+
+| | Bug | State |
+| --- | --- | --- |
+| 1 | [Examples were saved at no weight](01-examples-were-saved-at-no-weight.md) | mended |
+| 2 | [The published mean left out slow, late and small work](02-the-mean-left-out-late-work.md) | open in part |
+| 3 | [An owner's restart dropped acknowledged training](03-a-restart-dropped-the-lead.md) | open in part |
+| 4 | [Carried updates, and a night's last, hardly moved the devices' layers](04-carried-updates-moved-nothing.md) | mended |
+| 5 | [A hold dropped a carried update, and did not count it](05-a-hold-dropped-a-carried-update-uncounted.md) | mended |
+| 6 | [A slow lane's gradient was applied to later weights](06-slow-gradients-met-later-weights.md) | mended |
+| 7 | [An owner took a rollback for its own version](07-an-owner-took-a-rollback-for-its-own.md) | mended |
+| 8 | [The first caller was its own median](08-the-first-caller-was-its-own-median.md) | open in part |
+| 9 | [A new replica forgot how many passes are usual](09-a-new-replica-forgot-the-usual-passes.md) | mended |
+| 10 | [A revocation missed a cluster that its device had left](10-a-revocation-missed-a-cluster-that-its-device-had-left.md) | open in part |
+| 11 | [A disk from before a restore overwrote the store](11-a-disk-from-before-a-restore-overwrote-the-store.md) | open in part |
+| 12 | [`scrub` and `backup` trusted a damaged leader](12-scrub-and-backup-trusted-a-damaged-leader.md) | mended |
+| 13 | [A server that slept through a restore deleted the release](13-a-server-that-slept-through-a-restore-deleted-the-release.md) | mended |
+| 14 | [A backup in mid-round lacked every head](14-a-backup-in-mid-round-lacked-every-head.md) | mended |
+| 15 | [A corrected host name began an empty deployment](15-a-renamed-host-began-an-empty-deployment.md) | mended |
+| 16 | [A rebase dropped carried updates, and left the old model's adapters about](16-what-a-rebase-left-behind.md) | mended |
+| 17 | [Devices kept what a restore had undone](17-devices-kept-what-a-restore-undid.md) | mended |
+| 18 | [A device deleted files that it had not made](18-a-device-deleted-files-that-it-had-not-made.md) | mended |
+| 19 | [A half-finished restore was served](19-a-half-finished-restore-was-served.md) | mended |
+| 20 | [A restore in mid-round hung the night](20-a-restore-in-mid-round-hung-the-night.md) | mended |
+| 21 | [One flipped bit kept the store down](21-one-flipped-bit-kept-the-store-down.md) | mended |
+| 22 | [An adapter that did not fit filled the device's disk for good](22-an-adapter-filled-the-devices-disk.md) | mended |
+| 23 | [An imported adapter was swept](23-an-imported-adapter-was-swept.md) | mended |
+| 24 | [A used folder was taken for this one's](24-a-used-folder-was-taken-for-this-ones.md) | mended |
+| 25 | [A night's only trainer was its whole panel](25-one-device-released-a-wrecked-adapter.md) | mended |
+| 26 | [Long answers hid a wrecked adapter](26-long-answers-hid-a-wrecked-adapter.md) | mended |
+| 27 | [Wrong labels founded a cluster and passed the evaluation set](27-wrong-labels-founded-a-cluster.md) | open in part |
+| 28 | [One wrong night passed as a change](28-one-wrong-night-passed-as-a-change.md) | mended |
+| 29 | [No evidence counted as no worse](29-no-evidence-counted-as-no-worse.md) | mended |
+| 30 | [A device with a few examples was placed by noise](30-a-few-examples-were-placed-by-noise.md) | mended |
+| 31 | [Held-back examples were of another task](31-held-back-examples-were-of-another-task.md) | mended |
+| 32 | [One vote held a night](32-one-vote-held-a-night.md) | mended |
+| 33 | [Declaring two twin tasks did not part them](33-declared-twins-were-not-parted.md) | mended |
+| 34 | [Declaring a task gave its devices a worse adapter](34-declaring-a-task-gave-a-worse-adapter.md) | mended |
+| 35 | [One task became two clusters](35-one-task-became-two-clusters.md) | mended |
+| 36 | [The next round cancelled a verdict](36-the-next-round-cancelled-a-verdict.md) | mended |
+| 37 | [Small losses on the evaluation set added up](37-small-losses-added-up.md) | mended |
+| 38 | [A small task joined a cluster that answered it wrongly, with no notice](38-a-small-task-was-failed-in-silence.md) | open in part |
+| 39 | [The parent's release was never served](39-the-stand-in-was-never-served.md) | mended |
+| 40 | [A wiped device fetched no release](40-a-wiped-device-fetched-no-release.md) | mended |
+| 41 | [Declaring any task undid a `retire`](41-declaring-a-task-undid-a-retirement.md) | mended |
+| 42 | [One device denied a new task its cluster](42-one-device-denied-a-task-its-cluster.md) | mended |
+| 43 | [A step of over 15 s ends every leg](43-long-steps-end-every-leg.md) | mended |
+| 44 | [A stranger or a revoked device can take all of a server's connections](44-connections-can-be-hoarded.md) | open in part |
+| 45 | [A few devices close a split server, or keep their slots all night](45-a-few-devices-close-a-split-server.md) | mended |
+| 46 | [A machine that is cut off from the other servers holds its devices](46-a-cut-off-machine-holds-its-devices.md) | mended |
+| 47 | [One hung compute thread gives its clusters a step every two minutes](47-one-hung-worker-stalls-the-cluster.md) | mended |
+| 48 | [One device stalls every step, and is never called slow](48-one-device-stalls-every-step.md) | open in part |
+| 49 | [A device that is alone for 15 s sets steps of minutes](49-a-device-alone-sets-an-endless-step.md) | mended |
+| 50 | [A lost key stayed valid](50-a-lost-key-stayed-valid.md) | mended |
+| 51 | [A slow lane's task dies in silence](51-a-slow-lane-dies-in-silence.md) | mended |
+| 52 | [Accepted settings crashed the servers](52-accepted-settings-crashed-the-servers.md) | mended |
+| 53 | [An owner published nothing while it stacked a backlog](53-a-backlog-held-up-versions.md) | mended |
+| 54 | [Small devices got no slot all night](54-small-devices-got-no-slot-all-night.md) | mended |
+| 55 | [Full disks stalled a device, and misled the operator](55-full-disks-stalled-and-misled.md) | mended |
+| 56 | [Deep JSON crashed a device, and a pipe hung it](56-one-bad-entry-stopped-a-device.md) | mended |
+| 57 | [Clocks going back opened a second round](57-clocks-going-back-opened-a-second-round.md) | mended |
+| 58 | [A revoked device is still given a version's first layer](58-a-revoked-device-is-still-given-a-version.md) | mended |
+| 59 | [Answers that were marked as bad were taught](59-bad-answers-were-taught.md) | mended |
+| 60 | [A linked or copied file was trained twice](60-a-linked-file-was-trained-twice.md) | mended |
+| 61 | [Secrets passed the replacement](61-secrets-passed-the-replacement.md) | mended |
+| 62 | [The replacement garbled other words](62-the-replacement-garbled-words.md) | mended |
+| 63 | [A rotated file lost its task](63-a-rotated-file-lost-its-task.md) | mended |
+| 64 | [Saved examples were trained again](64-saved-examples-were-trained-again.md) | open in part |
+| 65 | [Accepted model folders were computed unlike transformers](65-models-computed-unlike-transformers.md) | mended |
+| 66 | [Tokens differed from AutoTokenizer's](66-tokens-differed-from-transformers.md) | mended |
+| 67 | [Earlier calls to tools were not scored](67-earlier-tool-calls-were-not-scored.md) | mended |
+| 68 | [A Llama GGUF file was refused or misread](68-llama-gguf-refused-or-misread.md) | mended |
+| 69 | [Adapters that changed their base model were imported as plain ones](69-base-changing-adapters-were-imported.md) | mended |
+| 70 | [The audit failed a sound restore, and gave no verdict after a torn line](70-the-audit-failed-a-sound-restore.md) | mended |
+| 71 | [Metrics called refused devices done](71-metrics-called-refused-devices-done.md) | mended |
+| 72 | [Broken lines above trained ones were never counted](72-bad-lines-on-top-were-not-counted.md) | mended |
+| 73 | [The byte cap forgot a killed leg](73-the-byte-cap-forgot-a-killed-leg.md) | mended |
+| 74 | [A model that lacked a shard was accepted](74-an-incomplete-model-was-accepted.md) | mended |
+| 75 | [Every device downloaded a second copy of the whole model](75-devices-downloaded-unused-tensors.md) | mended |
+| 76 | [A cloud host's name failed `init`, and barred every retry](76-a-long-host-name-failed-init.md) | mended |
+| 77 | [Under a dated chat template, an example entered a fingerprint on each night](77-an-example-entered-a-fingerprint-each-night.md) | mended |
+| 78 | [A call to a tool in the older form was dropped](78-a-call-in-the-older-form-was-dropped.md) | mended |
+| 79 | [A command could land twice](79-a-command-could-land-twice.md) | mended |
+| 80 | [A dishonest coordinator can read a secret from the choice of a centre](80-a-coordinator-reads-the-choice-of-a-centre.md) | open |
+| 81 | [A copy of a file was trained after a restore](81-a-copy-was-trained-after-a-restore.md) | mended |
+| 82 | [A device tired of waiting for its task's cluster, and trained in another's](82-a-device-tired-of-waiting-for-its-cluster.md) | open in part |
+| 83 | [A few thieves speak for a large cluster](83-a-few-thieves-speak-for-a-large-cluster.md) | open in part |
+| 84 | [A full log could not be restored](84-a-full-log-could-not-be-restored.md) | mended |
+| 85 | [A gradient of zeros makes the audit report a breach](85-a-gradient-of-zeros-made-the-audit-cry-breach.md) | open |
+| 86 | [A link to a store node can end unseen](86-a-link-to-the-store-ends-unseen.md) | mended |
+| 87 | [A model card named no round, or the wrong one](87-a-model-card-named-the-wrong-round.md) | mended |
+| 88 | [A replaced store node ran beside its successor](88-a-replaced-store-node-ran-beside-its-successor.md) | open in part |
+| 89 | [A restore undid a retirement](89-a-restore-undid-a-retirement.md) | mended |
+| 90 | [A restore undid a rollback](90-a-restore-undid-a-rollback.md) | mended |
+| 91 | [A retired task was declared onto another task's cluster](91-a-retired-task-was-declared-onto-another.md) | mended |
+| 92 | [A spoilt night took one device to another task's adapter](92-a-spoilt-night-took-a-device-to-another-task.md) | open in part |
+| 93 | [A new cluster's stand-in is worse than the base model](93-a-stand-in-was-worse-than-the-base-model.md) | open |
+| 94 | [A model's template for tools was ignored](94-a-template-for-tools-was-ignored.md) | mended |
+| 95 | [A token without an embedding reached training](95-a-token-without-an-embedding.md) | mended |
+| 96 | [An adapter in the model's folder was ignored](96-an-adapter-in-the-models-folder-was-ignored.md) | mended |
+| 97 | [An import retired another task's cluster](97-an-import-retired-another-tasks-cluster.md) | mended |
+| 98 | [An interrupted rekey left the stolen keys in use](98-an-interrupted-rekey-left-the-stolen-keys-in-use.md) | mended |
+| 99 | [An unfinished upload failed every scrub until the next night](99-an-unfinished-upload-failed-the-scrub.md) | mended |
+| 100 | [`evaluate` advised a rollback that is refused](100-evaluate-advised-a-refused-rollback.md) | mended |
+| 101 | [Evaluation sets were never deleted](101-evaluation-sets-were-never-deleted.md) | mended |
+| 102 | [A few examples trained in another task's cluster](102-examples-trained-in-another-tasks-cluster.md) | mended |
+| 103 | [A GPU server's slots could outgrow the host's memory](103-gpu-slots-outgrow-the-host.md) | mended |
+| 104 | [Held-back lines were trained after a lost disk](104-held-back-lines-were-trained-after-a-lost-disk.md) | mended |
+| 105 | [Lines that were held back before a restore or a rebase could stay out of training](105-lines-held-back-before-a-rebase-stayed-out.md) | mended |
+| 106 | [Status hid why a night stood still, and believed any device's count](106-status-hid-why-a-night-stood-still.md) | mended |
+| 107 | [Tasks that look alike were wrongly joined](107-tasks-were-wrongly-joined.md) | open in part |
+| 108 | [The same wrong labels on two nights pass as a change](108-the-same-wrong-labels-on-two-nights.md) | open |
+| 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | open |
+| 110 | [Undoing a rebase left examples untrained, and called them saved](110-undoing-a-rebase-skipped-examples.md) | mended |

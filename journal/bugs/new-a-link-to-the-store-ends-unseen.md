@@ -1,11 +1,0 @@
-# A link to a store node can end unseen
-
-**Showed.** Read, and then forced: after an error of a kind that it did not expect, a link was never dialled again, and nothing was logged.
-
-**Cause.** Nothing awaits the task that keeps the link connected.
-
-**Fix.** It logs any such error, and dials again.
-
-**Test.** `test_a_link_to_the_store_is_dialled_again_after_any_failure`, in `tests/wire/test_long_calls.py`.
-
-**Cost.** None.
