@@ -111,4 +111,7 @@ exception's traceback: a step that was given up, a refused pass, and a bad tenso
 
 `test_fuzz.py` failed once in eight runs on crowded cores, at or near its end, and its message was lost. No server had crashed or logged an error. The likeliest
 cause is its limit on memory. The aggregator keeps what it frees, and its size rises in steps of up to 16 MB at no fixed time: in one of the other runs it ended
-12 MB above the first half's peak, where 15 is allowed. Whether that levels off is not shown. The limit is unchanged.
+12 MB above the first half's peak, where 15 is allowed. The limit is unchanged.
+
+An owner now returns its freed memory whenever it begins again. In twelve runs without that, the aggregator ended between 1 MB under that peak and 12 MB over it;
+in six with it, between 13 MB under and 1 MB over. None of these failed, so that this was the cause is not proven.

@@ -21,6 +21,7 @@ from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.ledger import records
 from fleettune.ledger.state import Saved, State
 from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
+from fleettune.model.heap import return_freed_memory
 from fleettune.model.probe import probe
 from fleettune.model.replica import Replica
 from fleettune.store.context import Context, running
@@ -96,6 +97,7 @@ class Owner:
             try:
                 if state.is_unfinished(self._cluster) or (state.round.open and not self._cluster.ended):
                     await self._publish_from_head()
+                    return_freed_memory()  # or the gaps that each old replica leaves in the heap would add up
             except StoreUnavailable as error:
                 log.warning("cluster %s: beginning again: %s", self._name, error)
             await asyncio.sleep(0.05)
