@@ -8,6 +8,9 @@ passes could never be stored.
 **Fix.** An owner calls no worker while the store is out of its reach, or has refused its latest version. Its legs then end, and their devices hand in
 what is stored and check in elsewhere. It keeps its replica, so a short outage loses nothing.
 
-**Test.** `test_an_owner_that_cannot_store_versions_lets_its_devices_go`, in `tests/split/test_long_steps.py`.
+That alone caused a new stall, of 32 to 37 s: an owner that reached only its own machine's store node took no steps, but was still heard, and kept its clusters.
+It now says that it is cut off, and another takes them.
+
+**Test.** `test_an_owner_that_cannot_store_versions_lets_its_devices_go`, in `tests/split/test_long_steps.py`, and `tests/aggregator/test_cut_off.py`.
 
 **Cost.** No training while the store is out of reach or full. Legs end if that lasts 15 s.

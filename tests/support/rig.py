@@ -81,12 +81,13 @@ class Rig:
 
     @contextmanager
     def paused(self, name: str) -> Iterator[None]:
-        (process,) = self._processes(name)
-        process.suspend()
+        for process in (processes := self._processes(name)):
+            process.suspend()
         try:
             yield
         finally:
-            process.resume()
+            for process in processes:
+                process.resume()
 
     def cpu_s(self) -> dict[str, float]:
         return {name: sum(sum(each.cpu_times()[:2]) for each in self._processes(name)) for name in self.servers}

@@ -51,7 +51,8 @@ async def run(context: Context, settings: Settings) -> None:
 
     def describe() -> Member:
         is_full = time.monotonic() < context.vitals.found_store_full_at + FULL_LATELY_S
-        return context.member(is_cut_off=tree.is_cut_off, finds_store_full=is_full)
+        is_cut_off = tree.is_cut_off or not context.store.is_in_reach
+        return context.member(is_cut_off=is_cut_off, finds_store_full=is_full)
 
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)

@@ -38,7 +38,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """From a coordinator: some split servers at which the devices that were sent there have not arrived."""
 
     is_cut_off: bool = False
-    """From an aggregator: it reaches none of its workers, so another should own its clusters."""
+    """From an aggregator: it reaches no worker, or too few store nodes, so another should own its clusters."""
     finds_store_full: bool = False
     """From an aggregator: the store has lately had no room for a version."""
 
