@@ -1,6 +1,15 @@
 """An owner that reaches one store node of three is still heard, though it takes no steps."""
 
-from fleettune.store.presence import Roster
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from fleettune.aggregator import server
+from fleettune.ledger.state import Cluster, State, Version
+from fleettune.store.context import running
+from fleettune.store.presence import Member, Roster
 from tests.support.rig import running_rig
 
 
@@ -15,3 +24,21 @@ async def test_an_aggregator_without_a_majority_of_the_store_offers_its_clusters
         with rig.paused("store-2"), rig.paused("store-3"):
             await rig.until(lambda: says(True), timeout_s=60)
         await rig.until(lambda: says(False))
+
+
+@pytest.mark.parametrize("was_in_reach", [True, False])
+async def test_one_that_has_just_regained_the_store_does_not_take_its_peers_for_cut_off(monkeypatch, was_in_reach):
+    monkeypatch.setattr(server, "BEAT_S", 0)
+    monkeypatch.setattr(server, "LOST_AFTER_S", 600)
+    context, looks = SimpleNamespace(name="b", store=Mock(is_in_reach=was_in_reach)), asyncio.Queue()
+    ledger = Mock(state=State(clusters={"c1": Cluster(Version(0, 0), owner="a")}), propose=AsyncMock())
+
+    def serving() -> list[Member]:
+        context.store.is_in_reach = True
+        looks.put_nowait(None)
+        return [Member("aggregator", "a", "", 0, is_cut_off=True), Member("aggregator", "b", "", 0)]
+
+    async with running(server._own_clusters(context, ledger, Mock(serving=serving), None, None, None)):
+        for _ in range(3):
+            await looks.get()
+    assert ledger.propose.called == was_in_reach

@@ -22,7 +22,7 @@ from fleettune.store.context import Context, running, start_duty
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.pins import Pins
-from fleettune.store.presence import BEAT_S, Member, Roster, announce, beat
+from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire.serving import Handlers, Limits, serving
@@ -80,12 +80,15 @@ async def _own_clusters(
 ) -> None:
     await asyncio.sleep(1.2 * BEAT_S)  # to hear who else is alive before judging anyone dead
     owning: dict[tuple[str, int], asyncio.Task[None]] = {}
+    judge_at = 0.0
     async with asyncio.TaskGroup() as tasks:
         while True:
+            if not context.store.is_in_reach:  # its peers may have lost the store too, and need time to be heard again
+                judge_at = time.monotonic() + LOST_AFTER_S
             clusters = ledger.state.clusters
             able = [peer for peer in peers.serving() if not peer.is_cut_off] or peers.serving()
             for name, heir in choose_owners(ledger.state, [peer.name for peer in able]).items():
-                if heir == context.name != clusters[name].owner:
+                if heir == context.name != clusters[name].owner and time.monotonic() > judge_at:
                     log.info("taking cluster %s over from %s", name, clusters[name].owner or "nobody")
                     with suppress(StoreUnavailable):
                         await ledger.propose(Takeover(name, context.name, clusters[name].term + 1))

@@ -114,7 +114,9 @@ class Blobs:
         for key in {key for _, key in suspects} - kept:
             if sum([await self._supplies(link, key) for link in self._stream_of(key).links]) == NODES_PER_GROUP - 1:
                 kept.add(key)
-        return [f"{link.address} cannot supply the blob {key}" for link, key in suspects if key in kept]
+        # Once more, since an upload may have ended meanwhile.
+        lacking = [(link, key) for link, key in suspects if key in kept and not await self._supplies(link, key)]
+        return [f"{link.address} cannot supply the blob {key}" for link, key in lacking]
 
     async def _supplies(self, link: Link, key: str) -> bool:
         try:

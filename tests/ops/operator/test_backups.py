@@ -118,6 +118,28 @@ async def test_an_upload_that_was_cut_off_does_not_fail_the_scrub(tmp_path, monk
         assert torn in await store.blobs.keys() and await scrub(None, store) == []
 
 
+async def test_an_upload_that_ends_during_a_scrub_does_not_fail_it(tmp_path, monkeypatch):
+    async def write_only_the_first(stream, subject, *rest):
+        if subject.endswith(".0"):
+            await write(stream, subject, *rest)
+
+    async def needed() -> set[str]:
+        if next(askings) == 0:
+            return set()
+        key = await store.blobs.put("version-c1.1", data)
+        await trio.wait_until_level()
+        return {key}
+
+    async with running_trio(tmp_path) as trio:
+        store, write, data, askings = await trio.connect(), Stream.write, os.urandom(CHUNK_BYTES + 1), count()
+        with monkeypatch.context() as patch:
+            patch.setattr(Stream, "write", write_only_the_first)
+            await store.blobs.put("version-c1.1", data)
+
+        await trio.wait_until_level()
+        assert await store.blobs.scrub(needed) == [] and next(askings) == 2
+
+
 async def test_a_snapshot_that_is_damaged_on_every_node_fails_the_scrub(tmp_path, monkeypatch):
     async def write_backwards(stream, subject, chunk, *rest):
         await write(stream, subject, chunk[::-1], *rest)
