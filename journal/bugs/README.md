@@ -115,3 +115,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 108 | [The same wrong labels on two nights pass as a change](108-the-same-wrong-labels-on-two-nights.md) | open |
 | 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | open |
 | 110 | [Undoing a rebase left examples untrained, and called them saved](110-undoing-a-rebase-skipped-examples.md) | mended |
+| 111 | [An outage of the whole store moves clusters](111-an-outage-of-the-store-moves-clusters.md) | open in part |

@@ -9,6 +9,7 @@ import pytest
 from fleettune.aggregator import server
 from fleettune.ledger.state import Cluster, State, Version
 from fleettune.store.context import running
+from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import Member, Roster
 from tests.support.rig import running_rig
 
@@ -42,3 +43,20 @@ async def test_one_that_has_just_regained_the_store_does_not_take_its_peers_for_
         for _ in range(3):
             await looks.get()
     assert ledger.propose.called == was_in_reach
+
+
+@pytest.mark.xfail(strict=True, reason="Its peers fall silent before it knows that the store is out of reach.")
+async def test_an_outage_of_the_store_is_not_taken_for_the_loss_of_its_peers(monkeypatch):
+    monkeypatch.setattr(server, "BEAT_S", 0)
+    store = Mock(is_in_reach=True, log=Mock(last_sequence=AsyncMock(side_effect=StoreUnavailable("no answer"))))
+    context, looks = SimpleNamespace(name="b", store=store), asyncio.Queue()
+    ledger = Mock(state=State(clusters={"c1": Cluster(Version(0, 0), owner="a")}), propose=AsyncMock())
+
+    def serving() -> list[Member]:
+        looks.put_nowait(None)
+        return [Member("aggregator", "b", "", 0)]
+
+    async with running(server._own_clusters(context, ledger, Mock(serving=serving), None, None, None)):
+        for _ in range(3):
+            await looks.get()
+    assert not ledger.propose.called
