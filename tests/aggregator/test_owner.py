@@ -33,7 +33,7 @@ class Bench:
     def __init__(self, *devices: str) -> None:
         self.script, self.blobs, self.random = Script("ann", *devices), {}, np.random.default_rng(0)
         self.state, self.cluster = self.script.state, self.script.state.clusters["c1"]
-        self.cache = Mock(capacity=2, has=lambda _: False, take=self.take)
+        self.cache, self.change = Mock(capacity=2, has=lambda _: False, take=self.take), CHANGE
         self.intake = Intake(Mock(), Mock(state=self.state), Mock(), slots=4)
 
     def new_owner(self) -> owner.Owner:
@@ -49,7 +49,7 @@ class Bench:
         return self.blobs[key]
 
     async def take(self, saved):
-        return CHANGE
+        return self.change
 
     async def propose(self, record):
         self.script.write(record)
@@ -125,7 +125,6 @@ async def test_an_owner_keeps_nothing_of_the_versions_that_its_cluster_went_back
     assert later.optimizer.steps <= good.optimizer.steps
 
 
-@pytest.mark.xfail(strict=True, reason="Neither the momentum nor the optimizer's latest correlations are stored.")
 async def test_a_new_owner_takes_the_step_that_the_old_one_would_have():
     bench, moves = Bench(), []
     earlier = await bench.trained_draft()
@@ -134,6 +133,37 @@ async def test_a_new_owner_takes_the_step_that_the_old_one_would_have():
         before = replica.parameters.copy()
         replica.step(gradient, 64, 16)
         moves.append(replica.parameters - before)
+    assert np.std(moves[1] - moves[0]) < 0.05 * np.std(moves[0])
+
+
+async def test_the_rest_of_a_night_is_the_same_under_a_new_owner():
+    """Long enough for every root to be refreshed and the correlations to settle twice, with cautious steps too."""
+    bench, moves = Bench(), []
+    earlier = await bench.trained_draft()
+    gradients = [bench.gradient(earlier) for _ in range(70)]
+    for replica in earlier.replica, (await bench.new_owner()._load()).replica:
+        before = flatten(replica.published())
+        for step, gradient in enumerate(gradients):
+            replica.step(gradient, 64, 16 if step % 7 else 1)
+        moves.append(flatten(replica.published()) - before)
+    assert np.std(moves[1] - moves[0]) < 0.005 * np.std(moves[0])
+
+
+async def test_a_new_owner_merges_an_update_as_the_old_one_would_have():
+    bench, moves = Bench(), []
+    earlier = await (keeper := bench.new_owner())._load()
+    for seed in range(30):
+        bench.change = of_layers(random_adapter(CONFIG, 4, seed), range(1))
+        await bench.train(earlier, 1)
+        assert await keeper._publish(earlier, await earlier.stepper.snapshot())
+        bench.script.write(bench.script.update(bench.state.legs[bench.state.devices["ann"].leg]))
+        await keeper._stack_pending(earlier)
+        assert await keeper._publish(earlier, await earlier.stepper.snapshot())
+    for merge in earlier.merge, (await bench.new_owner()._load()).merge:
+        before = flatten(merge.version)
+        merge.add(CHANGE, 48)
+        merge.finish(0.01)
+        moves.append(flatten(merge.version) - before)
     assert np.std(moves[1] - moves[0]) < 0.05 * np.std(moves[0])
 
 

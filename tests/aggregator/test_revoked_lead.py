@@ -1,29 +1,24 @@
 """What a revoked device's passes still do to its cluster."""
 
-from unittest.mock import AsyncMock, Mock
-
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from fleettune.aggregator import saved_replica
 from fleettune.ledger import records as r
-from fleettune.model.adapter import initial_adapter
 from fleettune.model.muon import flatten
-from fleettune.model.replica import Replica
-from tests.support.light import CONFIG
-from tests.support.states import Script
+from tests.aggregator.test_owner import Bench
+
+
+async def draft_after_revoking_ann():
+    await (bench := Bench()).trained_draft()
+    bench.script.write(r.Revoke("ann"))
+    return await bench.new_owner()._load()
+
+
+async def test_no_momentum_carries_a_revoked_devices_passes_on():
+    assert not (await draft_after_revoking_ann()).replica.stride.momentum.any()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lead is one sum, of its passes and honest ones")
 async def test_passes_from_before_a_revocation_move_no_later_version():
-    script, night = Script("eve"), saved_replica.Night("c1", 1)
-    earlier = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-    earlier.step(np.random.default_rng(0).normal(size=earlier.parameters.shape).astype(np.float32), 64, 1)
-    script.write(replace(script.replica_update(script.assign("eve")), lead="lead"))
-    script.write(r.Revoke("eve"))
-
-    later = Replica(CONFIG, earlier.published(), 1, earlier.tokens)
-    store = Mock(blobs=Mock(get=AsyncMock(return_value=saved_replica.pack_lead(earlier.stride, night))))
-    await saved_replica.resume(later, store, script.state.clusters["c1"].head, night)
+    later = (await draft_after_revoking_ann()).replica
     assert np.array_equal(later.parameters, flatten(later.published()))  # which is where later versions are drawn

@@ -3,10 +3,12 @@
 import math
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
 from fleettune.model.arrays import Adapter, Factors
+from fleettune.model.codec import decode_flat, encode_flat
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
 from fleettune.model.probe import SIZE, probe
@@ -51,7 +53,7 @@ class Merged:
 
 
 class Merge:
-    """One cluster's merges. It can begin again from any version, and loses only its optimizer's state."""
+    """One cluster's merges. It can begin again from any version."""
 
     def __init__(self, config: ModelConfig, lower_layers: Adapter) -> None:
         self.version = lower_layers
@@ -88,6 +90,16 @@ class Merge:
         arithmetic = Arithmetic(self._sum_probe, version_probe - parent_probe, version_probe, *tolerances, distance)
         self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
         return Merged(packed, arithmetic)
+
+    def save(self) -> bytes:
+        """Its optimizer, which holds most of the effect of the latest updates."""
+        momentum = encode_flat(self._momentum, exact=False)
+        return msgspec.msgpack.encode((self._stepped_tokens, momentum, self._optimizer.save_latest()))
+
+    def load(self, saved: bytes) -> None:
+        self._stepped_tokens, momentum, optimizer = msgspec.msgpack.decode(saved)
+        self._momentum += decode_flat(momentum, exact=False)
+        self._optimizer.load_latest(optimizer)
 
     def _recompress(self) -> None:
         """Keeps the part of the stack's product that the version's rank can follow, and never multiplies it out."""

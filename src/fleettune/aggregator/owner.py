@@ -132,10 +132,10 @@ class Owner:
         night = saved_replica.Night(self._name, state.round.number)
         version = await read_version(context.store, config, recipe, head)
         replica = await asyncio.to_thread(Replica, config, version, recipe.cut, head.tokens, recipe.rate)
-        await saved_replica.resume(replica, context.store, head, night)
+        merge = await asyncio.to_thread(Merge, config, of_layers(version, range(recipe.cut)))
+        await saved_replica.resume(replica, merge, context.store, head, night)
 
         def prepare() -> Draft:
-            merge = Merge(config, of_layers(version, range(recipe.cut)))
             stepper = Stepper(state, self._name, number, replica, self._workers)
             return Draft(head.generation, merge, replica, stepper, probe(of_layers(version, self._upper)), night)
 
@@ -204,14 +204,15 @@ class Owner:
     async def _write(
         self, label: Label, halves: tuple[bytes, bytes], draft: Draft, snapshot: Snapshot
     ) -> tuple[str, str, str]:
-        """The keys of the weights, the lead and the optimizer. What has not changed keeps its parent's."""
+        """The keys of the weights, the lead and the optimizer, which is the parent's unless it has changed."""
         store, parent = self._context.store, self._cluster.head
 
-        async def put(data: bytes, unchanged: str) -> str:
-            return await store.blobs.put(str(label), data) if data else unchanged
+        async def put(data: bytes) -> str:
+            return await store.blobs.put(str(label), data) if data else parent.optimizer
 
-        lead = await asyncio.to_thread(saved_replica.pack_lead, snapshot.stride, draft.night) if snapshot.legs else b""
-        writes = write_version(store, label, *halves), put(lead, parent.lead), put(snapshot.optimizer, parent.optimizer)
+        saved = draft.night, parent.lineage, snapshot.stride, snapshot.correlations, draft.merge
+        lead = await asyncio.to_thread(saved_replica.pack, *saved)
+        writes = write_version(store, label, *halves), put(lead), put(snapshot.optimizer)
         weights_key, lead_key, optimizer_key = await asyncio.gather(*writes)
         return weights_key, lead_key, optimizer_key
 

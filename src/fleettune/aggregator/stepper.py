@@ -91,8 +91,10 @@ class Snapshot(NamedTuple):
     tokens: int
     rate: float
     stride: Stride
+    correlations: bytes
+    """The optimizer's latest."""
     optimizer: bytes
-    """Empty if the one that was last saved will do."""
+    """Its settled ones. Empty if those that were last saved will do."""
     lead: Lead
     slow_steps: list[SlowStep]
 
@@ -111,7 +113,7 @@ class Stepper:
         self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
-        self._lead, self._saved_steps = _lead_probe(replica, replica.published()), replica.optimizer.settled.steps
+        self._lead, self._saved_steps = _lead_probe(replica, replica.published()), replica.optimizer.settling.steps
         self._pulls: dict[str, float] = {}
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
@@ -133,13 +135,14 @@ class Stepper:
 
     def _take_snapshot(self) -> Snapshot:
         replica, legs, slow_steps = self._replica, [*map(_leg_steps, self._unstored.items())], self._slow_steps
-        published, stride, optimizer = replica.published(), replica.stride, b""
-        if (settled_steps := replica.optimizer.settled.steps) != self._saved_steps:
-            optimizer, self._saved_steps = replica.optimizer.save(), settled_steps
+        published, settled = replica.published(), b""
+        if (settling_steps := replica.optimizer.settling.steps) != self._saved_steps:
+            settled, self._saved_steps = replica.optimizer.save(), settling_steps
         lead = Lead(self._lead, _lead_probe(replica, published), math.exp(-replica.faded), replica.travelled)
         self._unstored, self._slow_steps, self._lead = defaultdict(list), [], lead.after
         replica.faded = replica.travelled = 0.0
-        return Snapshot(published, legs, round(replica.tokens), replica.rate, stride, optimizer, lead, slow_steps)
+        saved = replica.stride, replica.optimizer.save_latest(), settled
+        return Snapshot(published, legs, round(replica.tokens), replica.rate, *saved, lead, slow_steps)
 
     async def _run_usual_lane(self) -> NoReturn:
         """Adds up passes at the same weights until it has a mixture, or one for each leg, and then steps."""

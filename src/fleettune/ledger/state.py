@@ -63,9 +63,9 @@ class Version(Struct, frozen=True, gc=False):
     tokens: int = 0
     """The scored tokens behind these weights, from all nights. The learning rate falls with them."""
     lead: str = ""
-    """A blob: what the replica's weights had over these, which later versions take in."""
+    """A blob: what the replica's weights had over these, which later versions take in, and both optimizers' state."""
     optimizer: str = ""
-    """A blob: what the replica's optimizer had learnt by then, or a little earlier."""
+    """A blob: the settled correlations of the replica's optimizer."""
 
     @property
     def blobs(self) -> set[str]:

@@ -57,7 +57,7 @@ class Muon:
         widest = SMALL_BLOCK if is_large else BLOCK
         self._factors = [_Whitener(self._layers, rank, width, widest) for rank, width in shapes]
         self.steps = 0
-        self.settled = self._settling = self._frozen()
+        self.settled = self.settling = self._frozen()
         self._observed = self._settles_at = 0.0
 
     def observe(self, gradient: Floats, weight: float = 1.0) -> None:
@@ -70,7 +70,7 @@ class Muon:
             factor.refresh(slice(turn, None, REFRESH_STEPS))
         self._observed += weight
         if self._observed >= self._settles_at:
-            self.settled, self._settling = self._settling, self._frozen()
+            self.settled, self.settling = self.settling, self._frozen()
             self._settles_at = self._observed + min(SETTLING_STEPS, max(SETTLING_SHARE * self._observed, 1.0))
 
     def direction(self, gradient: Floats) -> Floats:
@@ -90,14 +90,27 @@ class Muon:
         return frozen
 
     def save(self) -> bytes:
-        """The settled correlations."""
-        return msgspec.msgpack.encode((self.settled.steps, [factor.save() for factor in self.settled.factors]))
+        """The settled correlations and the next to be so, which change seldom."""
+        both = self.settled, self.settling
+        return msgspec.msgpack.encode([(each.steps, [factor.save() for factor in each.factors]) for each in both])
 
     def load(self, saved: bytes) -> None:
-        self.steps, factors = msgspec.msgpack.decode(saved)
+        frozen = []
+        for self.steps, factors in msgspec.msgpack.decode(saved):
+            for factor, parts in zip(self._factors, factors, strict=True):
+                factor.load(*parts)
+            frozen.append(self._frozen())
+        self.settled, self.settling = frozen
+
+    def save_latest(self) -> bytes:
+        """All that `save` leaves out. It changes with each step."""
+        factors = [factor.save_latest() for factor in self._factors]
+        return msgspec.msgpack.encode((self.steps, self._observed, self._settles_at, factors))
+
+    def load_latest(self, saved: bytes) -> None:
+        self.steps, self._observed, self._settles_at, factors = msgspec.msgpack.decode(saved)
         for factor, parts in zip(self._factors, factors, strict=True):
             factor.load(*parts)
-        self.settled = self._settling = self._frozen()
 
     def _frozen(self) -> Correlations:
         return Correlations(self.steps, [factor.copy() for factor in self._factors])
@@ -158,18 +171,33 @@ class _Whitener:
         del frozen._columns_LNBB
         return frozen
 
-    def save(self) -> tuple[bytes, bytes]:
-        """The columns' root, unlike their covariance, survives 16 bits. It is symmetric, so half of it will do."""
-        rows, columns = np.triu_indices(self._block)
-        return encode(self._rows_LRR, Codec.EXACT), encode(self._column_root_LNBB[..., rows, columns], Codec.HALF)
+    def save(self) -> list[bytes]:
+        """The columns' root, unlike their covariance, survives 16 bits."""
+        rows = encode(np.stack([self._rows_LRR, self._row_root_LRR]), Codec.EXACT)
+        return [rows, encode(self._triangle(self._column_root_LNBB), Codec.HALF)]
 
-    def load(self, saved_rows: bytes, saved_root: bytes) -> None:
-        (rows, columns), root_LNBB = np.triu_indices(self._block), self._column_root_LNBB
-        half = decode(saved_root, (*root_LNBB.shape[:2], len(rows)), Codec.HALF)
-        root_LNBB[..., rows, columns] = root_LNBB[..., columns, rows] = half
-        self._columns_LNBB = np.linalg.matrix_power(np.linalg.inv(root_LNBB), 2)
-        self._rows_LRR = decode(saved_rows, self._rows_LRR.shape, Codec.EXACT)
-        self._row_root_LRR = _inverse_root(self._rows_LRR, 0.25)
+    def save_latest(self) -> list[bytes]:
+        """With the columns' covariance. Whitened by the saved root it is near the identity, and survives 8 bits."""
+        rows, root = self.save()
+        root_LNBB = self._symmetric(root, Codec.HALF)
+        change_LNBB = root_LNBB @ self._columns_LNBB @ root_LNBB - np.eye(self._block, dtype=np.float32)
+        return [rows, root, encode(self._triangle(change_LNBB), Codec.INT8)]
+
+    def load(self, rows: bytes, root: bytes, change: bytes = b"") -> None:
+        self._rows_LRR, self._row_root_LRR = decode(rows, (2, *self._rows_LRR.shape), Codec.EXACT)
+        self._column_root_LNBB = self._symmetric(root, Codec.HALF)
+        white_LNBB = np.eye(self._block, dtype=np.float32) + (self._symmetric(change, Codec.INT8) if change else 0)
+        inverse_LNBB = np.linalg.inv(self._column_root_LNBB)
+        self._columns_LNBB = inverse_LNBB @ white_LNBB @ inverse_LNBB
+
+    def _triangle(self, symmetric_LNBB: Floats) -> Floats:
+        rows, columns = np.triu_indices(self._block)
+        return symmetric_LNBB.reshape(*symmetric_LNBB.shape[:2], -1).take(rows * self._block + columns, axis=2)
+
+    def _symmetric(self, triangle: bytes, codec: Codec) -> Floats:
+        (rows, columns), places_BB = np.triu_indices(self._block), np.empty((self._block, self._block), np.intp)
+        places_BB[rows, columns] = places_BB[columns, rows] = np.arange(len(rows))
+        return decode(triangle, (*self._column_root_LNBB.shape[:2], len(rows)), codec).take(places_BB, axis=2)
 
     def _whiten_columns(self, x_LRW: Floats) -> Floats:
         white_LRW = np.empty(x_LRW.shape, np.float32)

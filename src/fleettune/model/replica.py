@@ -51,6 +51,7 @@ class Stride(NamedTuple):
     lead: Floats
     trail: Floats
     """A sample of the values of this night's cautious steps, added up."""
+    momentum: Floats
 
 
 class Change(NamedTuple):
@@ -88,7 +89,8 @@ class Replica:
     @property
     def stride(self) -> Stride:
         usual = self._usual_tokens, self._usual_passes
-        return Stride(self._recent_tokens, *usual, self._earlier_tokens, self._lead.copy(), self._trail.copy())
+        arrays = self._lead.copy(), self._trail.copy(), self._momentum.copy()
+        return Stride(self._recent_tokens, *usual, self._earlier_tokens, *arrays)
 
     def resume(
         self,
@@ -98,6 +100,7 @@ class Replica:
         earlier_tokens: float = 0.0,
         lead: Floats | float = 0.0,
         trail: Floats | float = 0.0,
+        momentum: Floats | float = 0.0,
     ) -> None:
         """Takes up the stride of the replica whose mean this one was made from."""
         self._recent_tokens, self._earlier_tokens = recent_tokens, earlier_tokens
@@ -105,11 +108,12 @@ class Replica:
         self.parameters += lead
         self._lead += lead
         self._trail += trail
+        self._momentum += momentum
 
     def begin_night(self) -> None:
         """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
         self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
-        self._trail[:] = 0
+        self._trail[:] = self._momentum[:] = 0
 
     def step(self, gradient: Floats, tokens: float, passes: int) -> None:
         """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""

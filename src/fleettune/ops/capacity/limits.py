@@ -23,8 +23,8 @@ WINDOW_SHARE = 0.75
 LEG_PASSES = 32
 FEWEST_VERSIONS = 32
 """A cluster's in one night. A store with room for more gets more, up to one a second."""
-STORED_TIMES = 2
-"""A version is stored with its replica's lead, which is nearly as large."""
+STORED_TIMES = 4
+"""A version is stored with its replica's lead and its optimizers' state."""
 LONG_DAY = math.exp(NormalDist(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD).inv_cdf(0.99))
 """The examples of the device at the 99th percentile, over the mean."""
 
