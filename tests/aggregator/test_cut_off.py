@@ -1,14 +1,16 @@
 """An owner that reaches one store node of three is still heard, though it takes no steps."""
 
-import asyncio
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 
-from fleettune.aggregator import server
+from fleettune.aggregator import takeover
 from fleettune.ledger.state import Cluster, State, Version
-from fleettune.store.context import running
+from fleettune.ledger.versioning import with_version
+from fleettune.store import presence
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import Member, Roster
 from tests.support.rig import running_rig
@@ -27,36 +29,58 @@ async def test_an_aggregator_without_a_majority_of_the_store_offers_its_clusters
         await rig.until(lambda: says(False))
 
 
-@pytest.mark.parametrize("was_in_reach", [True, False])
-async def test_one_that_has_just_regained_the_store_does_not_take_its_peers_for_cut_off(monkeypatch, was_in_reach):
-    monkeypatch.setattr(server, "BEAT_S", 0)
-    monkeypatch.setattr(server, "LOST_AFTER_S", 600)
-    context, looks = SimpleNamespace(name="b", store=Mock(is_in_reach=was_in_reach)), asyncio.Queue()
-    ledger = Mock(state=State(clusters={"c1": Cluster(Version(0, 0), owner="a")}), propose=AsyncMock())
+class Scene:
+    """Aggregator b stands by for a's cluster, on a clock that the test moves."""
 
-    def serving() -> list[Member]:
-        context.store.is_in_reach = True
-        looks.put_nowait(None)
-        return [Member("aggregator", "a", "", 0, is_cut_off=True), Member("aggregator", "b", "", 0)]
+    def __init__(self, monkeypatch) -> None:
+        self.now, self.roster, self.commit = 0.0, Roster(), AsyncMock()
+        for module in (presence, takeover):
+            monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: self.now))
+        self.ledger = Mock(state=State(clusters={"c1": Cluster(Version(0, 0), owner="a")}), propose=AsyncMock())
+        context = SimpleNamespace(name="b", store=Mock(log=Mock(last_sequence=self.commit)))
+        self.standby = takeover.Standby(context, self.ledger, self.roster)
 
-    async with running(server._own_clusters(context, ledger, Mock(serving=serving), None, None, None)):
-        for _ in range(3):
-            await looks.get()
-    assert ledger.propose.called == was_in_reach
+    async def takes_over_within(self, seconds: float, **heard: dict) -> bool:
+        for _ in range(round(10 * seconds)):
+            self.now += 0.1
+            for name, word in heard.items():
+                self.roster._hear(with_version(msgspec.msgpack.encode(Member("aggregator", name, "", 0, **word))))
+            with suppress(StoreUnavailable):
+                await self.standby.take_what_is_due()
+        return self.ledger.propose.called
 
 
-@pytest.mark.xfail(strict=True, reason="Its peers fall silent before it knows that the store is out of reach.")
-async def test_an_outage_of_the_store_is_not_taken_for_the_loss_of_its_peers(monkeypatch):
-    monkeypatch.setattr(server, "BEAT_S", 0)
-    store = Mock(is_in_reach=True, log=Mock(last_sequence=AsyncMock(side_effect=StoreUnavailable("no answer"))))
-    context, looks = SimpleNamespace(name="b", store=store), asyncio.Queue()
-    ledger = Mock(state=State(clusters={"c1": Cluster(Version(0, 0), owner="a")}), propose=AsyncMock())
+WELL, CUT_OFF = {}, {"is_cut_off": True}
+ABSENCES = pytest.mark.parametrize("absent", [{}, {"a": CUT_OFF}], ids=["silent", "cut off"])
 
-    def serving() -> list[Member]:
-        looks.put_nowait(None)
-        return [Member("aggregator", "b", "", 0)]
 
-    async with running(server._own_clusters(context, ledger, Mock(serving=serving), None, None, None)):
-        for _ in range(3):
-            await looks.get()
-    assert not ledger.propose.called
+@ABSENCES
+async def test_an_absent_owner_is_replaced_in_four_seconds(monkeypatch, absent):
+    assert not await (scene := Scene(monkeypatch)).takes_over_within(5, a=WELL, b=WELL)
+    assert await scene.takes_over_within(4.3, b=WELL, **absent)
+
+
+async def test_one_that_drains_is_replaced_at_once(monkeypatch):
+    assert await Scene(monkeypatch).takes_over_within(0.1, a={"draining": True}, b=WELL)
+
+
+@ABSENCES
+async def test_an_outage_of_the_store_is_not_taken_for_the_loss_of_its_peers(monkeypatch, absent):
+    await (scene := Scene(monkeypatch)).takes_over_within(5, a=WELL, b=WELL)
+    scene.commit.side_effect = StoreUnavailable("no answer")
+    assert not await scene.takes_over_within(60, b=WELL, **absent)
+    scene.commit.side_effect = None
+    assert not await scene.takes_over_within(2.5, b=WELL, **absent)
+    assert not await scene.takes_over_within(10, a=WELL, b=WELL)
+
+
+async def test_one_that_has_just_regained_the_store_does_not_take_its_peers_for_cut_off(monkeypatch):
+    assert not await (scene := Scene(monkeypatch)).takes_over_within(60, a=CUT_OFF, b=CUT_OFF)
+    assert not await scene.takes_over_within(2.5, a=CUT_OFF, b=WELL)
+    assert await scene.takes_over_within(1, a=CUT_OFF, b=WELL)
+
+
+async def test_a_slow_store_delays_a_takeover_by_one_write(monkeypatch):
+    await (scene := Scene(monkeypatch)).takes_over_within(5, a=WELL, b=WELL)
+    scene.commit.side_effect = lambda: setattr(scene, "now", scene.now + 20)
+    assert await scene.takes_over_within(4.3, b=WELL) and scene.commit.call_count == 1

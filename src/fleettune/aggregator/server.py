@@ -7,12 +7,12 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.aggregator.intake import Intake
-from fleettune.aggregator.owner import Owner, choose_owners
+from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
 from fleettune.aggregator.stepper import Workers
 from fleettune.aggregator.sweep import sweep
+from fleettune.aggregator.takeover import Standby
 from fleettune.aggregator.updates import UpdateCache, updates_thread
-from fleettune.ledger.records import Takeover
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.heap import keep_freed_memory
@@ -22,7 +22,7 @@ from fleettune.store.context import Context, running, start_duty
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.pins import Pins
-from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, announce, beat
+from fleettune.store.presence import LATE_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire.serving import Handlers, Limits, serving
@@ -78,23 +78,16 @@ async def run(context: Context, settings: Settings) -> None:
 async def _own_clusters(
     context: Context, ledger: Ledger, peers: Roster, cache: UpdateCache, intake: Intake, workers: Workers
 ) -> None:
-    await asyncio.sleep(1.2 * BEAT_S)  # to hear who else is alive before judging anyone dead
+    await asyncio.sleep(LATE_AFTER_S)  # to hear who else is alive, and could own a new cluster
     owning: dict[tuple[str, int], asyncio.Task[None]] = {}
-    judge_at = 0.0
+    standby = Standby(context, ledger, peers)
     async with asyncio.TaskGroup() as tasks:
         while True:
-            if not context.store.is_in_reach:  # its peers may have lost the store too, and need time to be heard again
-                judge_at = time.monotonic() + LOST_AFTER_S
-            clusters = ledger.state.clusters
-            able = [peer for peer in peers.serving() if not peer.is_cut_off] or peers.serving()
-            for name, heir in choose_owners(ledger.state, [peer.name for peer in able]).items():
-                if heir == context.name != clusters[name].owner and time.monotonic() > judge_at:
-                    log.info("taking cluster %s over from %s", name, clusters[name].owner or "nobody")
-                    with suppress(StoreUnavailable):
-                        await ledger.propose(Takeover(name, context.name, clusters[name].term + 1))
+            with suppress(StoreUnavailable):
+                await standby.take_what_is_due()
             terms = {
                 (name, cluster.term)
-                for name, cluster in clusters.items()
+                for name, cluster in ledger.state.clusters.items()
                 if cluster.owner == context.name and (cluster.pending or not cluster.ended)
             }
             for lost in owning.keys() - terms:

@@ -12,6 +12,7 @@ from fleettune.ledger.versioning import RULES, check_rules, version_of, with_ver
 from fleettune.store.client import Store
 
 BEAT_S = 1.0
+LATE_AFTER_S = 1.2
 LOST_AFTER_S = 4.0
 
 
@@ -89,6 +90,10 @@ class Roster:
 
     def serving(self) -> list[Member]:
         return [member for member in self.alive() if not (member.draining or member.is_stuck)]
+
+    def is_late(self, name: str) -> bool:
+        """Whether a live member has missed a beat."""
+        return self._heard[name][0] < time.monotonic() - LATE_AFTER_S
 
     def ledger_time(self) -> float | None:
         now = time.monotonic()

@@ -1,0 +1,42 @@
+"""When an aggregator takes a cluster over.
+
+An outage of the store silences every aggregator, or makes each say that it is cut off, and no two learn of its start
+or its end at once. So an owner's absence counts only from a write that the store has committed during it.
+"""
+
+import logging
+import math
+import time
+
+from fleettune.aggregator.owner import choose_owners
+from fleettune.ledger.records import Takeover
+from fleettune.store.context import Context
+from fleettune.store.follower import Ledger
+from fleettune.store.presence import LATE_AFTER_S, LOST_AFTER_S, Roster
+
+log = logging.getLogger(__name__)
+
+
+class Standby:
+    def __init__(self, context: Context, ledger: Ledger, peers: Roster) -> None:
+        self._context, self._ledger, self._peers = context, ledger, peers
+        self._lost_at: dict[str | None, float] = {}
+        """When each absent owner may be replaced."""
+
+    async def take_what_is_due(self) -> None:
+        me, clusters, serving = self._context.name, self._ledger.state.clusters, self._peers.serving()
+        able = [peer.name for peer in serving if not peer.is_cut_off] or [peer.name for peer in serving]
+        heirs = choose_owners(self._ledger.state, able)
+        present = {name for name in able if not self._peers.is_late(name)}
+        given_up = {None, *(peer.name for peer in self._peers.alive() if peer.draining)}
+        absent = {clusters[name].owner for name in heirs} - present - given_up - {me}
+        self._lost_at = {owner: at for owner, at in self._lost_at.items() if owner in absent}
+        if unproven := absent - self._lost_at.keys():
+            await self._context.store.log.last_sequence()  # which commits an empty write first
+            self._lost_at |= dict.fromkeys(unproven, time.monotonic() + LOST_AFTER_S - LATE_AFTER_S)
+            return
+        for name, heir in heirs.items():
+            owner, term = clusters[name].owner, clusters[name].term
+            if heir == me != owner and (owner in given_up or time.monotonic() > self._lost_at.get(owner, math.inf)):
+                log.info("taking cluster %s over from %s", name, owner or "nobody")
+                await self._ledger.propose(Takeover(name, me, term + 1))
