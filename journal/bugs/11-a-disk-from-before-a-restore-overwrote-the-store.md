@@ -6,10 +6,12 @@
 
 **Fix.** A group takes an identity when it begins with empty disks (`store/identity.py`). It is on each disk and in NATS's name for the group. One disk of an earlier store counts as empty and its data is kept aside; at any other mixture the gates wait and say why.
 
-Which store is the earlier goes by the clocks at each first boot. At first the fastest of the three dated it, so one wrong clock made a store the latest for years; now the middle one does.
+Which store is the earlier went by clocks at first: the fastest of the three, and then the middle one. With two wrong clocks and two old
+disks, the restored disk was the one that was set aside. Now a restore lists the stores that it replaces, in the settings of each group's
+stream of blobs, which NATS keeps on every disk. A backup carries the list on, and the operator's machine adds the stores of earlier restores.
+A disk gives way only to a store that names its own, or to two peers that run already and that it does not name.
 
-**Open.** With two wrong clocks and two old disks, the restored disk is the one that is set aside. Without clocks, two old disks and a new one look like two new and an old one, and refusing both would let one bad disk keep the store down.
+**Test.** `tests/store/test_identity.py`.
 
-**Test.** `tests/store/test_identity.py`; `test_known_limits.py` for what is open.
-
-**Cost.** A node's `data/` has one more file. The data that is set aside takes room until the operator deletes it. One disk of a *later* store than its peers' stops a start of all three.
+**Cost.** A node's `data/` has one more file, a manifest has `history`, and there is `authority/restored-stores.txt`. The data that is set aside takes room until the
+operator deletes it. One disk of a later store than its peers' stops a start of all three, and so does one of a store that was emptied with no restore.

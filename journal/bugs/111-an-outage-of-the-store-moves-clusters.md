@@ -1,16 +1,18 @@
 # 111. An outage of the whole store moves clusters
 
-**Open** in part.
-
 **Showed.** With three aggregators and three clusters, four outages of 12 s made ten takeovers, where there was one before bug 46's last fix.
 Nothing that was acknowledged is lost, but each takeover costs what a restart does (bug 3).
 
 **Cause.** An aggregator that regains the store believes its peers' last word, that they are cut off. Judging by the logs, it may also propose a takeover
 before it knows that the store is out of reach, and that lands when the store is back.
 
-**Fix.** An aggregator takes no cluster until it has had the store in reach for 4 s. That mends only the first cause: two runs then had one takeover, and eight.
-Asking the store for its last entry before any takeover gave none in one run. It was not kept, since it had no trial under load, where a slow store might stop all takeovers.
+**Fix.** One rule, in `aggregator/takeover.py`: an owner's absence counts only from a write that the store commits during it. A standby makes an empty
+write at the owner's first missed beat, and takes over if the owner is still absent for the rest of the 4 s. That write has no time limit of its own, so a slow
+store delays a takeover and cannot prevent it. Seven outages, of two or three nodes that were paused or killed, made no takeover. Before, the first two made four,
+and left every cluster with one aggregator. A paused owner was replaced in 3.1 s, against 3.5.
 
-**Test.** `tests/aggregator/test_cut_off.py`. `test_an_outage_of_the_store_is_not_taken_for_the_loss_of_its_peers` is expected to fail.
+It replaces a wait of 4 s after the store came into reach, which mended only the first cause: two runs with it had one takeover, and eight.
 
-**Cost.** After an outage, a lost owner is replaced up to 4 s later.
+**Test.** `tests/aggregator/test_cut_off.py`.
+
+**Cost.** An owner that says it is cut off, or that is lost together with the store's leader, is replaced 2.8 s later. A late beat costs each standby an empty write.

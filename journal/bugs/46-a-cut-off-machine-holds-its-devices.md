@@ -9,8 +9,8 @@ passes could never be stored.
 what is stored and check in elsewhere. It keeps its replica unless another takes the cluster.
 
 That alone caused a new stall, of 32 to 37 s: an owner that reached only its own machine's store node took no steps, but was still heard, and kept its clusters.
-It now says that it is cut off, and another takes them. That in turn moved clusters after an outage of the whole store, so an aggregator
-takes none until it has had the store in reach for 4 s. [That is not enough](111-an-outage-of-the-store-moves-clusters.md).
+It now says that it is cut off, and another takes them. That in turn moved clusters after an outage of the whole store, which is
+[bug 111](111-an-outage-of-the-store-moves-clusters.md).
 
 **Test.** `test_an_owner_that_cannot_store_versions_lets_its_devices_go`, in `tests/split/test_long_steps.py`, and `tests/aggregator/test_cut_off.py`.
 

@@ -1,15 +1,17 @@
 """A store that was emptied for a restore is another store, to an old disk and to a client that slept."""
 
 import asyncio
+import time
 from dataclasses import replace
 
 import pytest
 
 from fleettune.errors import UserError
+from fleettune.store.backup import back_up, restore
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.gate import Gate
 from fleettune.store.gate_rules import Report, Step, decide, must_stop
-from fleettune.store.identity import identity_of, mark_disk
+from fleettune.store.identity import identity_of, mark_disk, new_stamp, replaced_by
 from tests.support.store import NODES, Trio, running_trio
 from tests.support.store_traffic import read_log
 
@@ -23,13 +25,14 @@ def begin_anew(trio: Trio) -> None:
 @pytest.mark.parametrize("restarted", [(1,), NODES], ids=["beside running peers", "as all three start"])
 async def test_a_disk_of_an_earlier_store_is_kept_aside_and_overwrites_nothing(tmp_path, restarted):
     async with running_trio(tmp_path) as trio:
-        await (await trio.connect()).log.append(b"of the earlier store")
+        await back_up(store := await trio.connect(), tmp_path / "backup")
+        await store.log.append(b"of the earlier store")
         for leader in (1, 2, 0, 1):  # so that its terms are the higher
             await trio.make_leader(leader)
         trio.kill(*NODES)
         old = trio.copy_disk(1, tmp_path / "old")
         begin_anew(trio)
-        store = await trio.connect()
+        await restore(store := await trio.connect(), tmp_path / "backup")
         await store.log.append(b"acknowledged since")
         key = await store.blobs.put("version-c1.1", b"released since")
         await trio.wait_until_level()
@@ -44,6 +47,24 @@ async def test_a_disk_of_an_earlier_store_is_kept_aside_and_overwrites_nothing(t
             assert await alone.blobs.get(key) == b"released since"
         kept = trio.nodes[1].folder.glob("aside-*/**/*.blk")
         assert any(b"of the earlier store" in path.read_bytes() for path in kept)
+
+
+async def test_a_store_knows_those_that_it_replaces_through_a_restart_and_a_backup(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await back_up(first := await trio.connect(), tmp_path / "first")
+        trio.kill(*NODES)
+        begin_anew(trio)
+        await restore(second := await trio.connect(), tmp_path / "first", earlier=["unknown-to-the-backup"])
+        trio.kill(0)
+        trio.swap_disk(0, None)
+        trio.nodes[0] = replace(trio.nodes[0], max_bytes=8 << 30)
+        trio.start(0)
+        while (await trio.call("BLOBS", "INFO", {}))["config"]["max_bytes"] < 4 << 30:
+            await asyncio.sleep(0.1)
+        await trio.wait_until_level()
+        replaced = {first.identity, "unknown-to-the-backup"}
+        assert all(set(replaced_by(node.data_folder)) == replaced for node in trio.nodes)
+        assert set((await back_up(second, tmp_path / "second")).history) == {second.identity, *replaced}
 
 
 async def test_a_client_of_an_earlier_store_neither_deletes_nor_writes_nor_reads(tmp_path):
@@ -127,7 +148,11 @@ def disks(*identities: str) -> list[Report]:
 
 
 def decisions(*identities: str) -> list:
-    reports = [replace(each, identity=word) for each, word in zip(disks(*identities), identities, strict=True)]
+    """Each store was restored in place of those with lower numbers."""
+    reports = [
+        replace(each, identity=word, replaces=tuple(map(str, range(1, int(word or 0)))))
+        for each, word in zip(disks(*identities), identities, strict=True)
+    ]
     return [decide(me, [peer for peer in reports if peer is not me], 2) for me in reports]
 
 
@@ -149,10 +174,25 @@ def test_three_empty_disks_agree_on_a_new_identity():
     assert step is Step.START and identity
 
 
-@pytest.mark.parametrize("wrong", ["1970", "2099"])
-def test_one_wrong_clock_does_not_date_a_new_store(wrong):
-    me, *peers = (Report(index, year) for index, year in enumerate(["2027-a", wrong, "2027-b"]))
-    assert decide(me, peers, 2).identity.startswith("2027")
+@pytest.mark.parametrize("clock", [0, 4e9], ids=["behind", "ahead"])
+def test_no_clock_lets_two_old_disks_outvote_a_restored_one_or_one_old_disk_block_two(monkeypatch, clock):
+    old, wrong = new_stamp(), time.gmtime(clock)
+    monkeypatch.setattr(time, "gmtime", lambda: wrong)
+    stores = {"1": {"identity": old}, "2": {"identity": new_stamp(), "replaces": (old,)}}
+    for words, step in ("112", Step.WAIT), ("221", Step.START):
+        me, *peers = (replace(each, **stores[word]) for each, word in zip(disks(*words), words, strict=True))
+        assert decide(me, peers, 2).step is step
+
+
+@pytest.mark.parametrize("words", ["112", "221"])
+def test_stores_of_which_neither_replaces_the_other_are_left_to_the_operator(words):
+    me, *peers = (replace(each, identity=word) for each, word in zip(disks(*words), words, strict=True))
+    assert decide(me, peers, 2).step is Step.WAIT
+
+
+def test_a_restored_disk_does_not_give_way_to_running_peers_of_the_store_that_it_replaced():
+    peers = [Report(index, "", is_running=True, identity="1") for index in (1, 2)]
+    assert decide(replace(disks("2")[0], identity="2", replaces=("1",)), peers, 2).step is Step.WAIT
 
 
 def test_a_running_node_whose_peers_have_begun_another_store_stops():

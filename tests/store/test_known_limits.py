@@ -1,14 +1,13 @@
 """Where the start gate cannot tell a safe start from an unsafe one. README.md lists these under "Known issues"."""
 
 import asyncio
-import time
 from contextlib import suppress
 from dataclasses import replace
 
 import pytest
 
 from fleettune.store.gate_rules import Report, Step, decide
-from fleettune.store.identity import identity_of, mark_disk, new_stamp
+from fleettune.store.identity import identity_of, mark_disk
 from fleettune.store.link import Link, NoAnswer
 from fleettune.store.server import running_server, write_configuration
 from fleettune.store.tls import tls_context
@@ -31,15 +30,6 @@ def test_a_node_can_lead_after_the_leaders_disk_is_lost_during_a_catch_up():
     if decide(fetching, [stopped(0), behind], 2).step is not Step.COPY:
         newest = max(starters([stopped(0), behind, fetching]), key=lambda each: each.position("blobs"))
         assert newest.holdings["blobs"].is_whole
-
-
-@pytest.mark.xfail(strict=True, reason="Only the nodes' clocks say which of two stores is the later.")
-def test_two_old_disks_do_not_outvote_a_restored_store_that_began_with_its_clocks_behind(monkeypatch):
-    old, long_ago = new_stamp(), time.gmtime(0)
-    monkeypatch.setattr(time, "gmtime", lambda: long_ago)
-    stores = old, old, new_stamp()
-    me, *peers = (replace(stopped(index, **SOUND), identity=each) for index, each in enumerate(stores))
-    assert decide(me, peers, 2).step is Step.WAIT
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only its own gate stops it, and that must ask first.")

@@ -4,6 +4,7 @@ Every reader runs them over the same log and so reaches the same verdicts. A rec
 ill-informed server is simply rejected where it lands. Promises 1, 2 and 4 are kept here and nowhere else.
 """
 
+from itertools import takewhile
 from typing import assert_never
 
 from msgspec import Struct
@@ -20,7 +21,7 @@ KEPT_ROUNDS = 14
 MAX_STRIKES = 3
 UNUSED_LEG = 5
 COMMAND_LASTS_S = 600
-"""Less than the time for which the store knows a resent record, so that a copy which comes later still does nothing."""
+"""For this long the ledger knows a copy of a command. The store's own memory of a resent record goes by wall clocks."""
 _COMMANDS = r.Invite | r.Withdraw | r.Retire | r.Rollback | r.NameCluster | r.Release | r.EvaluationSet | r.Rebase
 
 
@@ -37,8 +38,8 @@ Verdict = Rejected | Leg | Answer | None
 def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) -> Verdict:
     _advance_clock(state, store_time, envelope.at)
     state.sequence = sequence
-    if envelope.at and envelope.at < state.time - COMMAND_LASTS_S and isinstance(envelope.record, _COMMANDS):
-        return Rejected("the command was held up on its way to the store")
+    if isinstance(envelope.record, _COMMANDS) and (why := _admit_command(state, envelope)):
+        return Rejected(why)
     match record := envelope.record:
         case r.Tick():
             return None
@@ -100,6 +101,18 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
 
 def _rejected_if(why: str | None) -> Verdict:
     return Rejected(why) if why else None
+
+
+def _admit_command(state: State, envelope: r.Envelope) -> str | None:
+    """Unlike a server's records, a command does not name the state that it was meant for, so a copy would act again."""
+    oldest = state.time - COMMAND_LASTS_S
+    if envelope.nonce in state.commands or (envelope.at and envelope.at < oldest):
+        return "the command was held up on its way to the store"
+    if envelope.nonce:
+        for nonce in list(takewhile(lambda nonce: state.commands[nonce] < oldest, state.commands)):
+            del state.commands[nonce]
+        state.commands[envelope.nonce] = state.time
+    return None
 
 
 def _advance_clock(state: State, store_time: float, proposed_at: float | None) -> None:

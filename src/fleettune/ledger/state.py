@@ -343,6 +343,8 @@ class State(Struct):
     """The number of the latest restore or rebase. What devices were told before it may no longer hold."""
     former_era: int = 0
     """That in which the latest restored backup was taken. A position from any other may count other examples."""
+    commands: dict[int, float] = {}
+    """The nonce of each recent command of the operator's, and when it landed."""
 
     @property
     def number(self) -> int:

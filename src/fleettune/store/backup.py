@@ -9,7 +9,7 @@ import shutil
 import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, contextmanager
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from itertools import islice
 from pathlib import Path
 
@@ -36,6 +36,7 @@ class Backup:
     missing: list[str]  # wanted, but no node could supply them
     first_sequence: int  # the log had been trimmed of those before it
     store: str  # the identity of the store that it was taken from
+    history: list[str] = field(default_factory=list)  # those of all its groups, and of the stores that it replaced
 
 
 class Draft:
@@ -91,7 +92,8 @@ async def back_up(store: Store, folder: Path, copy: Callable[[Draft], Awaitable[
             (folder / _BLOBS / key).unlink()
         blobs, missing = sorted(draft.wanted & draft.copied), sorted(draft.wanted - draft.copied)
         log_sha256 = await asyncio.to_thread(_sha256, folder / _LOG)
-        backup = Backup(draft.last, draft.last_time, log_sha256, blobs, missing, draft.first, store.identity)
+        source = store.identity, sorted(await store.history())
+        backup = Backup(draft.last, draft.last_time, log_sha256, blobs, missing, draft.first, *source)
         await asyncio.to_thread(os.sync)
         replace_file(folder / _MANIFEST, json.dumps(asdict(backup), indent=1).encode(), _PRIVATE)
     return backup
@@ -124,10 +126,13 @@ def _claimed(folder: Path) -> Iterator[None]:
             (folder / _UNFINISHED).unlink()
 
 
-async def restore(store: Store, folder: Path, closing_entry: bytes | None = None) -> Backup:
+async def restore(
+    store: Store, folder: Path, closing_entry: bytes | None = None, earlier: Iterable[str] = ()
+) -> Backup:
     """Fills an empty store, and appends `closing_entry`. If it is interrupted, run it again.
 
-    Until it is done the store holds a mark, at which every reader of the ledger stops.
+    Until it is done the store holds a mark, at which every reader of the ledger stops. It replaces the backup's
+    store, and the `earlier` ones.
     """
     backup = await asyncio.to_thread(verified, folder)
     label, content = f"{RESTORING}.0", json.dumps(asdict(backup)).encode()
@@ -139,6 +144,7 @@ async def restore(store: Store, folder: Path, closing_entry: bytes | None = None
             "The store already holds another log, or this backup in full: restore into nodes with empty folders."
         )
     await store.blobs.put(label, content)
+    await store.replace([*backup.history, *earlier])
     await store.log.trim(backup.first_sequence - 1)
     for key in backup.blobs:
         await store.blobs.put(key.rpartition(".")[0], blob_in(folder, key))

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -10,6 +10,7 @@ from fleettune.errors import UserError
 from fleettune.store.blobs import Blobs
 from fleettune.store.bus import Bus
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.identity import replaced_in, replacing
 from fleettune.store.layout import BLOB_STREAM, LOG_STREAM, NODES_PER_GROUP, Address
 from fleettune.store.link import Link
 from fleettune.store.log import Log
@@ -26,10 +27,10 @@ _WATCH_S = 0.25
 
 
 class Store:
-    def __init__(self, log_stream: Stream, blob_streams: Sequence[Stream], loyalty: Loyalty) -> None:
-        self._loyalty = loyalty
+    def __init__(self, log_stream: Stream, blob_streams: Sequence[Stream], loyalties: Sequence[Loyalty]) -> None:
+        self._loyalties, self._blob_streams = loyalties, blob_streams
         self._streams = [log_stream, *blob_streams]
-        self.log = Log(log_stream, loyalty)
+        self.log = Log(log_stream, loyalties[0])
         self.blobs = Blobs(blob_streams)
         self.bus = Bus(log_stream.links)
 
@@ -51,7 +52,7 @@ class Store:
         store = cls(
             stream(LOG_STREAM, 0, _LOG_ATTEMPT_S),
             [stream(BLOB_STREAM, group, _BLOB_ATTEMPT_S) for group in range(len(groups))],
-            loyalties[0],
+            loyalties,
         )
         try:
             for each in store._streams:
@@ -64,7 +65,18 @@ class Store:
 
     @property
     def identity(self) -> str:
-        return self._loyalty.identity or ""
+        return self._loyalties[0].identity or ""
+
+    async def history(self) -> set[str]:
+        """The identities of its groups, and of every group that it has replaced."""
+        settings = [(await stream.call("INFO", {}))["config"] for stream in self._blob_streams]
+        return {each.identity or "" for each in self._loyalties}.union(*map(replaced_in, settings))
+
+    async def replace(self, stores: Iterable[str]) -> None:
+        """From now on, a disk of one of those gives way to this store's."""
+        replaced = (await self.history()).union(stores) - {each.identity for each in self._loyalties}
+        for stream in self._blob_streams:
+            await stream.call("UPDATE", replacing((await stream.call("INFO", {}))["config"], replaced))
 
     async def keep_checking_identity(self) -> NoReturn:
         while True:

@@ -4,15 +4,16 @@ It elects nobody, and never changes a Raft log that holds anything. The reasonin
 """
 
 import asyncio
-import json
 import logging
 import os
 import socket
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, closing, suppress
-from dataclasses import asdict, replace
+from dataclasses import replace
 from pathlib import Path
+
+import msgspec
 
 from fleettune.errors import UserError
 from fleettune.store.disk_probe import DiskProbe
@@ -30,10 +31,10 @@ from fleettune.store.gate_rules import (
     must_stop,
     ought_to_serve,
 )
-from fleettune.store.identity import identity_of, mark_disk, new_stamp
+from fleettune.store.identity import identity_of, mark_disk, new_stamp, replaced_by
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer
-from fleettune.store.positions import Holding, raft_path, read_holdings, read_positions, stream_path
+from fleettune.store.positions import raft_path, read_holdings, read_positions, stream_path
 from fleettune.store.server import DATA_FOLDER, StoreNode
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
@@ -121,9 +122,11 @@ class Gate:
         self._report = None
 
     def _read_disk(self) -> Report:
-        positions, holdings = read_positions(self._node.data_folder), read_holdings(self._node.data_folder)
-        identity = "" if self._node.damage_mark.exists() else identity_of(self._node.data_folder)
-        return Report(self._node.index, new_stamp(), positions=positions, holdings=holdings, identity=identity)
+        data = self._node.data_folder
+        me = Report(self._node.index, new_stamp(), positions=read_positions(data), holdings=read_holdings(data))
+        if self._node.damage_mark.exists():
+            return me
+        return replace(me, identity=identity_of(data), replaces=replaced_by(data))
 
     def _join(self, identity: str) -> bool:
         """Makes this a disk of that store, and returns whether it could. What it holds now is kept aside."""
@@ -289,11 +292,11 @@ class Gate:
     @asynccontextmanager
     async def _call(self, peer: Address) -> AsyncIterator[tuple[Report, asyncio.StreamReader, asyncio.StreamWriter]]:
         async with asyncio.timeout(self._patience_s) as timeout:
-            reader, writer = await asyncio.open_connection(
-                peer.host, peer.gate_port, ssl=self._tls, server_hostname=STORE_NAME
-            )
+            reader, writer = await asyncio.open_connection(peer.host, peer.gate_port)
             try:
-                report = _parse(await reader.readline())
+                # Apart, since uvloop logs a traceback if a call that does both is cancelled as the peer hangs up.
+                await writer.start_tls(self._tls, server_hostname=STORE_NAME)
+                report = msgspec.json.decode(await reader.readline(), type=Report)
                 timeout.reschedule(None)
                 yield report, reader, writer
             finally:
@@ -303,7 +306,7 @@ class Gate:
         """Answers with this node's report. The caller may then name a folder to copy, or ask one question."""
         with closing(writer), suppress(OSError, RuntimeError, ValueError):  # the peer has hung up, or is no gate
             if (report := self._report) is not None:
-                writer.write(json.dumps(asdict(report)).encode() + b"\n")
+                writer.write(msgspec.json.encode(report) + b"\n")
                 path = (await asyncio.wait_for(reader.readline(), _REQUEST_S)).decode().strip()
                 offered = [*map(stream_path, self._node.streams), *map(raft_path, report.positions)]
                 if path == _SYNC_TIME:
@@ -313,10 +316,3 @@ class Gate:
                     writer.write(f"{heard.spell if heard else ''}\n".encode())
                 elif path in offered and not report.is_running:
                     await send_folder(writer, self._node.data_folder / path, lambda: self._report is report)
-
-
-def _parse(line: bytes) -> Report:
-    fields = json.loads(line)
-    positions = {group: (term, index) for group, (term, index) in fields["positions"].items()}
-    holdings = {group: Holding(*holding) for group, holding in fields["holdings"].items()}
-    return Report(**fields | {"positions": positions, "holdings": holdings, "invited": tuple(fields["invited"])})

@@ -7,6 +7,7 @@ A disk from before a restore holds another store's Raft log, which may look the 
 one identity.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from enum import Enum
@@ -30,6 +31,7 @@ class Report:
     holdings: dict[str, Holding] = field(default_factory=dict)  # likewise
     invited: tuple[str, ...] = ()  # while it runs: the spells that were chosen to start with it
     identity: str = ""  # of the store that its disk belongs to; none if it is empty or damaged
+    replaces: tuple[str, ...] = ()  # the stores that a restore put that one in place of
 
     def position(self, group: str) -> Position:
         return self.positions.get(group, NOTHING)
@@ -89,13 +91,21 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
 def _agreed_identity(reports: Sequence[Report]) -> str | None:
     """The store to go on with, or None if only the operator can tell.
 
-    One disk that is damaged, or of an earlier store, counts as empty. One of a later store does not, since the two
-    others may be the old ones. A new store is dated by the middle one of the three clocks, since one may be wrong.
+    One disk counts as empty if it is damaged, or if the other two have replaced its store. Otherwise they may be the
+    old ones, unless they run already and it knows nothing against them.
     """
-    identities = sorted(each.identity for each in reports if each.positions or each.is_running)
-    if not identities:
-        return max(each.identity for each in reports) or sorted(each.spell for each in reports)[1]
-    return identities[-1] if len(set(identities[-2:])) == 1 else None
+    holders = [each for each in reports if each.positions or each.is_running]
+    if not holders:
+        return max(each.identity for each in reports) or reports[0].spell
+    [(identity, count)] = Counter(each.identity for each in holders).most_common(1)
+    if count == len(holders):
+        return identity
+    if count == 1 or not identity:
+        return None
+    odd, *pair = sorted(holders, key=lambda each: each.identity == identity)
+    is_replaced = any(odd.identity in ("", *each.replaces) for each in pair)
+    is_outrun = all(each.is_running for each in pair) and identity not in odd.replaces
+    return identity if is_replaced or is_outrun else None
 
 
 def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> Decision:

@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import Any
 
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.identity import replaced_in, replacing
 from fleettune.store.layout import BLOB_PREFIX, BLOB_STREAM, LOG_ECHO, LOG_STREAM, LOG_SUBJECT, NODES_PER_GROUP
 from fleettune.store.link import Link
 from fleettune.store.server import StoreNode
@@ -55,7 +56,8 @@ async def _apply(stream: Stream, settings: dict[str, Any]) -> None:
             await stream.call("CREATE", settings, patience=0)
             return
         with suppress(StoreUnavailable):
-            quota = (await stream.call("INFO", {}, patience=0))["config"]["max_bytes"]
+            present = (await stream.call("INFO", {}, patience=0))["config"]
+            settings, quota = replacing(settings, replaced_in(present)), present["max_bytes"]
             if quota > settings["max_bytes"]:  # NATS would meet a lower quota by dropping the oldest messages
                 logger.warning("The %s stream keeps its quota of %d bytes: a quota only grows.", stream.name, quota)
             await stream.call("UPDATE", settings | {"max_bytes": max(quota, settings["max_bytes"])}, patience=0)

@@ -1,14 +1,18 @@
 """A store node's health does not flap with every write, and still shows a follower that stays behind."""
 
+import asyncio
 import shutil
 from itertools import chain, repeat
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from fleettune.ops.console.watch import Watch
+from fleettune.ops.launch import health
 from fleettune.ops.launch.vitals import _level_followers, examine_store_node
 from fleettune.store.disk_probe import DiskProbe
+from fleettune.store.link import NoAnswer
 from tests.support.site import until
 
 LEVEL, BEHIND = {"current": True, "active": 1e6}, {"current": False, "active": 1e6}
@@ -43,3 +47,21 @@ async def test_a_node_names_its_own_disk(tmp_path, monkeypatch, free, said):
     with (disk := DiskProbe(tmp_path)).running():
         until(lambda: len(disk._finished) > 1)
         assert said in ((await examine_store_node(Mock(streams=[]), Mock(), disk)).trouble or "")
+
+
+async def test_it_does_so_without_waiting_for_the_server_that_the_disk_has_stopped():
+    link = Mock(is_up=False, request=AsyncMock(side_effect=NoAnswer), reaches_another_store=False)
+    disk = Mock(trouble="its disk is full", quickest_s=0)
+    assert (await examine_store_node(Mock(streams=["LOG"], folder="."), link, disk)).trouble == disk.trouble
+    assert link.request.call_count <= 1
+
+
+async def test_status_has_its_word_though_its_peers_are_slow_to_answer_in_the_election(monkeypatch):
+    async def health_of(server, is_local):
+        return health.Health(1, "its disk is full") if server.name == "full" else await asyncio.Future()
+
+    monkeypatch.setattr(health, "health_of", health_of)
+    nodes, store = [SimpleNamespace(name=name) for name in ("sound", "full")], AsyncMock(reachable=set)
+    async with Watch.of(Mock(of_role=lambda _: nodes), store) as watch:
+        await watch.first_look()
+        assert watch.store_troubles == {"full": "its disk is full"}

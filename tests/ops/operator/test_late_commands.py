@@ -75,6 +75,21 @@ def test_a_copy_of_a_command_that_lands_after_the_store_has_forgotten_it_does_no
     assert isinstance(verdict, rules.Rejected) and script.state.clusters["c1"].released.weights == BAD.weights
 
 
+def test_nor_does_one_that_lands_after_an_outage_in_which_the_ledgers_clock_stood_still():
+    state = with_a_bad_release().state
+
+    def land(record: r.AnyRecord, nonce: int, store_time: float, at: float = 1.0) -> rules.Verdict:
+        return rules.apply(state, state.sequence + 1, store_time, r.Envelope(record, nonce, at))
+
+    assert land(rollback := r.Rollback("c1", GOOD.number), 7, 1.0) is None
+    assert land(r.Rollback("c1", BAD.number), 8, 2.0) is None
+    assert (
+        isinstance(land(rollback, 7, 3600.0), rules.Rejected) and state.clusters["c1"].released.weights == BAD.weights
+    )
+    land(r.NameCluster("c1", "later"), 9, 7200.0, at=3600.0)
+    assert list(state.commands) == [9]
+
+
 def test_an_evaluation_set_that_is_no_longer_used_is_deleted():
     script, (dropped, used, on_its_way) = Script(), ("evaluation.1.a", "evaluation.1.b", "evaluation.2.c")
     script.write(r.EvaluationSet("c1", used))

@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager, suppress
 from typing import NoReturn
 
 from fleettune.ledger.state import State
-from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import reported_troubles
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.questions import Answer, Question, answer, ask
@@ -34,21 +34,21 @@ class Watch:
         self.store_troubles: dict[str, str] = {}
         self.store_answered_at: float | None = None
         self.fullest_stream = "", 0.0
-        self._began_at, self._has_polled_health = time.monotonic(), False
+        self._began_at, self._unpolled = time.monotonic(), {node.name for node in deployment.of_role("store")}
 
     @classmethod
     @asynccontextmanager
     async def of(cls, deployment: Deployment, store: Store) -> AsyncIterator["Watch"]:
         roles = ("coordinator", "aggregator", "split")
         watch = cls(deployment, {role: await Roster.of(store, role) for role in roles})
-        async with running(watch._poll(store), watch._poll_store_health()):
+        async with running(watch._poll(store), *map(watch._poll_health, deployment.of_role("store"))):
             yield watch
 
     async def first_look(self) -> None:
         """Returns once every live server has had time to be heard. A store node that hangs is not waited for."""
         await asyncio.sleep(self._began_at + 1.5 * BEAT_S - time.monotonic())
         while time.monotonic() < self._began_at + FIRST_LOOK_S:
-            if self._has_polled_health and self.store_answered_at:
+            if not self._unpolled and self.store_answered_at:
                 break
             await asyncio.sleep(0.05)
 
@@ -70,10 +70,13 @@ class Watch:
                     self.fullest_stream = await store.fullest()
             await asyncio.sleep(POLL_S)
 
-    async def _poll_store_health(self) -> NoReturn:
+    async def _poll_health(self, node: Server) -> NoReturn:
+        """Each node apart: during an election the sound ones are slow to answer, and would hide the one at fault."""
         while True:
-            self.store_troubles = await reported_troubles(self.deployment.of_role("store"))
-            self._has_polled_health = True
+            reported = await reported_troubles([node])
+            self.store_troubles.pop(node.name, None)
+            self.store_troubles |= reported
+            self._unpolled.discard(node.name)
             await asyncio.sleep(HEALTH_POLL_S)
 
 

@@ -62,7 +62,7 @@ async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Re
     reading, sync_s = Reading(), disk.quickest_s
     used, quota, current = {}, {}, dict.fromkeys(node.streams, 0.0)
     try:
-        async with asyncio.timeout(2 * _PATIENCE_S):
+        async with asyncio.timeout(0 if disk.trouble and not link.is_up else 2 * _PATIENCE_S):  # `status` will not wait
             for name in node.streams:
                 stream, level = await _level_followers(Stream(name, [link], _PATIENCE_S / 2))
                 used[name], quota[name] = stream["state"]["bytes"], stream["config"]["max_bytes"]

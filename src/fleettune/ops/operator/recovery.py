@@ -62,12 +62,13 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
     doubted = in_doubt(deployment, state)
     restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store, *since, doubted)
     closing_entry = records.encode(records.Envelope(restored, secrets.randbits(63), None))
+    earlier = _note_stores(deployment, await store.history())
     try:
-        await backup.restore(store, folder, closing_entry)
+        await backup.restore(store, folder, closing_entry, earlier)
     except StoreFull:  # an entry is longer with its old time, so a snapshot stands in for a log that was nearly full
         await snapshots.save(store, state)
         await store.log.trim(state.sequence)
-        await backup.restore(store, folder, closing_entry)
+        await backup.restore(store, folder, closing_entry, earlier)
     return replace(_contents(state, taken), enroll_again=doubted), epoch
 
 
@@ -88,6 +89,14 @@ def _next_epoch(deployment: Deployment, state: State) -> int:
     epoch = max(latest + 1, (datetime.datetime.now(datetime.UTC) - _FIRST_HOUR) // datetime.timedelta(hours=1))
     replace_file(path, b"%d\n" % epoch)
     return epoch
+
+
+def _note_stores(deployment: Deployment, stores: set[str]) -> set[str]:
+    """Every store that a restore has begun to fill. A backup does not know of those that came after it."""
+    if (path := deployment.authority / "restored-stores.txt").exists():
+        stores = stores.union(path.read_text().split())
+    replace_file(path, "\n".join(sorted(stores)).encode())
+    return stores
 
 
 def _snapshots_in(taken: backup.Backup) -> list[snapshots.Snapshot]:
