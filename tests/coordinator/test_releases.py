@@ -158,6 +158,17 @@ def test_a_new_cluster_is_released_at_once_only_for_a_new_kind_of_work(labels, o
     assert not fleet.breaches(tmp_path)
 
 
+@pytest.mark.parametrize("nights", ["new new new new", "new newer new newer"])
+def test_wrong_labels_do_not_escape_by_founding_a_cluster_of_their_own(nights, tmp_path):
+    """Night after night, they get no further than they would have at home."""
+    at_home, founding = Fleet(), Fleet()
+    at_home.night("old"), founding.night("old")
+    for labels in nights.split():
+        founding.home = founding.found(founding.home)
+        assert founding.night(labels) in ("held", at_home.night(labels))
+    assert not founding.breaches(tmp_path)
+
+
 def test_a_cluster_does_not_keep_what_its_devices_taught_it_on_their_way_out():
     fleet = Fleet()
     fleet.night("right")

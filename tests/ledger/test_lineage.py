@@ -6,7 +6,9 @@ import pytest
 
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
+from fleettune.ledger.answers import ANSWER_ROUNDS
 from fleettune.ledger.state import Version
+from fleettune.ops.operator.rollbacks import founded_since
 from fleettune.ops.transcript import lines
 from tests.support.scripted import Script
 
@@ -93,6 +95,30 @@ def test_a_rollback_touches_no_other_cluster():
     script.propose(r.Rollback("c1", good.number))
     assert script.state.clusters["c1"].released.weights == good.weights
     assert script.state.clusters[child] == before and not muted(script)
+
+
+def test_a_rollback_names_the_clusters_founded_from_what_it_discards_and_no_others():
+    script, good = after_an_honest_night()
+    script.found(script.found("c1"))
+    script.leg("eve", "c1", 8), script.publish("c1")
+    child, retired = script.found("c1"), script.found("c1")
+    grandchildren = [script.found(child), script.found(retired)]
+    script.propose(r.Retire(retired, ""))
+    assert founded_since(script.state, "c1", good) == [child, *grandchildren]
+
+
+@pytest.mark.parametrize("is_carried", [False, True])
+def test_a_devices_latest_saved_update_keeps_its_answer_however_long_it_is_away(is_carried):
+    script, _ = after_an_honest_night()
+    earlier = script.leg("bob", "c1", 8)
+    update = script.train(leg := script.assign("bob", "c1"), 8)
+    if is_carried:
+        script.close()
+    answer = script.hand_in(leg, update)
+    for _ in range(3 * ANSWER_ROUNDS):
+        script.publish("c1"), script.close(), script.open()
+    assert script.hand_in(leg, update) == answer and not answer.reason
+    assert script.state.answers.get(earlier.number) is None
 
 
 def test_a_backup_does_not_bring_back_the_update_of_a_device_that_was_revoked_since():

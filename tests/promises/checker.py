@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from tests.promises import liveness, merges, passes, safety
+from tests.promises import lineages, liveness, merges, passes, safety
 from tests.promises.record import Record
 
 CHECKS = (
@@ -17,6 +17,8 @@ CHECKS = (
     passes.pull_is_bounded,
     passes.one_replica,
     safety.retired_clusters_rest,
+    lineages.set_aside_is_counted,
+    lineages.revocations_end_replicas,
     merges.sums_add_up,
     merges.updates_have_their_share,
     merges.versions_follow_their_updates,

@@ -175,3 +175,5 @@ class Disk:
         """Adds a line to the history, from which an audit can check what the servers promised."""
         with self._history.open("a") as history:
             history.write(json.dumps({"t": time.time(), "night": night, "event": event, **fields}) + "\n")
+            history.flush()
+            os.fsync(history.fileno())

@@ -104,12 +104,13 @@ class Device:
         self._settle()  # a disk that is still full fails here, at no cost to the link
         self._disk.trim_history()
         self._legs.deliver()
-        self._night, epoch = after + 1, self._notes.epoch
+        self._night, epoch, has_missed_it = after + 1, self._notes.epoch, False
         try:
             hello = self._wait_for_round(after)
             self._night, self._token_limit, self._servers.era = hello.round, hello.token_limit, hello.era
             epoch = max(epoch, hello.epoch)
             self._most_held_back = hello.held_back if self._measures else 0
+            has_missed_it = not hello.open  # so it may be awaited for examples that it has since lost, and must say so
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
             self._fetch_if_due(hello)
@@ -126,7 +127,7 @@ class Device:
             self._link.hang_up()
         self._settle()
         self._disk.record(self._night, "finished", why=why, **self._limits.traffic.report())
-        if self._will_measure and why != Reason.BYTE_CAP:
+        if (self._will_measure or (has_missed_it and self._most_held_back)) and why != Reason.BYTE_CAP:
             try:
                 measure(self._servers, self._link, self._base, self._disk, self._night, self._token_limit, self._limits)
             finally:

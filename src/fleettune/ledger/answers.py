@@ -2,6 +2,7 @@
 
 from array import array
 from bisect import bisect_left
+from collections.abc import Container
 
 from msgspec import Struct
 
@@ -40,10 +41,17 @@ class Answers(Struct):
     def __setitem__(self, leg: int, answer: Answer) -> None:
         self.by_leg[leg] = answer
 
-    def close_round(self, number: int) -> None:
+    def close_round(self, number: int, lasting: Container[int] = ()) -> None:
+        """Forgets old answers, but for those to the `lasting` legs."""
         oldest, plain = number - ANSWER_ROUNDS + 1, Answer(number)
+        for night in (night for night in self.acknowledged if night < oldest):
+            self.by_leg |= {leg: Answer(night) for leg in array("q", self.acknowledged[night]) if leg in lasting}
         self.acknowledged = {night: packed for night, packed in self.acknowledged.items() if night >= oldest}
         if legs := sorted(leg for leg, answer in self.by_leg.items() if answer == plain):
             self.acknowledged[number] = array("q", legs).tobytes()
-        self.by_leg = {leg: answer for leg, answer in self.by_leg.items() if answer != plain and answer.round >= oldest}
+        self.by_leg = {
+            leg: answer
+            for leg, answer in self.by_leg.items()
+            if answer != plain and (answer.round >= oldest or leg in lasting)
+        }
         self.muted = {leg: why for leg, why in self.muted.items() if self.get(leg)}

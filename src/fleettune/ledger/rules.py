@@ -161,7 +161,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
     for leg in [leg for leg in state.legs.values() if leg.assignment.round < now.number]:
         state.void_leg(state.devices[leg.assignment.device])
     enrollment.drop_expired(state)
-    state.answers.close_round(now.number)
+    state.answers.close_round(now.number, {device.saved_leg for device in state.devices.values()})
     for cluster in state.clusters.values():
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
         if not cluster.ended:
@@ -241,7 +241,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     stints.count(cluster, leg.number, record.work.examples)
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
-    device.strikes = 0
+    device.strikes, device.saved_leg = 0, leg.number
     allowance.forgive_lost_legs(device)
     clusters.go_home(state, device)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)

@@ -259,7 +259,8 @@ class Device(Struct, gc=False):
     lost_legs: int = 0
     """Its legs in a row that moved a replica and have not been handed in."""
     last_stored_leg: int = 0
-
+    saved_leg: int = 0
+    """Its latest that was acknowledged. It may not have heard so, and may ask again after any absence."""
     keys: tuple[str, ...] = ()
     """The hashes of the keys that have joined under its name. Each replaces those before it."""
     uses: str | None = None

@@ -27,7 +27,8 @@ SABOTAGES = [
 OF_REPLICAS = [  # with the audit's words, and the checker's
     ("apply_late_gradients", {3}, "to other weights than had produced it", "to other weights than had produced it"),
     ("lose_a_replicas_update", {1}, "is not its parent plus its steps", "is not its parent plus"),
-    ("leave_a_replicas_update_out_of_the_sum", {1}, "is the same after all", "does not move its replica"),
+    ("leave_a_replicas_update_out_of_the_sum", {1}, "leaves no trace in its version", "does not move its replica"),
+    ("freeze_the_replica", {1}, "is the same after all", "does not move its replica"),
     ("publish_only_the_lagging_mean", {1}, "less than 25% of its steps", "hardly enters its version"),
     ("take_a_counted_pass_again", {1}, "is in the server half twice", "to other weights than had produced it"),
     (

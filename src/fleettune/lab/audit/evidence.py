@@ -96,7 +96,7 @@ class Evidence:
     def unless_lines_were_lost(self, device: str, breach: Breach) -> Breach | Unchecked:
         """For a breach that a hole in the device's history would explain.
 
-        A history is not synced, so a power cut can take lines of any night. Only the emulator knows that none did.
+        A full or an old disk can take lines of any night. Only the emulator knows that none did.
         """
         if self.emulation is None or device in self._cut_short:
             return Unchecked("updates of which a device's history may have lost some lines")

@@ -22,6 +22,12 @@ class _JsonLines(logging.Formatter):
         return json.dumps(line, default=str)
 
 
+def sync_log(path: Path) -> None:
+    """An audit needs it after a power cut. Its server leaves this to others, so that a slow disk holds up no step."""
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+
+
 def trim_log(path: Path) -> None:
     """A full log replaces the one before it. It is emptied in place, since its server has it open."""
     if path.stat().st_size > LONGEST_LOG_BYTES:

@@ -17,7 +17,7 @@ from fleettune.errors import UserError
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import health_of, troubles
 from fleettune.ops.launch.keys import issue_keys, lacking_keys
-from fleettune.ops.launch.logs import LOG_FILE, trim_log
+from fleettune.ops.launch.logs import LOG_FILE, sync_log, trim_log
 from fleettune.ops.launch.preflight import check_no_disk_is_left_out, check_servers, note_disks
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
@@ -49,7 +49,7 @@ class Machine:
             try:
                 async with asyncio.TaskGroup() as self._tasks:
                     await self._match(deployment)
-                    chores = [self._tasks.create_task(chore) for chore in (self._announce(), self._trim_logs())]
+                    chores = [self._tasks.create_task(chore) for chore in (self._announce(), self._keep_logs())]
                     while await signals.get() == signal.SIGHUP:
                         await self._reload()
                     for chore in chores:
@@ -111,12 +111,13 @@ class Machine:
         self._is_up = True
         log.info("All %d servers on %s are up.", len(self._running), self._host)
 
-    async def _trim_logs(self) -> NoReturn:
+    async def _keep_logs(self) -> NoReturn:
         while True:
-            await asyncio.sleep(60)
+            await asyncio.sleep(1)
             for supervised, _ in list(self._running.values()):
                 with suppress(OSError):
-                    await asyncio.to_thread(trim_log, supervised.folder / LOG_FILE)
+                    for chore in (sync_log, trim_log):
+                        await asyncio.to_thread(chore, supervised.folder / LOG_FILE)
 
 
 def prepare(deployment: Deployment, servers: Sequence[Server]) -> None:

@@ -1,11 +1,20 @@
-"""The operator's rollbacks, as a restore keeps them."""
+"""The operator's rollbacks: what they leave in other clusters, and how a restore keeps them."""
 
 from pathlib import Path
 
 from fleettune.ledger.records import Rollback
-from fleettune.ledger.state import State
+from fleettune.ledger.state import State, Version
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.notes import add_note, notes_since
+
+
+def founded_since(state: State, cluster: str, target: Version) -> list[str]:
+    """The live clusters that began from what a rollback to the target discards, directly or through others."""
+    heirs: list[str] = []
+    for name, each in state.clusters.items():
+        if each.parent in heirs or (each.parent == cluster and each.founded_from.generation > target.generation):
+            heirs.append(name)
+    return [name for name in heirs if not state.clusters[name].ended]
 
 
 def note_rollback(deployment: Deployment, state: State, cluster: str, weights: str) -> None:

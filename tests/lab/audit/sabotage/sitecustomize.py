@@ -75,7 +75,20 @@ def lose_a_replicas_update():
 
 
 def leave_a_replicas_update_out_of_the_sum():
-    """Versions name its steps, so only the probes can tell."""
+    """Only the first. Its version names its steps, so only the probes can tell."""
+    from fleettune.aggregator.stepper import Stepper
+    from fleettune.model.replica import Replica
+
+    move, Replica._move = Replica._move, lambda *_: None
+
+    @wraps(Stepper, "_take_snapshot")
+    def _(sound, stepper):
+        if (snapshot := sound(stepper)).legs:
+            Replica._move = move
+        return snapshot
+
+
+def freeze_the_replica():
     from fleettune.model.replica import Replica
 
     Replica._move = lambda *_: None

@@ -1,5 +1,7 @@
 """Promise 1's exception: a revocation or a rollback mutes all the work that it should, and no other."""
 
+from collections import defaultdict
+
 from fleettune.lab.audit.evidence import Breach, Evidence, Findings
 from fleettune.ops.transcript import lines
 
@@ -7,9 +9,17 @@ from fleettune.ops.transcript import lines
 def check_run(evidence: Evidence) -> Findings:
     revoked: dict[str, lines.Revoked] = {}
     discarded_at: dict[str, lines.Version] = {}
+    taught_by: dict[tuple[str, int], set[str]] = defaultdict(set)
     for line in evidence.ledger.lines:
         if isinstance(line, lines.Revoked):
             revoked[line.device] = line
+        elif isinstance(line, lines.ReplicaUpdate):
+            teachers = taught_by[line.cluster, line.replica]
+            for device in revoked.keys() & teachers:
+                yield Breach(
+                    f"{line.update} is of a replica that a revoked device had trained", [revoked[device], line]
+                )
+            teachers.update(each.device for each in line.legs)
         elif isinstance(line, lines.Version):
             if line.cause == "rollback":
                 discarded_at[line.cluster] = line

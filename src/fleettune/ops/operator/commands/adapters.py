@@ -153,11 +153,7 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
         await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`")
         rollbacks.note_rollback(deployment, ledger.state, name, target.weights)
         clusters = ledger.state.clusters
-        since = [
-            ledger.state.title(other)
-            for other, each in clusters.items()
-            if each.parent == name and not each.ended and each.founded_from.generation > target.generation
-        ]
+        since = [ledger.state.title(other) for other in rollbacks.founded_since(ledger.state, name, target)]
         found = {"version": clusters[name].head.lineage, "set_aside": clusters[name].set_aside - before}
         return {"cluster": task, **found, "weights_of": version, "founded_since": since}
 

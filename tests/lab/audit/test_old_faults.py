@@ -1,0 +1,74 @@
+"""Faults that once passed both the audit and the checker, each put back into the real rules or the real owner."""
+
+import json
+
+import msgspec
+import pytest
+
+from fleettune.lab.audit.verdict import audit_run
+from fleettune.ledger import lineage, stints
+from fleettune.ledger import records as r
+from tests.ledger.test_set_aside import Fleet
+from tests.promises import lineages
+from tests.promises.record import Record
+from tests.support.scripted import Script
+
+
+def breaches(script: Script, folder) -> list[list[str]]:
+    """The audit's, and the checker's."""
+    record = object.__new__(Record)
+    record.ledger = json.loads(msgspec.json.encode(script.lines))
+    verdicts = audit_run(script.write(folder, nights=script.state.round.number))
+    return [
+        [breach.what for verdict in verdicts for breach in verdict.breaches],
+        [*lineages.set_aside_is_counted(record), *lineages.revocations_end_replicas(record)],
+    ]
+
+
+def going_back(command: str) -> Fleet:
+    """A night with a carried update is held, or rolled back, or held and then released by hand."""
+    fleet = Fleet()
+    assert fleet.hand_in(*fleet.night(20, late=3)).carried
+    if command == "rollback":
+        fleet.propose(r.Rollback("c1", fleet.good.number))
+    else:
+        held = fleet.judge("held")
+    if command == "release":
+        fleet.propose(r.Release("c1", held.version))
+    fleet.night(40), fleet.judge("held")
+    return fleet
+
+
+@pytest.mark.parametrize("command", ["hold", "rollback", "release"])
+def test_a_carried_update_that_is_dropped_uncounted_is_found(command, tmp_path, monkeypatch):
+    assert breaches(going_back(command), tmp_path) == [[], []]
+    count = stints.count
+    monkeypatch.setattr(stints, "count", lambda cluster, *update: cluster.measuring or count(cluster, *update))
+    for found in breaches(going_back(command), tmp_path):
+        assert "sets 23 examples aside, and says 20" in found[0]
+
+
+def revoked_after_a_move() -> Script:
+    """The owner goes on with its replica unless the ledger begins a new lineage."""
+    script = Script(dict.fromkeys(("ann", "eve"), "scanner"))
+    script.open(), script.found(), script.found()
+    script.report_backlog("ann", 8, "c1"), script.report_backlog("eve", 16, "c1")
+    for cluster in "c1", "c2":
+        script.leg("eve", cluster, 8), script.publish(cluster)
+    script.propose(r.Revoke("eve"))
+    script.leg("ann", "c1", 8), script.publish("c1"), script.close()
+    first, *_, last = (line for line in script.lines if getattr(line, "replica", None))
+    if not script.state.clusters["c1"].head.lineage:
+        last.replica, last.legs[0].steps = first.replica, [1]
+        next(event for event in script.histories["ann"] if event["event"] == "trained")["replica_steps"] = [
+            [first.replica, 1]
+        ]
+    return script
+
+
+def test_a_revocation_that_misses_a_cluster_which_its_device_has_left_is_found(tmp_path, monkeypatch):
+    assert breaches(revoked_after_a_move(), tmp_path) == [[], []]
+    begin = lineage.begin
+    monkeypatch.setattr(lineage, "begin", lambda state, name, *more: name == "c1" or begin(state, name, *more))
+    for [found] in breaches(revoked_after_a_move(), tmp_path):
+        assert "a revoked device had trained" in found
