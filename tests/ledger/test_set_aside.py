@@ -80,6 +80,16 @@ def test_a_rollback_counts_every_night_since_but_for_one_that_was_held_already()
     assert {fleet.fate(leg) for leg in legs} == {"set aside"}
 
 
+@pytest.mark.xfail(strict=True, reason="Training them again brings the wrong ones back too, and holds the next night.")
+def test_an_honest_devices_examples_are_still_to_be_trained_after_a_hold():
+    fleet = Fleet()
+    fleet.open(), fleet.report_backlog("ann", 20, "c1"), fleet.report_backlog("bob", 80, "c1")
+    fleet.leg("ann", "c1", 20), fleet.leg("bob", "c1", 80), fleet.publish("c1"), fleet.close()
+    fleet.judge("held")
+    fleet.propose(r.Revoke("bob"))
+    assert fleet.state.devices["ann"].unsaved == 20
+
+
 def test_the_operators_release_brings_a_held_night_back():
     fleet = Fleet()
     leg, _ = fleet.night(20)
