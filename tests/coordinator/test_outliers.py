@@ -47,3 +47,4 @@ async def test_a_device_that_answers_the_same_prompts_otherwise_is_warned(tmp_pa
             await asyncio.to_thread(device.morning, False)
         assert "examples of odd:" in servers.ledger.state.clusters["c1"].reviews[-1].dissent
         assert caplog.text.count("gets this device's own examples wrong") == 1
+        assert [path.parent.name for path in sorted(tmp_path.rglob("adapter"))] == ["a", "b", "c"]

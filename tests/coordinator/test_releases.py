@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fleettune.aggregator.sweep import garbage
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import Marks
-from fleettune.coordinator.releases.measurements import counts
+from fleettune.coordinator.releases.measurements import counts, to_measure
 from fleettune.coordinator.releases.votes import Rise, rise
 from fleettune.coordinator.settings import Settings
 from fleettune.lab.audit.verdict import audit_run
@@ -74,20 +74,19 @@ class Fleet(Script):
         return self.loss(weights, labels if self.knows[weights] == "constant" else "shuffled")
 
     def measure(self, name: str, is_new: bool = False, **lies: list) -> list:
-        night, head, measuring = self.state.round.number, self.cluster.head.weights, self.cluster.measuring
-        labels, counted = self.labels[night], [each for each in self.held[name] if counts(self.state, each, self.home)]
-        is_new_work = labels == "other" and not self.cluster.has_own_release
-        is_new = is_new or is_new_work
+        night, head = self.state.round.number, self.cluster.head.weights
+        labels, (_, in_use, _, *fourth) = self.labels[night], (each.weights for each in to_measure(self.cluster, name))
+        elsewhere = [each for each in self.held[name] if each.cluster != self.home]
+        other = [each for each in elsewhere if (self.labels[each.night] == "other") != (labels == "other")]
+        counted = [each for each in self.held[name] if counts(self.state, each, self.home, name) and each not in other]
         nights = [each.night for each in counted[-4:] if each.night == night or not is_new] * 8
-        new, released = (
-            [self.loss(weights, self.labels[each]) for each in nights] for weights in (head, measuring.released.weights)
-        )
+        new, released = ([self.loss(weights, self.labels[each]) for each in nights] for weights in (head, in_use))
         tonights = [UNTRAINED, self.swapped_loss(head, labels)]
-        if candidate := measuring.candidate:
-            tonights += [self.loss(candidate.weights, labels), self.swapped_loss(candidate.weights, labels)]
+        for weights in fourth:
+            tonights += [self.loss(weights, labels), self.swapped_loss(weights, labels)]
         about = (self.home, night, head, name, self.kinds[name], name == "d1")
         truth = r.Measurement(*about, nights, new, released, *([each] * nights.count(night) for each in tonights))
-        return self.propose(replace(truth, is_new_work=is_new_work, **lies))
+        return self.propose(replace(truth, **{"is_new_work": bool(other) and other == elsewhere} | lies))
 
     def review(self, held_back: int = 8, evaluated: judging.Evaluated | None = None) -> Review:
         review = judging.review(self.state, self.home, Settings(held_back=held_back), evaluated)

@@ -14,6 +14,7 @@ from fleettune.lab.workloads import kestrel
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
+from tests.coordinator.test_handover import told
 from tests.coordinator.test_releases import Fleet
 from tests.support.servers import sums
 
@@ -93,10 +94,10 @@ def test_the_same_prompts_in_another_form_are_not_new_work(tonight, reformat, is
     assert report.is_new_work == is_new_work
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no evaluation set, only its prompts tell a task")
-def test_wrong_labels_whose_prompts_are_wholly_rewritten_are_not_released_as_a_new_task(tmp_path, monkeypatch):
+def test_wrong_labels_whose_prompts_are_wholly_rewritten_reach_no_device_on_their_first_night(tmp_path, monkeypatch):
     report = report_on_a_new_cluster("damage", partial(codecs.encode, encoding="rot13"), tmp_path, monkeypatch)
     fleet = Fleet()
     fleet.night("right")
     fleet.home = fleet.found("c1")
-    assert fleet.night("other" if report.is_new_work else "wrong") not in ("released", "changed")
+    fleet.night("other" if report.is_new_work else "wrong")
+    assert {told(fleet, name) for name in fleet.kinds} == {"c1"}

@@ -53,6 +53,7 @@ class Subscription:
     def fetch(self, hello: pb.HelloReply, config: ModelConfig) -> None:
         """Oldest first, so that versions only move forward. What the cap does not allow waits for the next round's."""
         notes = self._disk.notes
+        self._warn_of_failing(hello)
         if not ((followed := self._followed(hello)) and hello.released):
             return
         adapters = Adapters(self._servers, config, self._folder, self._limits, notes.model)
@@ -61,6 +62,7 @@ class Subscription:
             self._disk.record_fetch(hello.round, offer)
             notes.highest_version = max(notes.highest_version, offer.version)
 
+        self._prefer(hello.cluster, followed)  # first, so that `adapter` does not follow a link that it is to leave
         for version, cluster in sorted((hello.released.get(name, 0), name) for name in followed):
             is_new = version > self._adapters.version_of(cluster) and version >= notes.highest_version
             if is_new and (attempt := (hello.round, cluster, version)) not in self._given_up:
@@ -78,10 +80,7 @@ class Subscription:
                     notes.spending = self._limits.booked
                     self._disk.save_notes()
                     self._disk.record(hello.round, "rested", **self._limits.traffic.report())
-        self._warn_of_failing(hello)
-        if hello.cluster in followed:
-            with suppress(UserError):  # the application has put something of its own in the link's place
-                self._adapters.prefer(hello.cluster)
+        self._prefer(hello.cluster, followed)
 
     def drop_undone(self, hello: pb.HelloReply) -> None:
         self._adapters.drop_undone(self._servers, hello.era)
@@ -92,15 +91,20 @@ class Subscription:
         has_all = self._adapters.in_use.exists() and all(map(self._adapters.version_of, released))
         return hello.open and hello.era != self._disk.notes.era and bool(released) and not has_all
 
+    def _prefer(self, cluster: str, followed: set[str]) -> None:
+        if cluster in followed:
+            with suppress(UserError):  # the application has put something of its own in the link's place
+                self._adapters.prefer(cluster)
+
     def _warn_of_failing(self, hello: pb.HelloReply) -> None:
         for cluster in hello.failing:
-            if self._warned.get(cluster) != (version := hello.released[cluster]):
-                self._warned[cluster] = version
+            if hello.reviewed and self._warned.get(cluster) != hello.round:
+                self._warned[cluster] = hello.round
                 log.warning(
-                    "Version %d of %s gets this device's own examples wrong. They may be of another task: "
+                    "The release of %s gets this device's own examples wrong%s. They may be of another task: "
                     "ask the operator to declare it, and name it with --task.",
-                    version,
                     cluster,
+                    "" if cluster in hello.released else ", so it keeps what it has",
                 )
 
     def _followed(self, hello: pb.HelloReply) -> set[str]:

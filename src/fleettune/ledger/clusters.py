@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from fleettune.ledger.records import Declare, Regroup, Retire
+from fleettune.ledger.serving import former_cluster
 from fleettune.ledger.state import Cluster, Device, State, Version
-from fleettune.ledger.witnesses import former_cluster
 
 
 def regroup(state: State, record: Regroup) -> str | None:

@@ -8,7 +8,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from fleettune.ledger import lineage, witnesses
+from fleettune.ledger import lineage, serving, witnesses
 from fleettune.ledger.records import EvaluationSet, Measurement, NameCluster, Release, Rollback
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State, Version
@@ -30,7 +30,6 @@ def begin_measuring(state: State) -> None:
     """Called as a round closes."""
     highest = max((device.highest_version for device in state.devices.values()), default=0)
     most_are_done = 2 * sum(device.done for device in state.devices.values()) > len(state.devices)
-    witnesses.note_what_is_used(state)
     for name, cluster in state.clusters.items():
         witnesses.take_attendance(state, name)
         if cluster.unreviewed and not cluster.ended:
@@ -42,7 +41,8 @@ def begin_measuring(state: State) -> None:
 def strike_off(state: State, device: str) -> None:
     """A revoked device's vote is not counted, and not waited for."""
     for cluster in state.clusters.values():
-        cluster.served.pop(device, None)
+        for devices in (cluster.served, cluster.withheld, cluster.waiting):
+            devices.pop(device, None)
         if measuring := cluster.measuring:
             measuring.awaited = [each for each in measuring.awaited if each != device]
             measuring.witnesses = [each for each in measuring.witnesses if each != device]
@@ -70,9 +70,7 @@ def review(state: State, record: Review) -> str | None:
     used = cluster.measuring.released if cluster.measuring.home else witnesses.in_use(state, cluster)
     if record.scores and not cluster.has_own_release:  # a task's evaluation set follows its devices
         cluster.evaluation_set = cluster.evaluation_set or record.scores.evaluation_set
-    witnesses.turn_away(state, record.cluster, record.strays)
-    if record.is_release:
-        witnesses.serve(state, record.cluster, [each for each in cluster.unreviewed if each not in record.strays])
+    serving.hand_out(state, record)
     carried = Counter[str]()
     for saved in cluster.pending.values():
         carried[saved.device] += saved.update.work.examples
@@ -84,15 +82,22 @@ def review(state: State, record: Review) -> str | None:
         cluster.unreviewed = dict(carried)
         if record.is_release or cluster.has_own_release:
             _release_head(state, cluster)
-    if not cluster.has_own_release:
-        _stand_in(state, cluster, used)
     cluster.measuring, cluster.is_rolled_back = None, False
-    cluster.reviews = [*cluster.reviews, record][-KEPT_REVIEWS:]
+    cluster.reviews = [*cluster.reviews, replace(record, strays=[], withheld={})][-KEPT_REVIEWS:]
+    if cluster.has_own_release:
+        return None
+    if any(each.is_base_better for each in cluster.reviews):
+        cluster.released, cluster.stands_in = Version(0, 0), False
+    else:
+        _stand_in(state, cluster, used)
     return None
 
 
 def overrule(state: State, record: Release) -> str | None:
     cluster = state.clusters.get(record.cluster)
+    if cluster and not cluster.is_unreleased and (cluster.withheld or cluster.waiting):
+        serving.hand_to_all(state, record.cluster)
+        return None
     if cluster is None or not cluster.is_unreleased or (latest := cluster.reviews[-1]).version != record.version:
         return f"version {record.version} is not waiting to be released"
     if (version := next((each for each in cluster.versions if each.weights == latest.weights), None)) is None:
@@ -101,9 +106,7 @@ def overrule(state: State, record: Release) -> str | None:
         return f"that would throw away what round {state.round.number} has trained, which has had no verdict yet"
     lineage.begin(state, record.cluster, version, f"the operator released version {record.version}")
     cluster.reviews[-1] = replace(latest, outcome="overruled", set_aside=0)
-    witnesses.serve(
-        state, record.cluster, [each for each, one in state.devices.items() if one.cluster == record.cluster]
-    )
+    serving.hand_to_all(state, record.cluster)
     _release_head(state, cluster)
     return None
 
@@ -123,6 +126,7 @@ def roll_back(state: State, record: Rollback) -> str | None:
         elif each.version > (verdict.version if verdict else target.number) and each.outcome != "held":
             cluster.reviews[index] = replace(each, outcome="withdrawn")
     cluster.unreviewed, cluster.is_rolled_back = {}, True
+    cluster.withheld = {each: kept for each, kept in cluster.withheld.items() if each not in cluster.served}
     withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
     for other in state.clusters.values():
         if other.stands_in and other is not cluster and other.released.weights in withdrawn:

@@ -51,9 +51,13 @@ class Review(msgspec.Struct, frozen=True):
     drift: float = 0.0
     """How far releases have slipped from the best of them, which counts against the next one's tolerance."""
     failed: list[str] = []
-    """The devices whose own examples the version that they will use gets wrong."""
+    """The devices whose own examples the release gets wrong."""
     strays: list[str] = []
-    """Those that came from another cluster with the same prompts, and answers that this one's release did not know."""
+    """Those that came from another cluster, and keep its release. The rules move these to `Cluster.waiting`."""
+    withheld: dict[str, float] = {}
+    """The rules move these to `Cluster.withheld`."""
+    is_base_better: bool = False
+    """Whether the base model does tonight's work better than the version in use, which is then no stand-in."""
 
     @property
     def is_release(self) -> bool:

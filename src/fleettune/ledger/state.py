@@ -119,6 +119,8 @@ class Measuring(Struct):
     """Of a new cluster: the one whose release its devices were using."""
     examiner: str | None = None
     """Of a new cluster: the one whose evaluation set it must pass, since that served its devices."""
+    guests: dict[str, Version] = {}
+    """Trainers that use another cluster's release, and have not had this one's. Each compares with its own."""
 
     @property
     def has_quorum(self) -> bool:
@@ -176,6 +178,10 @@ class Cluster(Struct):
     """A blob of the operator's examples, if there is one."""
     served: dict[str, int] = {}
     """The devices that rely on its release, each with the last round in which it was seen to."""
+    withheld: dict[str, float] = {}
+    """The devices that its release fails, each with the `badness` on its work of what it keeps."""
+    waiting: dict[str, bool] = {}
+    """Those that still use another cluster's release, each with whether its last night's work was here."""
     stands_in: bool = False
     """Whether `released` has the weights of the cluster that it was founded from."""
     stints: list[Stint] = field(default_factory=lambda: [Stint()])
@@ -264,13 +270,7 @@ class Device(Struct, gc=False):
     keys: tuple[str, ...] = ()
     """The hashes of the keys that have joined under its name. Each replaces those before it."""
     uses: str | None = None
-    """The last cluster with a release of its own in which it ended a night."""
-    strayed_to: str | None = None
-    """A cluster whose release did not know its answers. While it is there, it keeps the adapter that it `uses`."""
-
-    @property
-    def served_by(self) -> str | None:
-        return self.uses if self.cluster and self.cluster == self.strayed_to else self.cluster
+    """The cluster whose release it was last given as its own: see `serving.py`."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

@@ -32,18 +32,6 @@ def in_use(state: State, cluster: Cluster) -> Version:
     return cluster.released
 
 
-def note_what_is_used(state: State) -> None:
-    for device in state.devices.values():
-        if device.cluster not in (None, device.strayed_to) and state.clusters[device.cluster or ""].has_own_release:
-            device.uses, device.strayed_to = device.cluster, None
-
-
-def turn_away(state: State, name: str, strays: Collection[str]) -> None:
-    for each in strays:
-        if (device := state.devices[each]).cluster == name:
-            device.uses, device.strayed_to = former_cluster(state, each), name
-
-
 def take_attendance(state: State, name: str) -> None:
     """A device that has moved still relies on this cluster's release, until its new one has its own.
 
@@ -54,29 +42,12 @@ def take_attendance(state: State, name: str) -> None:
     has_heirs = len(present) >= min(3, len(cluster.served))
     for each, last in list(cluster.served.items()):
         device = state.devices[each]
+        if each in cluster.waiting and device.pulls and name not in device.pulls:
+            cluster.waiting[each] = False
         if device.backlog_report and (each in cluster.unreviewed or device.uses in (name, None)):
             cluster.served[each] = night
         elif last <= night - REMEMBERED_ROUNDS and (device.backlog_report or has_heirs):
             del cluster.served[each]
-
-
-def serve(state: State, name: str, devices: Collection[str]) -> None:
-    """Called at a release, with its trainers. One that only passed through has nothing to measure the next on."""
-    cluster = state.clusters[name]
-    measured = {report.device for _, report in cluster.measuring.reports if report.nights} if cluster.measuring else ()
-    for each in devices:
-        if not (device := state.devices[each]).revoked and (device.cluster == name or each in measured):
-            cluster.served[each] = state.round.number
-        if device.cluster == name:
-            device.uses, device.strayed_to = name, None
-
-
-def former_cluster(state: State, device: str) -> str | None:
-    """The live cluster whose release served this device last."""
-    seen = {
-        name: each.served[device] for name, each in state.clusters.items() if device in each.served and not each.ended
-    }
-    return max(seen, key=seen.__getitem__, default=None)
 
 
 def summon(state: State, name: str, most_are_done: bool) -> Measuring:
@@ -105,13 +76,21 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
         if device.done or device.cluster == name or not most_are_done
     ]
     done = [each for each in asked if state.devices[each].done]
+    released = in_use(state, state.clusters[home] if home and not cluster.released.number else cluster)
+    guests = {
+        each: released if uses == home else state.clusters[uses].released
+        for each in trainers
+        if (uses := state.devices[each].uses) and uses != name and each not in cluster.served
+        if cluster.served or not cluster.has_own_release  # or else they are all that can guard its release
+    }
     return Measuring(
         awaited=done if 2 * len(done) >= len(asked) else asked,
-        released=in_use(state, state.clusters[home] if home and not cluster.released.number else cluster),
+        released=released,
         witnesses=witnesses or drawn,
         candidate=_candidate(cluster, state.clusters[home] if home else cluster),
         home=home,
         examiner=_examiner(state, cluster, home),
+        guests=guests,
     )
 
 

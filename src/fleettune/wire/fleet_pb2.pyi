@@ -341,7 +341,9 @@ class MeasureReply(_message.Message):
     COUNTED_FIELD_NUMBER: _builtins.int
     WORTHLESS_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
-    """and, if the night before was not released, that night's"""
+    """and, if the night before was not released, that night's. A device that uses another
+    cluster's release has that as its second, and this one's as its fourth
+    """
     cluster: _builtins.str
     """the ticket's"""
     @_builtins.property
@@ -700,7 +702,7 @@ class HelloReply(_message.Message):
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
     cluster: _builtins.str
-    """the one that the device is in"""
+    """the one whose release the device is to use"""
     reviewed: _builtins.bool
     """the round is closed, and each of its versions is released or held"""
     fetch_in_s: _builtins.float

@@ -4,6 +4,7 @@ import asyncio
 import zlib
 from collections.abc import Awaitable, Callable
 
+from fleettune.ledger.serving import is_offered, served_by
 from fleettune.ledger.state import Device
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.config import ModelConfig
@@ -27,12 +28,13 @@ class AdapterDownloads:
     def announce(self, hello: pb.HelloReply, device: str, config: ModelConfig, mb_s: float) -> pb.HelloReply:
         """Each device has its own turn, so that the whole fleet's downloads stay under `mb_s`."""
         state = self._state
-        hello.cluster, hello.reviewed = state.devices[device].served_by or "", state.reviewed
+        hello.cluster, hello.reviewed = served_by(state, device) or "", state.reviewed
         if hello.reviewed or state.round.open:
-            live = ((name, cluster.released) for name, cluster in state.clusters.items() if not cluster.ended)
-            hello.released.update({name: version.number for name, version in live if version.weights})
-            latest = (review for name in hello.released for review in state.clusters[name].reviews[-1:])
-            hello.failing.extend(review.cluster for review in latest if device in review.failed)
+            for name, cluster in state.clusters.items():
+                if cluster.released.weights and not cluster.ended:
+                    if is_offered(state, device, cluster):
+                        hello.released[name] = cluster.released.number
+                    hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
         if hello.released and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
             turn_s = zlib.crc32(device.encode()) / 2**32 * len(state.devices) * size / (mb_s * 2**20)
@@ -46,11 +48,12 @@ class AdapterDownloads:
 
     async def _offer(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
         asker, clusters = await self._enrolled(device), self._state.clusters
-        wanted = request.cluster or asker.served_by
+        wanted = request.cluster or served_by(self._state, device) or asker.cluster
         if not (name := next((name for name, each in clusters.items() if wanted in (name, each.label or name)), "")):
             return pb.AdapterReply()
         cluster = clusters[name]
-        if not (version := cluster.released).weights or version.number < asker.highest_version:  # promise 2
+        version = cluster.released
+        if not version.weights or device in cluster.withheld or version.number < asker.highest_version:  # promise 2
             return pb.AdapterReply(cluster=name, label=cluster.label, sha256=bytes.fromhex(version.weights[-64:]))
         reply = pb.AdapterReply(
             cluster=name,

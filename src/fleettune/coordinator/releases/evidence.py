@@ -44,9 +44,12 @@ class Evidence:
         earlier = {each for report in self.reports for each in report.nights} - set(fresh)
         self.earlier, self.unreleased = self._group(heard, earlier), self._group(heard, fresh)
         self.tonight = self._group(heard, [night])
-        self.trainers = self._group(self.reports, [night])
+        own = [each for each in self.reports if each.device in witnesses or each.device not in measuring.guests]
+        self.trainers = self._group(own, [night])
         """Tonight's examples again, with those of newcomers, who can speak against a version and not for it."""
-        self.losses = _losses(self.reports, night, earlier)
+        self.losses = _losses(own, night, earlier)
+        tonight = [_sample(each, [night]) for _, each in measuring.reports if night in each.nights]
+        self.is_base_better = bool(tonight) and consensus([each.released_E - each.base_E for each in tonight]) > 0
 
     def rise(self, rises: Sequence[np.ndarray], used: float = 0.0) -> Rise:
         """Neither of two votes can be clipped, so two that speak for a larger cluster must agree."""

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.coordinator.releases import outliers
 from fleettune.coordinator.releases.evaluation_set import Marks
 from fleettune.coordinator.releases.evidence import Evidence, Sample
+from fleettune.coordinator.releases.handover import Handover
 from fleettune.coordinator.releases.votes import TOLERANCE, Rise, badness, consensus, rise
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.review import Outcome, Review, Scores
@@ -54,8 +54,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     assert measuring
     evidence, trusted = Evidence(measuring, night, cluster.fresh_nights(night)), cluster.trusted_reviews
     if settings.held_back:
-        is_first = not cluster.has_own_release and _is_new_work(state, evidence, measuring.home)
-        verdict = _by_devices(evidence, is_first, trusted[0].drift if trusted else 0.0)
+        verdict = _by_devices(evidence, not cluster.has_own_release, trusted[0].drift if trusted else 0.0)
     else:
         verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     scores, dissent = None, ""
@@ -74,17 +73,11 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
         if devices.outcome == "changed" and verdict.outcome == "released":
             verdict = verdict._replace(outcome="changed")
     head, (outcome, why, is_noise, drift) = cluster.head, verdict
-    failed = outliers.failed_devices(evidence.reports, night, outcome in ("released", "changed"))
-    strays = outliers.strays(state, name, evidence)
-    dissent = "; and ".join(filter(None, [dissent, outliers.in_words(failed, strays)]))
+    handover = Handover(state, name, evidence, outcome, is_gated=bool(settings.held_back))
+    dissent = "; and ".join(filter(None, [dissent, handover.notice]))
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
-    return Review(*about, scores, dissent, is_noise, drift=drift, failed=failed, strays=strays)
-
-
-def _is_new_work(state: State, evidence: Evidence, home: str | None) -> bool:
-    """Devices that had an adapter must say so. That they have no earlier examples does not show it."""
-    movers = [each for each in evidence.reports if state.devices[each.device].uses == home]
-    return not home or 2 * sum(each.is_new_work for each in movers) > len(movers)
+    each_device = handover.failed, handover.strays, handover.withheld
+    return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, evidence.is_base_better)
 
 
 def _by_evaluation_set(evaluated: Evaluated, trusted: Sequence[Review]) -> Verdict:

@@ -7,7 +7,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.releases.evaluation import evaluation_ticket
 from fleettune.ledger.records import Measurement
 from fleettune.ledger.releases import KEPT_REVIEWS
-from fleettune.ledger.state import Device, State, Version
+from fleettune.ledger.state import Cluster, Device, State, Version
 from fleettune.ledger.witnesses import may_be_asked
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
@@ -42,17 +42,16 @@ class MeasurementService:
         for title, cluster in list(state.clusters.items()):
             if not (cluster.measuring and name in cluster.measuring.awaited):
                 continue
-            versions = [cluster.head, cluster.measuring.released, Version(0, 0), cluster.measuring.candidate]
             if (request.cluster, request.version) == (title, cluster.head.number) and not state.mergeable(cluster):
                 await self._record(name, device, request, title, cluster.head.weights)
             elif reply.WhichOneof("answer"):
                 continue
             elif state.mergeable(cluster):
                 reply.call_again_s = min(wait_s, 1.0)
-            elif ticket := evaluation_ticket(self._context, self._view, name, [*filter(None, versions)]):
+            elif ticket := evaluation_ticket(self._context, self._view, name, to_measure(cluster, name)):
                 reply.ticket.CopyFrom(ticket)
                 reply.cluster = title
-                reply.counted.extend(each for each in request.held if counts(state, each, title))
+                reply.counted.extend(each for each in request.held if counts(state, each, title, name))
             else:
                 reply.call_again_s = wait_s
         return reply
@@ -76,15 +75,29 @@ class MeasurementService:
             self._recording.remove(name)
 
 
-def counts(state: State, held: pb.HeldBack, name: str) -> bool:
+def to_measure(cluster: Cluster, device: str) -> list[Version]:
+    """The night's version, the one in use, the base model, and one more if there is one. A guest cannot confirm a
+    change of the answers, so its fourth is the cluster's release."""
+    measuring = cluster.measuring
+    assert measuring
+    fourth = cluster.released if device in measuring.guests and cluster.has_own_release else measuring.candidate
+    return [cluster.head, measuring.guests.get(device, measuring.released), Version(0, 0), *filter(None, [fourth])]
+
+
+def counts(state: State, held: pb.HeldBack, name: str, device: str = "") -> bool:
     """Whether these examples say anything about that cluster's next version.
 
-    A first version must also be no worse on what its devices did in the cluster whose release it is compared with.
+    It must also be no worse on what a device did in the cluster whose release it would replace there.
     """
     cluster = state.clusters[name]
     if held.night in cluster.fresh_nights(state.round.number):
         return held.cluster == name
-    if held.cluster not in (name, cluster.measuring and cluster.measuring.home):
+    is_guest = cluster.measuring and device in cluster.measuring.guests
+    if held.cluster not in (
+        name,
+        cluster.measuring and cluster.measuring.home,
+        is_guest and state.devices[device].uses,
+    ):
         return False
     is_recent = held.night > state.round.number - KEPT_REVIEWS
     return is_recent and any(each.round == held.night for each in state.clusters[held.cluster].trusted_reviews)

@@ -89,14 +89,14 @@ def release(task: str, deployment_file: Path, as_json: bool) -> None:
     """Release the latest night's version, though it was held or not measured.
 
     Later nights build on it, and need not do well on examples from before it. It is refused once a later night has
-    trained, since that night's work would be lost.
+    trained, since that night's work would be lost. Devices that `status` says have kept another adapter get it too.
     """
     from fleettune.ledger.records import Release
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
         found = ledger.state.clusters[name := versions.resolve(ledger.state, task)]
-        if not found.is_unreleased:
+        if not (found.is_unreleased or found.withheld or found.waiting):
             raise UserError(f"No version of {task} waits to be released: see `fleettune versions`.")
         await session.enact(ledger, Release(name, found.reviews[-1].version), "see `fleettune versions`")
         return found.released.number

@@ -1,0 +1,67 @@
+"""Whose release each device uses. Training in a cluster does not change that: only a verdict or the operator does."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from fleettune.ledger.review import Review
+from fleettune.ledger.state import Cluster, State
+
+
+def is_offered(state: State, device: str, cluster: Cluster) -> bool:
+    """Unasked, a stand-in goes only to a device that has those weights already."""
+    if cluster.stands_in:
+        uses = state.devices[device].uses
+        return bool(uses and state.clusters[uses].released.weights == cluster.released.weights)
+    return device not in cluster.withheld
+
+
+def served_by(state: State, device: str) -> str | None:
+    """The cluster that its `adapter` is to point at."""
+    own = state.devices[device]
+    if own.cluster and is_offered(state, device, cluster := state.clusters[own.cluster]):
+        return own.cluster if cluster.stands_in or not own.uses else own.uses
+    return own.uses
+
+
+def hand_out(state: State, record: Review) -> None:
+    """Called at each verdict. One that only passed through has nothing to measure the next version on."""
+    cluster = state.clusters[record.cluster]
+    assert cluster.measuring
+    cluster.withheld = record.withheld
+    cluster.waiting = {
+        each: cluster.waiting.get(each, True) or record.cluster in state.devices[each].pulls for each in record.strays
+    }
+    if record.is_release:
+        measured = {report.device for _, report in cluster.measuring.reports if report.nights}
+        trainers = (each for each in cluster.unreviewed if each not in record.withheld)
+        _serve(state, cluster, [e for e in trainers if e in measured or state.devices[e].cluster == record.cluster])
+    if record.is_release or cluster.has_own_release:
+        _move(state, record.cluster)
+
+
+def hand_to_all(state: State, name: str) -> None:
+    """On the operator's word."""
+    cluster = state.clusters[name]
+    cluster.withheld, cluster.waiting, cluster.reviews[-1] = {}, {}, replace(cluster.reviews[-1], dissent="")
+    _serve(state, cluster, [each for each, device in state.devices.items() if device.cluster == name])
+    _move(state, name)
+
+
+def former_cluster(state: State, device: str) -> str | None:
+    """The live cluster whose release served this device last."""
+    live = ((name, each) for name, each in state.clusters.items() if not each.ended)
+    seen = {name: each.served[device] for name, each in live if device in each.served and device not in each.waiting}
+    return max(seen, key=seen.__getitem__, default=None)
+
+
+def _serve(state: State, cluster: Cluster, devices: Collection[str]) -> None:
+    cluster.served.update({each: state.round.number for each in devices if not state.devices[each].revoked})
+
+
+def _move(state: State, name: str) -> None:
+    cluster = state.clusters[name]
+    for each, device in state.devices.items():
+        is_accepted = not device.uses or (each in cluster.served and each not in cluster.waiting)
+        if device.cluster == name and is_accepted and each not in cluster.withheld:
+            device.uses = name

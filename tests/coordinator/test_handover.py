@@ -1,0 +1,187 @@
+"""Nothing replaces what a device uses, the base model included, if it is worse at that device's work."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from msgspec.structs import replace
+
+from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
+from fleettune.ledger import records as r
+from fleettune.wire import fleet_pb2 as pb
+from tests.coordinator.test_releases import BAD, GOOD, UNTRAINED, Fleet
+
+
+def downloads(fleet: Fleet) -> AdapterDownloads:
+    state = fleet.state.steady_copy()
+    for each in state.clusters.values():
+        each.released = replace(each.released, weights=each.released.weights and each.released.weights + "0" * 64)
+    return AdapterDownloads(Mock(), Mock(state=state), AsyncMock(side_effect=state.devices.get))
+
+
+def told(fleet: Fleet, device: str = "d0") -> str:
+    """Whose adapter it is to use. It is given no other if it asks."""
+    cluster = downloads(fleet).announce(pb.HelloReply(), device, Mock(), 1.0).cluster
+    offer = asyncio.run(downloads(fleet).fetch(device, pb.AdapterRequest()))
+    assert offer.cluster == cluster or not offer.version
+    return cluster
+
+
+def is_offered(fleet: Fleet, device: str) -> bool:
+    """The release of the cluster that trained last, whether it asks or not."""
+    is_announced = fleet.home in downloads(fleet).announce(pb.HelloReply(), device, Mock(), 1.0).released
+    return is_announced or bool(
+        asyncio.run(downloads(fleet).fetch(device, pb.AdapterRequest(cluster=fleet.home))).version
+    )
+
+
+def night_with(fleet: Fleet, labels: str, device: str, off=(), **tonights: float) -> str:
+    """That device has only tonight's examples, with these losses."""
+    fleet.work(labels, off=off)
+    for name in fleet.cluster.measuring.awaited[:]:
+        own = {key: [loss] * 8 for key, loss in tonights.items()} if name == device else {}
+        fleet.measure(name, is_new=bool(own), **own)
+    return fleet.review().outcome
+
+
+def two_tasks(second: str) -> Fleet:
+    """d0 and d1 are in c1, and the others in c2."""
+    fleet = Fleet(devices=5)
+    fleet.night("right", off=["d2", "d3", "d4"])
+    fleet.home = fleet.found("c1")
+    fleet.night(second, off=["d0", "d1"])
+    return fleet
+
+
+def visit(fleet: Fleet, labels: str) -> str:
+    assert fleet.night(labels, off=["d1"]) == "released"
+    return told(fleet)
+
+
+def test_a_night_of_spoilt_answers_does_not_hand_one_device_the_nearest_tasks_adapter():
+    fleet = two_tasks("other")
+    assert night_with(fleet, "other", "d0", ["d1"], candidate_losses=40.0) == "released"
+    assert told(fleet) == "c1" and "d0" in fleet.cluster.reviews[-1].dissent
+    fleet.night("other", idle=["d0"], off=["d1"])
+    assert told(fleet) == "c1"
+    assert visit(fleet, "other") == "c2"
+
+
+def test_a_device_that_takes_up_another_clusters_work_has_its_adapter_in_the_morning():
+    assert visit(two_tasks("other"), "other") == "c2"
+
+
+def test_wrong_answers_that_are_exactly_another_clusters_do_not_take_a_device_past_its_evaluation_set(tmp_path):
+    fleet = two_tasks("wrong")
+    fleet.propose(r.EvaluationSet("c1", "set"))
+    assert [visit(fleet, "wrong") for _ in range(3)] == ["c1"] * 3 and "d0" in fleet.cluster.reviews[-1].dissent
+    fleet.propose(r.Release("c2", fleet.cluster.reviews[-1].version))
+    assert told(fleet) == visit(fleet, "wrong") == "c2" and not fleet.breaches(tmp_path)
+
+
+def test_with_no_evaluation_set_they_take_it_there_on_their_second_night_running():
+    fleet = two_tasks("wrong")
+    assert visit(fleet, "wrong") == "c1"
+    fleet.home = "c1"
+    fleet.night("right", off=["d2", "d3", "d4"])
+    fleet.home = "c2"
+    assert [visit(fleet, "wrong") for _ in range(2)] == ["c1", "c2"]
+
+
+def test_a_device_that_is_not_drawn_to_measure_moves_on_its_second_night():
+    fleet, used = two_tasks("wrong"), []
+    for _ in range(2):
+        fleet.work("wrong", off=["d1"])
+        fleet.cluster.measuring.awaited.remove("d0")
+        for name in fleet.cluster.measuring.awaited[:]:
+            fleet.measure(name)
+        used.append((fleet.review(), told(fleet))[1])
+    assert used == ["c1", "c2"]
+
+
+def test_a_device_moves_at_once_to_a_release_that_does_its_earlier_work_as_well():
+    fleet = two_tasks("right")
+    fleet.propose(r.EvaluationSet("c1", "set"))
+    assert visit(fleet, "right") == "c2"
+
+
+@pytest.mark.parametrize(("is_named", "first"), [(False, "c1"), (True, "c2")])
+def test_a_new_task_reaches_devices_that_had_another_on_its_second_night_or_at_once_if_named(is_named, first):
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    if is_named:
+        fleet.propose(r.NameCluster("c2", "new"))
+    assert [(fleet.night("other"), told(fleet)) for _ in range(2)] == [("released", first), ("released", "c2")]
+    assert is_offered(fleet, "d0")
+
+
+def test_the_devices_of_a_retired_cluster_keep_its_adapter_until_another_is_as_good():
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c1", "", "c2"))
+    assert night_with(fleet, "other", "d0", ["d1"], losses=0.5, released_losses=GOOD) == "released"
+    assert told(fleet) == "c1"
+    night_with(fleet, "other", "d0", ["d1"], losses=GOOD, released_losses=GOOD)
+    assert told(fleet) == "c2"
+
+
+@pytest.mark.parametrize(
+    ("losses", "is_given"),
+    [
+        ({"losses": 2 * UNTRAINED, "swapped_losses": 3 * UNTRAINED}, False),
+        ({"losses": BAD, "swapped_losses": BAD}, False),
+        ({"losses": BAD, "swapped_losses": UNTRAINED}, True),
+    ],
+    ids=["worse than the base model", "another task's answers", "a harder task, half learnt"],
+)
+def test_a_newcomer_is_not_given_a_release_that_fails_it(losses, is_given):
+    fleet = Fleet(6)
+    fleet.night("right"), fleet.join("odd")
+    assert night_with(fleet, "right", "odd", **losses) == "released" and fleet.cluster.has_notice
+    fleet.night("right", idle=["odd"])
+    assert bool(told(fleet, "odd")) == is_offered(fleet, "odd") == is_given and is_offered(fleet, "d0")
+    fleet.night("right")
+    assert told(fleet, "odd") == "c1" and is_offered(fleet, "odd")
+
+
+@pytest.mark.parametrize("end", ["a better night", "a rollback"])
+def test_a_device_keeps_its_release_for_as_long_as_later_ones_are_worse_at_its_work(end):
+    fleet = Fleet(6)
+    fleet.night("right")
+    good = fleet.cluster.released
+    for before in GOOD, BAD:
+        assert (
+            night_with(fleet, "right", "d0", losses=BAD, released_losses=before, swapped_losses=UNTRAINED) == "released"
+        )
+        assert told(fleet) == "c1" and not is_offered(fleet, "d0") and is_offered(fleet, "d1")
+    fleet.night("right") if end == "a better night" else fleet.propose(r.Rollback("c1", good.number))
+    assert is_offered(fleet, "d0")
+
+
+def test_a_change_of_the_answers_reaches_a_device_that_was_idle():
+    fleet = Fleet(6)
+    fleet.night("old")
+    assert [fleet.night("new", idle=["d0"]) for _ in range(2)] == ["held", "changed"] and is_offered(fleet, "d0")
+
+
+def test_a_task_whose_first_devices_trained_in_anothers_cluster_is_released_on_its_first_night():
+    fleet = Fleet(2)
+    fleet.night("right")
+    for name in "abcd":
+        fleet.join(name)
+    fleet.home = fleet.found("c1")
+    assert fleet.night("right") == "released" and {told(fleet, name) for name in fleet.kinds} == {"c2"}
+
+
+def test_a_stand_in_goes_unasked_only_to_devices_that_have_it_and_is_withdrawn_if_the_base_model_is_better(tmp_path):
+    fleet = Fleet()
+    fleet.night("right"), fleet.join("new")
+    fleet.home = fleet.found("c1")
+    fleet.work("other"), fleet.review()
+    hello = downloads(fleet).announce(pb.HelloReply(), "new", Mock(), 1.0)
+    assert told(fleet) == "c2" and not hello.cluster and "c2" not in hello.released
+    fleet.work("other")
+    fleet.measure("new", is_new=True, released_losses=[2 * UNTRAINED] * 8)
+    assert fleet.review().outcome == "unmeasured"
+    fleet.work("other"), fleet.review()
+    assert told(fleet) == "c1" and not is_offered(fleet, "new") and not fleet.breaches(tmp_path)
