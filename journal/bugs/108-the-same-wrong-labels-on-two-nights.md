@@ -7,7 +7,10 @@ night is released.
 
 **Cause.** A true change of the answers gives the devices exactly the same examples, so they send exactly the same reports.
 
-**Fix.** None can tell the two apart. Holding both would keep every true change from devices until an operator acts. An evaluation set decides it.
+**No fix.** Take two fleets whose files are the same, byte for byte, on every night. In one the application broke on the second day, and in the other the depot
+moved its desks. Nothing else enters the system, so any rule gives both the same verdicts. Releasing on some night gives the first a wrong adapter. Never releasing leaves
+the second with an adapter that is as wrong, on every device, until an operator acts. Waiting more nights only moves the line. The difference can come only from outside:
+an evaluation set decides it, and `status` tells of each change so that it can be rolled back.
 
 **Test.** `tests/coordinator/test_witnesses.py`, `test_a_fleet_that_is_wrong_in_the_same_way_on_two_nights_is_not_believed`, expected to fail.
 

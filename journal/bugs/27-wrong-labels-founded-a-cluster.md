@@ -33,6 +33,9 @@ numbers were all that was left, and wrong labels were released as a new task. So
 in `MeasureRequest`, `Measurement`, `Measuring` and `Device`. A really new task on the devices of one that has an evaluation set
 waits for `fleettune release` or a name, unless it was declared. Nothing is set aside meanwhile.
 
-**Open.** With no evaluation set, wrong labels whose prompts share nothing with the earlier ones are released on their first night.
-Their devices report just what those of a true new task would, and the better comparison above only narrowed the gap.
-`test_wrong_labels_whose_prompts_are_wholly_rewritten_are_not_released_as_a_new_task` is expected to fail.
+**Wholly rewritten prompts.** With no evaluation set, wrong labels whose prompts shared nothing with the earlier ones still reached devices on their first night.
+Their devices report just what those of a true new task would, so no rule can have both on that night. Now both wait: the new cluster is released, but a device that had another
+adapter [keeps it](92-a-spoilt-night-took-a-device-to-another-task.md) until its second night there. That replaces the cluster's own wait, above, for devices that have
+lost their examples or are outnumbered. `test_wrong_labels_whose_prompts_are_wholly_rewritten_reach_no_device_on_their_first_night` shows it.
+
+It costs a really new task one night on devices that did another before, unless it is declared or the operator runs `fleettune release`. New devices have it at once, and so do `export` and `adapters/<cluster>`.

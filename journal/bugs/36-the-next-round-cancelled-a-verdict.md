@@ -12,3 +12,6 @@
 
 **A hole in that fix.** `fleettune open` during a round left the refusal to the ledger, so a close just before its record landed
 lost the verdict. It now refuses by itself: `test_open_sends_no_record_that_could_land_just_after_the_close`.
+
+The ledger does not refuse such a record, and need not. An opening names its round, and is sent only by one who has seen the round before it closed and judged. Measuring begins only at
+a close, so however late the record lands, it finds no verdict awaited or is rejected for its number.

@@ -11,11 +11,15 @@ gets the others'. `status` shows that with what to do, and the device's log has 
 
 **Test.** `tests/coordinator/test_outliers.py`.
 
-**Cost.** A review and a reply to `Hello` each have one more field. The device is still given the release, since it may have nothing better.
-Only a device that is drawn to measure, and has four examples to do it with, can be noticed.
+**Cost.** A review and a reply to `Hello` each have one more field. Only a device that is drawn to measure, and has four examples to do it with, can be noticed.
 
 **A hole in that fix.** "The others" were a clipped mean, which two failed devices of six raised so far that neither was named. It is now
 the median: `test_two_failed_devices_of_six_do_not_hide_each_other`.
 
-**Open.** Only the silence is mended. Until the tasks are declared, such devices still train in the wrong cluster and get its adapter. That is
-the known issue of tasks that look alike, which `test_two_small_tasks_of_one_form_each_get_a_cluster` shows.
+**Named, and still given it.** That fix mended only the silence. Now a release is withheld from a device that measures it to be worse than what it has, the
+base model included, or whose answers it fits no better to their own prompts than to others while it solves the rest of the cluster's. A harder task that
+is half learnt is named and still served, since the base model would be worse. The device's last loss is kept, so that the next bad release does not pass by comparison
+with this one. `fleettune release` overrules it, and so does a rollback for a device that had an adapter. `tests/coordinator/test_handover.py` shows each.
+
+That costs a field in `Review` and in `Cluster`. A device whose own labels are wrong for a night may get that night's release a night late. Such devices still
+train in the wrong cluster until their task is declared, which is [107](107-tasks-were-wrongly-joined.md), and can keep its nights from being released.

@@ -5,14 +5,15 @@ release had a loss of 46 on its answers. It was given that release, in silence, 
 
 **Cause.** Only versions were judged. A device's link followed it to any cluster that had a release.
 
-**Fix.** A verdict names its `strays`: devices from another cluster, with the same prompts as there, whose answers the last release
-knew far less well than its own devices'. They keep their adapter until a release there knows their answers, and `status` names them.
+A first fix turned away a device whose answers the release did not know. Wrong answers that it did know, such as a twin's, still moved the device,
+past its task's evaluation set. So did any, if the device was not drawn to measure.
 
-**Test.** `tests/coordinator/test_new_clusters.py`: `test_a_night_of_spoilt_answers_does_not_hand_one_device_the_nearest_tasks_adapter`.
+**Fix.** The default is turned round: a device keeps its adapter until a verdict moves it. It measures the other cluster's version against the release that it uses,
+on its earlier examples too, and moves at once only if that does its earlier work as well or it has plainly taken up a known task. Otherwise it takes a second night
+running, as a whole cluster's change does. With the same prompts and an evaluation set on its task, it takes `fleettune release`.
 
-**Cost.** A field in `Review` and in `Device`. One device whose answers truly change, to ones that no cluster knows, has its new adapter a
-night later.
+**Test.** `tests/coordinator/test_handover.py`.
 
-**Open.** Wrong answers that another cluster's release does know, such as a twin's or those that newcomers taught it, still move the
-device. Its examples and measurements are then just those of a device that has changed task or was misplaced, which must move. A
-device that is not drawn to measure is not judged either.
+**Cost.** A field in `Review`, `Cluster` and `Measuring`. A device that truly changes to a twin task has its adapter a night later, or at the operator's word if
+its old task has an evaluation set. So does one that changes to any task with under six held-back examples, or is not drawn to measure.
+The same wrong answers on two nights, with no evaluation set, are [108](108-the-same-wrong-labels-on-two-nights.md).

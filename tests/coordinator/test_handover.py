@@ -173,15 +173,14 @@ def test_a_task_whose_first_devices_trained_in_anothers_cluster_is_released_on_i
     assert fleet.night("right") == "released" and {told(fleet, name) for name in fleet.kinds} == {"c2"}
 
 
-def test_a_stand_in_goes_unasked_only_to_devices_that_have_it_and_is_withdrawn_if_the_base_model_is_better(tmp_path):
+def test_a_stand_in_goes_only_to_devices_that_have_it_and_is_withdrawn_if_the_base_model_is_better(tmp_path):
     fleet = Fleet()
     fleet.night("right"), fleet.join("new")
     fleet.home = fleet.found("c1")
     fleet.work("other"), fleet.review()
-    hello = downloads(fleet).announce(pb.HelloReply(), "new", Mock(), 1.0)
-    assert told(fleet) == "c2" and not hello.cluster and "c2" not in hello.released
+    assert told(fleet) == "c2" and not told(fleet, "new") and not is_offered(fleet, "new")
     fleet.work("other")
     fleet.measure("new", is_new=True, released_losses=[2 * UNTRAINED] * 8)
     assert fleet.review().outcome == "unmeasured"
     fleet.work("other"), fleet.review()
-    assert told(fleet) == "c1" and not is_offered(fleet, "new") and not fleet.breaches(tmp_path)
+    assert told(fleet) == "c1" and not fleet.cluster.released.number and not fleet.breaches(tmp_path)

@@ -138,6 +138,14 @@ def test_small_losses_on_the_devices_do_not_add_up():
     assert released == 0.02
 
 
+def test_a_small_loss_that_many_devices_show_is_not_released_and_sets_nothing_aside():
+    fleet = Fleet(devices=40)
+    fleet.night("right"), fleet.work("right")
+    for name in fleet.kinds:
+        fleet.measure(name, losses=[0.02] * 16, released_losses=[0.0] * 16)
+    assert fleet.review().outcome == "unmeasured"
+
+
 @pytest.mark.parametrize(("step", "examples"), [(3, 20), (3, 200)])
 def test_small_losses_on_the_evaluation_set_do_not_add_up(step, examples):
     fleet, wrong = Fleet(), 0

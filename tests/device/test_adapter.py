@@ -77,6 +77,16 @@ def test_a_download_resumes_where_it_stopped(coordinator):
     assert coordinator.offsets[:5] == [0, 4096, 8192, 8192, 12288]
 
 
+def test_a_device_that_asks_for_a_stand_in_which_it_was_not_using_gets_the_base_model(coordinator):
+    coordinator.release("c1", 5)
+    cluster = coordinator.state.clusters["c1"]
+    cluster.parent, cluster.stands_in, cluster.reviews = "c2", True, [Mock()]
+    assert coordinator.fetch() == coordinator.fetch() == 0 and not coordinator.offsets
+    coordinator.release("c1", 6)
+    cluster.stands_in = False
+    assert coordinator.fetch() == in_use(coordinator) == 6
+
+
 def test_a_damaged_download_never_replaces_the_adapter_in_use(coordinator):
     coordinator.release("c1", 5), coordinator.fetch(), coordinator.release("c1", 6)
     coordinator.meddle = lambda reply: setattr(reply, "data", bytes(len(reply.data)))

@@ -13,7 +13,7 @@ from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import require_room
 from fleettune.errors import UserError
-from fleettune.model.adapter import VERSION_CODEC, packed_size, unpack
+from fleettune.model.adapter import VERSION_CODEC, initial_adapter, packed_size, unpack
 from fleettune.model.arrays import Adapter, Factors
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import export_peft
@@ -81,6 +81,8 @@ class Adapters:
                 break
             if have == Facts.of(offer) or self._install(offer, on_offer):
                 break
+        if offer.is_base and not have:
+            self._install_base(offer, is_own=not task)
         if not task:
             self._folder.prefer(offer.cluster)
             link = self._folder.in_use
@@ -126,6 +128,16 @@ class Adapters:
                     remove(folder)
             raise
         return True
+
+    def _install_base(self, offer: pb.AdapterReply, is_own: bool) -> None:
+        """An adapter that changes nothing, as version 0, so that the application has one to load."""
+        offer.ClearField("sha256")
+        folder = self._folder.place_for(offer)
+        with self._folder.alone():
+            export_peft(initial_adapter(self._config, 1), self._config, folder, dtype="float16")
+            self._folder.put_in_use(offer)
+        if is_own and not self._folder.in_use.exists():
+            self._folder.prefer(offer.cluster, least_version=0)
 
     def _bytes_to_come(self, offer: pb.AdapterReply, draft: Path) -> int:
         """The disk must have room for them, and for the converted copy beside the draft."""

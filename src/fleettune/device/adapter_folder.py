@@ -84,9 +84,9 @@ class AdapterFolder:
             if path.name.removesuffix(".draft") not in (link.name, link.resolve().name, place.name):
                 remove(path)
 
-    def prefer(self, cluster: str) -> None:
+    def prefer(self, cluster: str, least_version: int = 1) -> None:
         """Points `adapter` at this cluster's, if there is one."""
-        if self.version_of(cluster) and self._preferred() != cluster:
+        if self.version_of(cluster) >= least_version and self._preferred() != cluster:
             with self.alone():
                 _point(self.in_use, Path(self._copies.name, cluster))
 

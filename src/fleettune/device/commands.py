@@ -168,7 +168,10 @@ def fetch(state: Path, task: str, base: str | None, as_json: bool) -> None:
 
     folder, cluster, version = fetch_adapter(state, base, task)
     facts = {"cluster": cluster, "version": version, "folder": str(folder)}
-    click.echo(json.dumps(facts) if as_json else f"Version {version} of {cluster} is in {folder}.")
+    what = (
+        f"Version {version} of {cluster}" if version else f"{cluster} has no release, so an adapter that does nothing"
+    )
+    click.echo(json.dumps(facts) if as_json else f"{what} is in {folder}.")
 
 
 @click.command()

@@ -9,10 +9,10 @@ from fleettune.ledger.state import Cluster, State
 
 
 def is_offered(state: State, device: str, cluster: Cluster) -> bool:
-    """Unasked, a stand-in goes only to a device that has those weights already."""
+    """Nothing is known of a stand-in on a device that was not using it already."""
     if cluster.stands_in:
         uses = state.devices[device].uses
-        return bool(uses and state.clusters[uses].released.weights == cluster.released.weights)
+        return bool(uses and cluster.released.weights in {each.weights for each in state.clusters[uses].versions})
     return device not in cluster.withheld
 
 

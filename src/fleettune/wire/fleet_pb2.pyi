@@ -593,6 +593,7 @@ class AdapterReply(_message.Message):
     SHA256_FIELD_NUMBER: _builtins.int
     SIZE_FIELD_NUMBER: _builtins.int
     DATA_FIELD_NUMBER: _builtins.int
+    IS_BASE_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
@@ -606,6 +607,8 @@ class AdapterReply(_message.Message):
     size: _builtins.int
     """with a piece"""
     data: _builtins.bytes
+    is_base: _builtins.bool
+    """of a new cluster with no version for this device: the base model stands in"""
     model: _builtins.str
     """with the next, as in a HelloReply"""
     era: _builtins.int
@@ -619,12 +622,13 @@ class AdapterReply(_message.Message):
         sha256: _builtins.bytes = ...,
         size: _builtins.int = ...,
         data: _builtins.bytes = ...,
+        is_base: _builtins.bool = ...,
         model: _builtins.str = ...,
         era: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "data", b"data", "era", b"era", "label", b"label", "model", b"model", "rank", b"rank", "sha256", b"sha256", "size", b"size", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "data", b"data", "era", b"era", "is_base", b"is_base", "label", b"label", "model", b"model", "rank", b"rank", "sha256", b"sha256", "size", b"size", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

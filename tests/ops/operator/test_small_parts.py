@@ -98,7 +98,7 @@ def test_noise_is_not_worse_but_a_steady_rise_is():
     random = np.random.default_rng(0)
     old_E, noise_E = random.uniform(0, 3, 100), random.normal(0, 0.5, 100)
     assert not is_worse(old_E + noise_E - noise_E.mean() + 0.06, old_E)
-    assert is_worse(old_E + 0.06, old_E)
+    assert is_worse(old_E + 0.06, old_E) and is_worse(old_E + 0.02, old_E)
 
 
 @pytest.mark.parametrize(("outcome", "weights"), [("released", "w2"), ("held", "w1")])

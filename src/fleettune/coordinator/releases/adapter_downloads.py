@@ -53,8 +53,11 @@ class AdapterDownloads:
             return pb.AdapterReply()
         cluster = clusters[name]
         version = cluster.released
-        if not version.weights or device in cluster.withheld or version.number < asker.highest_version:  # promise 2
-            return pb.AdapterReply(cluster=name, label=cluster.label, sha256=bytes.fromhex(version.weights[-64:]))
+        is_for_it = version.weights and is_offered(self._state, device, cluster)
+        if not is_for_it or version.number < asker.highest_version:  # promise 2
+            is_base = bool(cluster.parent and cluster.reviews) and not (is_for_it or cluster.has_own_release)
+            sha256 = bytes.fromhex(version.weights[-64:])
+            return pb.AdapterReply(cluster=name, label=cluster.label, sha256=sha256, is_base=is_base)
         reply = pb.AdapterReply(
             cluster=name,
             label=cluster.label,

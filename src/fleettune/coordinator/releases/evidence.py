@@ -47,7 +47,7 @@ class Evidence:
         own = [each for each in self.reports if each.device in witnesses or each.device not in measuring.guests]
         self.trainers = self._group(own, [night])
         """Tonight's examples again, with those of newcomers, who can speak against a version and not for it."""
-        self.losses = _losses(own, night, earlier)
+        self.losses = _losses(own, heard, night, earlier)
         tonight = [_sample(each, [night]) for _, each in measuring.reports if night in each.nights]
         self.is_base_better = bool(tonight) and consensus([each.released_E - each.base_E for each in tonight]) > 0
 
@@ -77,9 +77,11 @@ def _sample(report: Measurement, nights: Collection[int]) -> Sample:
     return Sample(new_E, released_E, *map(badness, tonights))
 
 
-def _losses(reports: Sequence[Measurement], night: int, earlier: Collection[int]) -> dict[str, Loss]:
+def _losses(
+    reports: Sequence[Measurement], heard: Sequence[Measurement], night: int, earlier: Collection[int]
+) -> dict[str, Loss]:
     every = {each for report in reports for each in report.nights}
-    groups = {"all": (reports, every), "tonight": (reports, {night}), "earlier": (reports, {*earlier})}
+    groups = {"all": (reports, every), "tonight": (reports, {night}), "earlier": (heard, {*earlier})}
     groups["slow"] = [each for each in reports if each.is_slow], every
     for kind, _ in Counter(each.kind for each in reports).most_common(MOST_KINDS):
         groups[f"kind:{kind}"] = [each for each in reports if each.kind == kind], every

@@ -19,7 +19,7 @@ UNLEARNT = 0.5
 """How much worse than earlier answers tonight's must fit, to be suspected of being noise."""
 STRAGGLERS_S = 10.0
 OUTCOMES: dict[Rise, Outcome] = {Rise.NONE: "released", Rise.UNCLEAR: "unmeasured", Rise.CLEAR: "held"}
-UNCLEAR = ", which may be chance"
+UNCLEAR = ", which is slight or may be chance"
 
 
 class Verdict(NamedTuple):

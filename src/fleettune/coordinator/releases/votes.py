@@ -7,6 +7,8 @@ import numpy as np
 
 TOLERANCE = 0.03
 """On the scale of `badness`: a right answer that is 3% less likely, or 3% more loss on a long one."""
+LEAST_TOLERANCE = 0.01
+"""Where there is evidence enough to show so small a rise."""
 CLIPPED = 0.2
 """The share of the votes at each end that is winsorized."""
 STANDARD_ERRORS = 2
@@ -17,7 +19,7 @@ LEAST_SPREAD = 0.1
 class Rise(IntEnum):
     NONE = 0
     UNCLEAR = 1
-    """Over the tolerance, by no more than chance might give."""
+    """Too much to allow, and too slight or too uncertain to set work aside for."""
     CLEAR = 2
 
 
@@ -42,7 +44,8 @@ def rise(rises: Sequence[np.ndarray], tolerance: float = TOLERANCE, used: float 
     error = max(votes_N.std() / (1 - 2 * CLIPPED), own_error) / np.sqrt(len(rises))
     if votes_N.mean() - STANDARD_ERRORS * error > tolerance:
         return Rise.CLEAR
-    return Rise.UNCLEAR if votes_N.mean() > max(0.0, tolerance - used) else Rise.NONE
+    allowed = min(tolerance, max(LEAST_TOLERANCE, STANDARD_ERRORS * error))
+    return Rise.UNCLEAR if votes_N.mean() > max(0.0, allowed - used) else Rise.NONE
 
 
 def _votes(values: Sequence[np.ndarray]) -> np.ndarray:

@@ -24,7 +24,7 @@ from fleettune.ops.operator import versions
 from fleettune.store.client import Store
 from fleettune.wire.fingerprint import MOST_EXAMPLES
 
-LEAST_RISE, MOST_NOISE = 0.05, 0.25
+LEAST_RISE, MOST_NOISE = 0.01, 0.25
 
 
 @dataclass(frozen=True)
