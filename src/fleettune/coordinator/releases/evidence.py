@@ -49,7 +49,9 @@ class Evidence:
         """Tonight's examples again, with those of newcomers, who can speak against a version and not for it."""
         self.losses = _losses(own, heard, night, earlier)
         tonight = [_sample(each, [night]) for _, each in measuring.reports if night in each.nights]
-        self.is_base_better = bool(tonight) and consensus([each.released_E - each.base_E for each in tonight]) > 0
+        gains = [each.released_E - each.base_E for each in tonight]
+        self.is_base_better = bool(gains) and not self.earlier and consensus(gains) > 0
+        """Than the version in use. With earlier examples of the same prompts, tonight's answers may be at fault."""
 
     def rise(self, rises: Sequence[np.ndarray], used: float = 0.0) -> Rise:
         """Neither of two votes can be clipped, so two that speak for a larger cluster must agree."""
