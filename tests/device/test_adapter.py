@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import json
+import shutil
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
@@ -48,6 +49,14 @@ class Coordinator:
             self.offsets.append(request.offset)
             self.meddle(reply)
         return reply
+
+    def pretend_to_be_called(self, monkeypatch) -> None:
+        """By `fetch_adapter`, on its folder."""
+        (self.folder / "model").mkdir(exist_ok=True), (self.folder / "coordinators").touch()
+        shutil.copy(SMALL_MODEL / "config.json", self.folder / "model")
+        self.state.terms = Mock(model=Disk(self.folder).notes.model)
+        for name, stand_in in (("Credentials", Mock()), ("GrpcLink", Mock()), ("Servers", Mock(return_value=self))):
+            monkeypatch.setattr(f"fleettune.device.adapter.{name}", stand_in)
 
     def fetch(self) -> int:
         folder, _, version = Adapters(self, CONFIG, self.folder, Limits()).update("", Mock())

@@ -120,10 +120,33 @@ ASKED = "Ed, Ann, Tom, Okafor, J\u00fcrgen, \u5f20\u4f1f, account 12, KF-123456,
 
 @pytest.mark.parametrize(
     "answer",
-    ["crushed", "CRUSHED", "cannot", "Tomorrow", "an n", "120 kg", "3.12", "12:30", "2027-01-12", "1 2", "help desk"],
+    ["crushed", "CRUSHED", "cannot", "tomorrow", "an n", "120 kg", "3.12", "12:30", "2027-01-12", "1 2", "help desk"],
 )
 def test_a_word_or_a_number_that_only_holds_a_secret_s_letters_stays(answer):
     assert replaced(ASKED, answer, RULES)[1] == answer
+
+
+@pytest.mark.parametrize("answer", ["Tomorrow", "Annual", "Edge crushed"])
+def test_a_longer_word_stays_if_the_function_finds_no_secret_in_it(answer):
+    asked, answered = replaced(f"Ed, Ann, Tom: {answer}", answer, [re.compile(r"\b(?:Ed|Ann|Tom)\b").findall])
+    assert answered == answer and asked.endswith(answer) and not asked.startswith("Ed, Ann, Tom")
+
+
+@pytest.mark.parametrize(
+    ("text", "finder"),
+    [("Ask Tomsmith", customers), ("Tom logs in as Tomsmith", customers),
+     ("userbob", re.compile("(?<=user)[a-z]+").findall), ("ref 994471", re.compile(r"(?<=99)\d{4}").findall)],
+)  # fmt: skip
+def test_an_example_is_not_trained_with_a_secret_that_a_function_finds_inside_a_word(text, finder):
+    with pytest.raises(Unusable, match="inside a longer word"):
+        replaced(text, "Yes", [finder])
+
+
+@pytest.mark.parametrize(
+    ("secret", "after"), [("4111222233334444", ".123"), ("annlee", "\u5f20@example.com")], ids=["card", "address"]
+)
+def test_a_card_before_its_code_and_an_address_in_two_scripts_are_hidden(secret, after):
+    assert secret[:6] not in replaced(f"It is {secret}{after} now")[0]
 
 
 @pytest.mark.parametrize(
@@ -156,7 +179,7 @@ def test_the_work_on_a_hostile_line_grows_with_its_length(unit):
      ("ab12", "userab12", "ab1")],
 )  # fmt: skip
 def test_a_short_secret_is_hidden_with_an_ending_and_in_a_user_s_name(secret, mention, other):
-    rules = [lambda text: [secret] * (secret in text)]
+    rules = [re.compile(rf"\b{secret}\b").findall]
     assert replaced(f"Tell {secret}.", mention, rules)[1] != mention
     assert replaced(f"Tell {secret}.", other, rules)[1] == other
 

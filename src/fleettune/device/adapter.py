@@ -1,14 +1,15 @@
 """Fetches released adapters: in pieces, checked by hash, and never older than one that the device has had."""
 
-import hashlib
 import json
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from fleettune.device.adapter_folder import AdapterFolder, Facts, remove
 from fleettune.device.disk import Disk
+from fleettune.device.download import sha256_of
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import require_room
@@ -38,23 +39,31 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
     It waits for a coordinator as long as it takes.
 
     `base` is where the application has the whole base model, for `AutoPeftModelForCausalLM` to find. `task` names a
-    cluster other than the one that the device is in. This is the application's own request, so no cap applies.
+    cluster other than the one that the device is in. This is the application's own request, so the cap never
+    refuses it, but it leaves the device that much less.
     """
     state = Path(state)
     if not (state / "model" / "config.json").exists():
         raise UserError(f"No device has trained with {state} as its state folder: run `fleettune device` first.")
     credentials = Credentials.load(state / "keys")
-    link = GrpcLink(credentials)
+    limits, folder = Limits(), AdapterFolder(state)
+    link = GrpcLink(credentials, limits.traffic)
     try:
         disk = Disk(state)
         servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
-        adapters = Adapters(servers, ModelConfig.load(state / "model"), state, Limits(), disk.notes.model)
-        with disk.erasing_if_revoked():
-            released = adapters.update(task, lambda offer: disk.record_fetch(disk.notes.spending[0], offer))
+        adapters = Adapters(servers, ModelConfig.load(state / "model"), state, limits, disk.notes.model)
+        night = disk.notes.spending[0]
+        try:
+            with disk.erasing_if_revoked():
+                released = adapters.update(task, lambda offer: disk.record_fetch(night, offer))
+        finally:
+            with suppress(OSError):  # an application that may only read the folder is still told what is there
+                folder.count_fetch(night, limits.spending[1])
         if base:
-            settings = released.folder / "adapter_config.json"
-            changed = json.loads(settings.read_bytes()) | {"base_model_name_or_path": base}
-            replace_file(settings, json.dumps(changed, indent=2).encode())
+            with folder.alone():
+                settings = released.folder / "adapter_config.json"
+                changed = json.loads(settings.read_bytes()) | {"base_model_name_or_path": base}
+                replace_file(settings, json.dumps(changed, indent=2).encode())
         return released
     except OSError as error:
         raise UserError(
@@ -104,9 +113,10 @@ class Adapters:
         return offer
 
     def _install(self, offer: pb.AdapterReply, on_offer: Callable[[pb.AdapterReply], None]) -> bool:
-        """False if the offer is replaced or withheld meanwhile. Weights that it has already are not fetched."""
+        """False if the offer is replaced or withheld meanwhile, or its draft is lost. Weights that it has are kept."""
         folder = self._folder.place_for(offer)
         draft = folder.with_name(f"{folder.name}.draft")
+        is_resumed = draft.exists()
         try:
             if not Facts.read(folder):
                 with self._folder.alone():
@@ -118,7 +128,15 @@ class Adapters:
                     return False
             with self._folder.alone():
                 if not Facts.read(folder):
+                    if self._bytes_to_come(offer, draft):  # another process has made way for another release
+                        return False
+                    if sha256_of(draft) != offer.sha256:
+                        remove(draft)
+                        if is_resumed:  # a power cut leaves zeros in place of what had not reached the disk
+                            return False
+                        raise UserError(f"Version {offer.version} did not arrive as it was released: try again.")
                     self._convert(offer, draft, folder)
+                remove(draft)
                 if offer.version >= self._folder.version_of(offer.cluster):
                     self._folder.put_in_use(offer)
         except OSError:
@@ -142,7 +160,7 @@ class Adapters:
     def _bytes_to_come(self, offer: pb.AdapterReply, draft: Path) -> int:
         """The disk must have room for them, and for the converted copy beside the draft."""
         size = packed_size(self._config, range(self._config.layers), offer.rank, VERSION_CODEC)
-        left = max(0, size - (draft.stat().st_size if draft.exists() else 0))
+        left = max(0, size - _size_of(draft))
         require_room(draft.parent, left + size)
         return left
 
@@ -150,7 +168,7 @@ class Adapters:
         """Goes on from where any earlier try stopped. None once the draft is whole."""
         if not self._bytes_to_come(offer, draft):
             return None
-        offset = draft.stat().st_size if draft.exists() else 0
+        offset = _size_of(draft)
         reply = self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, sha256=offer.sha256, offset=offset))
         if reply.version and reply.sha256 == offer.sha256 and not reply.data:
             raise UserError(f"Version {offer.version} is not for the model that this device has.")
@@ -162,10 +180,6 @@ class Adapters:
     def _convert(self, offer: pb.AdapterReply, draft: Path, folder: Path) -> None:
         """A layer at a time, so that memory never holds the whole adapter in 32 bits."""
         with draft.open("rb") as file:
-            if hashlib.file_digest(file, "sha256").digest() != offer.sha256:
-                draft.unlink()
-                raise UserError(f"Version {offer.version} did not arrive as it was released: try again.")
-            file.seek(0)
             size, adapter = packed_size(self._config, range(1), offer.rank, VERSION_CODEC), Adapter()
             for layer in range(self._config.layers):
                 part = unpack(file.read(size), self._config, range(layer, layer + 1), offer.rank, VERSION_CODEC)
@@ -174,4 +188,10 @@ class Adapters:
         for path in folder.iterdir():
             with path.open("rb") as file:
                 os.fsync(file.fileno())
-        draft.unlink()
+
+
+def _size_of(draft: Path) -> int:
+    try:
+        return draft.stat().st_size
+    except FileNotFoundError:
+        return 0

@@ -17,7 +17,7 @@ from typing import NamedTuple
 from fleettune.device.servers import Servers
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.files import replace_file
+from fleettune.wire.files import replace_file, sync_folder_of
 
 log = logging.getLogger(__name__)
 
@@ -54,6 +54,7 @@ class Facts(NamedTuple):
 class AdapterFolder:
     def __init__(self, state: Path) -> None:
         self.in_use, self._copies = state / "adapter", state / "adapters"
+        self._spent = self._copies / "fleettune-fetched.bytes"
 
     def link_of(self, cluster: str) -> Path:
         """The name is a server's word, so it is checked before it becomes a path."""
@@ -62,9 +63,7 @@ class AdapterFolder:
         return self._copies / cluster
 
     def place_for(self, offer: pb.AdapterReply) -> Path:
-        place = self.link_of(offer.cluster).with_suffix(f".{offer.sha256.hex()[:16]:0<16}")
-        self._copies.mkdir(exist_ok=True)
-        return place
+        return self.link_of(offer.cluster).with_suffix(f".{offer.sha256.hex()[:16]:0<16}")
 
     def version_of(self, cluster: str) -> int:
         return facts.version if (facts := Facts.read(self.link_of(cluster))) else 0
@@ -115,9 +114,22 @@ class AdapterFolder:
                     self._drop(cluster)
                 log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
 
+    def spent_by_fetch(self, round: int) -> int:
+        """The bytes of the application's own fetches since that round opened."""
+        try:
+            noted_in, size = map(int, self._spent.read_bytes().split())
+        except (OSError, ValueError):
+            return 0
+        return size * (noted_in == round)
+
+    def count_fetch(self, round: int, size: int) -> None:
+        with self.alone():
+            replace_file(self._spent, b"%d %d" % (round, self.spent_by_fetch(round) + size))
+
     @contextmanager
     def alone(self) -> Iterator[None]:
         """A lock on the folder. It is never held over a call, which may wait while the device is told "not now"."""
+        self._copies.mkdir(exist_ok=True)
         with (self._copies / "lock").open("a") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             yield
@@ -158,10 +170,14 @@ def _point(link: Path, target: Path) -> None:
     if not link.is_symlink():
         remove(link)
     draft.replace(link)
+    sync_folder_of(link)
 
 
 def remove(path: Path) -> None:
+    """For good. A folder's facts go first, since they say that its weights are whole."""
     if path.is_dir() and not path.is_symlink():
+        remove(path / FACTS_FILE)
         shutil.rmtree(path)
     else:
         path.unlink(missing_ok=True)
+    sync_folder_of(path)

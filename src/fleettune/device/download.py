@@ -32,7 +32,7 @@ class Download:
         replace_file(self._folder / SETTINGS_FILE, json.dumps(dict(catalogue.chat)).encode())
         sound = []
         for index, expected in enumerate(catalogue.hashes):
-            if (path := self._folder / part_name(index)).exists() and _sha256(path) != expected:
+            if (path := self._folder / part_name(index)).exists() and sha256_of(path) != expected:
                 log.warning("%s is damaged, and will be downloaded again.", path)
                 path.unlink()
             if not path.exists() and index < len(COMMON_PARTS) + layers:
@@ -52,7 +52,7 @@ class Download:
                     raise TryAgain(f"a coordinator's copy of {part_name(index)} is cut short")
             file.flush()
             os.fsync(file.fileno())
-        if _sha256(draft) != expected:
+        if sha256_of(draft) != expected:
             draft.unlink()
             raise TryAgain(f"{part_name(index)} did not arrive as the catalogue describes it")
         draft.replace(self._folder / part_name(index))
@@ -65,6 +65,6 @@ def remove_parts(folder: Path) -> None:
             path.unlink()
 
 
-def _sha256(path: Path) -> bytes:
+def sha256_of(path: Path) -> bytes:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").digest()

@@ -3,6 +3,7 @@
 import random
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import chain, takewhile
 
 from fleettune.device.disk import Disk, PendingUpdate
@@ -44,7 +45,8 @@ class Legs:
         stop = min(first + ticket.max_examples, stop_in(first, ticket.cluster))
         batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(base.config, next(batches), batches, ticket)
-        request = leg.run(batches) if self._accept(night, ticket, reply.why, waited_s) else None
+        before_try = partial(self._require_a_try, base.config, ticket)
+        request = leg.run(batches, before_try) if self._accept(night, ticket, reply.why, waited_s) else None
         self._link.hang_up()
         self._disk.record(night, "trained", **leg.summary(), **self._limits.traffic.report())
         if isinstance(failure := leg.failure, Refused):
@@ -79,6 +81,10 @@ class Legs:
 
         return chain([first], takewhile(is_allowed, rest))
 
+    def _require_a_try(self, config: ModelConfig, ticket: pb.Ticket, batch: Batch) -> None:
+        """A step may be late more than once, and is taken again if its replica loses it."""
+        self._limits.require(step_bytes(config, ticket, batch.layout, tries=1) + closing_bytes(config, ticket))
+
     def _accept(self, night: int, ticket: pb.Ticket, why: str, waited_s: float) -> bool:
         plan = {"cut": ticket.cut, "rank": ticket.rank, "batch": ticket.batch, "why": why}
         handed = {"cluster": ticket.cluster, "version": ticket.version, "leg": ticket.leg}
@@ -104,6 +110,8 @@ class Legs:
         try:
             reply = self._servers.hand_in(request, pending.aggregators)
         except Refused as refusal:
+            if refusal.reason == Reason.BYTE_CAP:  # the device's own, so the update waits for the next round's
+                raise
             self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
             self._void_updates += refusal.reason == Reason.LEG_VOID
         else:

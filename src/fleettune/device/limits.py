@@ -51,6 +51,8 @@ class Limits:
     """Once it is set, the device hands in what it has, and its next wait raises `Stopped`."""
     save_count: Callable[[], None] = lambda: None
     """Called when `booked` has risen, before those bytes are spent."""
+    spent_by_fetch: Callable[[int], int] = lambda _: 0
+    """What the application's own fetches, which any process may make, have taken of a round's cap."""
     _round: int | None = None
     _uncounted: int = 0
     _booked: int = 0
@@ -108,8 +110,9 @@ class Limits:
 
         If so, they are booked.
         """
-        needed = self.spending[1] + _FRAMING * size + _SMALL_CALLS_BYTES
-        if self.bytes_a_night is None or needed > self.bytes_a_night:
+        round, spent = self.spending
+        needed = spent + _FRAMING * size + _SMALL_CALLS_BYTES
+        if self.bytes_a_night is None or needed + self.spent_by_fetch(round) > self.bytes_a_night:
             return self.bytes_a_night is None
         if needed > self._booked:
             self._booked = int(needed + _BOOKED_AHEAD * self.bytes_a_night)
@@ -129,14 +132,14 @@ def closing_bytes(config: ModelConfig, ticket: pb.Ticket) -> int:
     return packed_size(config, range(ticket.cut), update_rank(ticket.rank), update_codec(ticket.codec))
 
 
-def step_bytes(config: ModelConfig, ticket: pb.Ticket, layout: Layout) -> int:
-    """A step's worst-case traffic, with one retry."""
+def step_bytes(config: ModelConfig, ticket: pb.Ticket, layout: Layout, tries: int = 2) -> int:
+    """A step's worst-case traffic, by default with one retry."""
     codec, every, answers = (
         Codec(ticket.codec),
         (layout.positions, config.width),
         (layout.answer_positions, config.width),
     )
-    return 2 * (2 * encoded_size(every, codec) + encoded_size(answers, codec) + prediction_size(answers, codec))
+    return tries * (2 * encoded_size(every, codec) + encoded_size(answers, codec) + prediction_size(answers, codec))
 
 
 def measuring_bytes(config: ModelConfig, ticket: pb.EvaluationTicket, examples: Sequence[Tokens]) -> int:

@@ -3,10 +3,12 @@
 import logging
 import time
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 
+from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
@@ -72,7 +74,7 @@ class Device:
         self._sources = sources
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.resume(*self._notes.spending)
-        self._limits.save_count = self._save_notes
+        self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
         self._kind = kind
         self._link = link
         self._measures, self._on_progress = measures, on_progress
@@ -103,12 +105,14 @@ class Device:
     def _take_part(self, after: int) -> int:
         self._settle()  # a disk that is still full fails here, at no cost to the link
         self._disk.trim_history()
-        self._legs.deliver()
+        with suppress(Refused):  # by the cap
+            self._legs.deliver()
         self._night, epoch, has_missed_it = after + 1, self._notes.epoch, False
         try:
             hello = self._wait_for_round(after)
             self._night, self._token_limit, self._servers.era = hello.round, hello.token_limit, hello.era
             epoch = max(epoch, hello.epoch)
+            self._legs.deliver()  # before any reading, which would put other examples in the update's places
             self._most_held_back = hello.held_back if self._measures else 0
             has_missed_it = not hello.open  # so it may be awaited for examples that it has since lost, and must say so
             self._start_replacing([*hello.replace, *self._own_rules])
@@ -251,6 +255,9 @@ class Device:
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
         encoding = encoder(self._base.folder, self._token_limit)
         backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
+        if self._inventory.search_returned_files():
+            del backlog
+            backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
         sketcher, earlier_ED = Sketcher(self._base), self._disk.sketches.before(backlog.examples)
         if len(backlog.examples) < TELLING:  # holding one back must not be what leaves too few
             held = backlog.held_back.some(0, len(backlog.held_back))
@@ -341,4 +348,5 @@ class Device:
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         while (reply := self._servers.check_in(request)).HasField("call_again_s"):
             self._servers.rest(reply.call_again_s)
+            self._limits.require(request.ByteSize())
         return reply

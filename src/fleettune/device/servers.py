@@ -61,11 +61,13 @@ class Servers:
         return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)
 
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str]) -> pb.HandInReply:
+        """Until it is answered, or the cap has no room for another try."""
         sending_s = len(request.factors) / calls.SLOWEST_BYTES_PER_S
         failures = crowds = 0
         while True:
             earlier_crowds = crowds
             for address in [*aggregators[:1], *random.sample(aggregators[1:], len(aggregators[1:]))]:
+                self._limits.require(len(request.factors))
                 try:
                     return self._link.call(address, calls.HAND_IN, request, sending_s + _timeout_s(failures))
                 except TryAgain as error:

@@ -18,7 +18,7 @@ from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, Codec, decode_activations, decode_flat, encode
-from fleettune.model.footprint import server_flops
+from fleettune.model.footprint import graph_bytes, server_flops
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Graph
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
@@ -64,7 +64,7 @@ class ServerHalf:
         self._run = kernels.for_model(base.config, exact)
         version = {key: factors for key, factors in version.items() if key[0] in layers}
         self._longest_row = longest_row(base.head)
-        self._rank = len(version[cut, "q"].a_RI)
+        self._cut, self._rank = cut, len(version[cut, "q"].a_RI)
         self._stack = Stack(Start(base, version, self._rank, is_steady=True), layers, self._run)
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._sum: Floats | None = None
@@ -80,6 +80,10 @@ class ServerHalf:
         """The gradients added since this was last called, laid out as the weights are."""
         taken, self._sum = self._sum, None
         return None if taken is None else self._run.rotate_back(taken)
+
+    def graph_bytes(self, layouts: Sequence[Layout]) -> int:
+        """What keeping these passes' graph takes."""
+        return graph_bytes(self._base.config, self._cut, sum(each.positions for each in layouts))
 
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         """A forward pass that no backward pass will follow."""

@@ -105,7 +105,7 @@ class WorkerStep:
         passes, config, step = [exchange.work for exchange in group.values()], self._context.base.config, self._step
         positions = sum(each.layout.positions for each in passes)
         size = footprint.pass_bytes(config, positions)
-        graph_bytes = footprint.graph_bytes(config, self._context.recipe.cut, positions)
+        graph_bytes = half.graph_bytes([each.layout for each in passes])
         has_room, keep_graph = self._pool.has_room_for(size), self._pool.has_room_for(size + graph_bytes)
         self._hold(held := size + graph_bytes * keep_graph)
         predictions, activations = await self._thread.compute(half.forward, passes, keep_graph, rank=step.lane)

@@ -17,17 +17,17 @@ def replace_file(path: Path, data: bytes, mode: int = 0o666) -> None:
             os.truncate(draft, 0)  # or it would keep the last of a full disk's room
         raise
     draft.replace(path)
-    _sync_folder_of(path)
+    sync_folder_of(path)
 
 
 def erase_file(path: Path) -> None:
     """Removes it, and any draft that a crash has left."""
     for each in (path, path.with_suffix(".draft")):
         each.unlink(missing_ok=True)
-    _sync_folder_of(path)
+    sync_folder_of(path)
 
 
-def _sync_folder_of(path: Path) -> None:
+def sync_folder_of(path: Path) -> None:
     folder = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(folder)

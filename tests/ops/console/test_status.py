@@ -89,6 +89,21 @@ def test_it_says_when_the_round_will_end(script, console_of):
     assert explain_round(console_of(script).overview()).sentences[0] == "Round 1 closed 0 s ago: every device is done."
 
 
+def test_no_shortfall_is_forecast_from_the_first_leg_to_end(console_of):
+    names = [f"d{number}" for number in range(20)]
+    script = Script(dict.fromkeys(names, "scanner"))
+    script.open(window_s=300)
+    script.found()
+    for name in names:
+        script.report_backlog(name, 100, "c1")
+    for name in names[1:]:
+        script.assign(name, "c1")
+    script.now += 39
+    script.leg(names[0], "c1", 100)
+    script.publish("c1")
+    assert console_of(script).overview().outlook.endswith("Most first legs are still under way.")
+
+
 def test_the_forecast_waits_for_a_slow_device_however_fast_the_fleet_has_been(console_of):
     script = Script(dict.fromkeys(("slow", "a", "b", "c"), "scanner"))
     script.open(window_s=1000)

@@ -1,8 +1,8 @@
 """Tells devices what has been released, and hands out the adapters a piece at a time."""
 
 import asyncio
-import zlib
 from collections.abc import Awaitable, Callable
+from random import Random
 
 from fleettune.ledger.serving import is_offered, served_by
 from fleettune.ledger.state import Device
@@ -26,7 +26,10 @@ class AdapterDownloads:
         self._blobs: dict[str, asyncio.Task[bytes]] = {}
 
     def announce(self, hello: pb.HelloReply, device: str, config: ModelConfig, mb_s: float) -> pb.HelloReply:
-        """Each device has its own turn, so that the whole fleet's downloads stay under `mb_s`."""
+        """Each device has its own turn, so that the whole fleet's downloads stay under `mb_s`.
+
+        Turns are drawn anew for each release, which may be replaced before the last of them has come.
+        """
         state = self._state
         hello.cluster, hello.reviewed = served_by(state, device) or "", state.reviewed
         if hello.reviewed or state.round.open:
@@ -37,7 +40,7 @@ class AdapterDownloads:
                     hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
         if hello.released and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
-            turn_s = zlib.crc32(device.encode()) / 2**32 * len(state.devices) * size / (mb_s * 2**20)
+            turn_s = Random(f"{device} {state.released_at}").random() * len(state.devices) * size / (mb_s * 2**20)
             hello.fetch_in_s = max(0.0, state.released_at + turn_s - self._ledger.now())
         return hello
 

@@ -64,7 +64,9 @@ class Backlog:
         """The task of each example's source."""
         scans = [scan for source in sources if (scan := _scan(source))]
         self._names = [scan.source.name for scan in scans]
-        self.counts = Counter(repeated=inventory.reread([scan.lines for scan in scans]), broken=0, skipped=0, trimmed=0)
+        unread = sorted({source.name for source in sources} - set(self._names))
+        repeated = inventory.reread([scan.lines for scan in scans], unread)
+        self.counts = Counter(repeated=repeated, broken=0, skipped=0, trimmed=0)
         new = inventory.count(Status.NEW)
         self._to_queue = new - how_many(new, hold_back)
         self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []

@@ -5,13 +5,15 @@ line is given the position at which it will be trained, so an acknowledgement on
 """
 
 import json
+import zlib
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
-from typing import Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
-from fleettune.device.examples.bookmark import Bookmark
+from fleettune.device.examples.bookmark import Bookmark, Span
 from fleettune.device.examples.lines import LINE, Lines, Status, joined
 from fleettune.device.examples.matching import match
 
@@ -20,6 +22,24 @@ GONE_LINES = 100_000
 folder may be unreadable for a night, and come back."""
 NIGHTS_APART = 4
 """How many of the latest nights have spans of their own in the bookmark: an old disk has the ones before them."""
+NO_LINES = -1
+"""Stands for an unread source where the folder has no examples at all, as when its disk is not mounted."""
+
+
+class Search(NamedTuple):
+    """A bookmark that was met while sources could not be read. They may have the saved examples that it lacked."""
+
+    bookmark: Bookmark
+    since: int
+    unread: list[int]
+
+    def as_json(self) -> list[object]:
+        return [*self.bookmark[:-1], self.bookmark.older_files.hex(), self.since, self.unread]
+
+    @classmethod
+    def from_json(cls, fields: list[Any]) -> Self:
+        spans, newest, total, older_files, since, unread = fields
+        return cls(Bookmark([Span(*span) for span in spans], newest, total, bytes.fromhex(older_files)), since, unread)
 
 
 @dataclass
@@ -34,9 +54,12 @@ class Inventory:
     """A hash of each line that was broken or skipped at the last reading."""
     reported: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint32))
     """The same of the last reading that led to an acknowledgement, whose counts the servers therefore have."""
+    search: Search | None = None
+    _unread: list[int] = field(default_factory=list)
 
-    def reread(self, files: list[Lines]) -> int:
+    def reread(self, files: list[Lines], unread: Sequence[str] = ()) -> int:
         """Takes the files as they are now. Returns how many lines are taken for honest repeats of gone ones."""
+        self._unread = [zlib.crc32(ascii(name).encode()) for name in unread] + [NO_LINES] * (not any(map(len, files)))
         self._unqueue(Status.QUEUED, Status.SKIPPED)
         self._undo_holding_back()
         self.files, gone, repeated = match(files, self.files, self.gone)
@@ -89,6 +112,10 @@ class Inventory:
         elif gap > 0:
             self._doubt_the_first(gap, position - 1)
         missing = max(0, gap - (self.count(Status.FOUND) - found))
+        if gap < 0:
+            self.search = None
+        elif missing and bookmark and self._unread:
+            self.search = self.search or Search(bookmark, self.position, self._unread)
         for lines in (*self.files, *self.gone):
             is_undone = lines["position"] >= position
             lines["status"][is_undone & np.isin(lines["status"], (Status.SAVED, Status.HELD_BACK))] = Status.NEW
@@ -98,6 +125,18 @@ class Inventory:
         self.position = position
         return missing
 
+    def search_returned_files(self) -> bool:
+        """Call after a reading. True if it has emptied the queue, to look for saved examples in sources that are back."""
+        if not self.search or set(self.search.unread) <= set(self._unread):
+            return False
+        bookmark, since, unread = self.search
+        self._unqueue(Status.QUEUED)
+        self._undo_holding_back()
+        bookmark.find(self.files, since)
+        unread = [name for name in self._unread if name in unread or NO_LINES in unread]
+        self.search = Search(bookmark, since, unread) if unread else None
+        return True
+
     def retrain_unsure(self) -> None:
         self._unqueue(Status.UNSURE)
 
@@ -106,18 +145,20 @@ class Inventory:
 
     def to_bytes(self) -> bytes:
         sizes = [len(lines) for lines in (*self.files, *self.gone)]
-        heading = json.dumps([self.position, self.starts, len(self.files), sizes, self.most_lines, len(self.left_out)])
+        counts = len(self.files), sizes, self.most_lines, len(self.left_out)
+        heading = json.dumps([self.position, self.starts, *counts, self.search and self.search.as_json()])
         parts = joined([*self.files, *self.gone]), self.left_out, self.reported
         return heading.encode() + b"\n" + b"".join(part.tobytes() for part in parts)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         heading, _, body = data.partition(b"\n")
-        position, starts, present, sizes, most_lines, left_out = json.loads(heading)
+        position, starts, present, sizes, most_lines, left_out, search = json.loads(heading)
         lines = np.frombuffer(body, LINE, sum(sizes)).copy()
         hashes = np.frombuffer(body[lines.nbytes :], np.uint32)
         files = [lines[start:stop] for start, stop in pairwise(np.cumsum([0, *sizes]))]
-        return cls(position, files[:present], files[present:], starts, most_lines, hashes[:left_out], hashes[left_out:])
+        rest = hashes[:left_out], hashes[left_out:], search and Search.from_json(search)
+        return cls(position, files[:present], files[present:], starts, most_lines, *rest)
 
     def _unqueue(self, *statuses: Status) -> None:
         for lines in self.files:

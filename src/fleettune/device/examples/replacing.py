@@ -63,7 +63,15 @@ class Replacer:
         essences = dict(sorted(essences.items(), key=lambda pair: len(pair[1])))
         fakes = _made_up(essences.values(), seed)
         swapped = {text.written: _swap(text, spans, essences, fakes) for text, spans in places.items()}
+        self._check_none_is_left(swapped.values(), secrets)
         return example | _mapped(_content(example), swapped.__getitem__)
+
+    def _check_none_is_left(self, texts: Iterable[str], secrets: Mapping[str, str]) -> None:
+        """A function gives no places. If it finds Tom in a longer word, nothing tells Tomsmith from Tomorrow."""
+        for text in map(Spelling, texts):
+            for name, search in self._searches if any(secret in text.plain for secret in secrets) else ():
+                if any(isinstance(found, str) and _plainly(found) in secrets for found in search(text)):
+                    raise Unusable(f"{name} finds a secret inside a longer word or number (have it give whole ones)")
 
     def _search(self, example: Example) -> tuple[dict[str, str], dict[Spelling, list[Span]]]:
         places: dict[Spelling, list[Span]] = {Spelling(text): [] for text in _texts(example) if self._searches}
@@ -72,7 +80,7 @@ class Replacer:
             for text, spans in places.items():
                 for found in search(text):
                     if isinstance(found, str):
-                        secrets[_trimmed(Spelling(found).plain)] = name
+                        secrets[_plainly(found)] = name
                     else:
                         secrets[_trimmed(text.plain[slice(*found)])] = name
                         spans.append(found)
@@ -116,6 +124,10 @@ def _by_function(finder: Finder, name: str, text: Spelling) -> Iterator[str]:
         if secrets is None or not all(secret in form for secret in set(secrets)):
             raise Unusable(f"the function {name} must return a list of the secrets, as they stand in the text")
         yield from secrets
+
+
+def _plainly(secret: str) -> str:
+    return _trimmed(Spelling(secret).plain)
 
 
 def _trimmed(secret: str) -> str:

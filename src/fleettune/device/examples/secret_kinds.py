@@ -23,7 +23,7 @@ _PHONE = re.compile(
 )
 # Where a run of digits goes on, any part of it may be the card.
 _CARD = re.compile(
-    rf"{_START}(?:(?P<whole>[2-6]\d{{12,18}})\.0(?!{_NEXT_DIGIT})|{_DECIMALS}"
+    rf"{_START}(?:(?P<whole>[2-6]\d{{12,18}})\.\d++(?!{_NEXT_DIGIT})|{_DECIMALS}"
     rf"|(?P<run>[2-6]{_NEXT_DIGIT}{{12,18}}(?!\d){_NEXT_DIGIT}*+))"
 )
 
@@ -33,7 +33,8 @@ _LETTER = rf"(?:[^\W{_UNSPACED}]|[\u0900-\u0963\u0966-\u0dff-])"
 _LOCAL = rf"(?:{_LETTER}|[.+%'])"
 _LAST_LABEL = r"(?=\.[^\W\d_]{2}|\.[\u0900-\u0dff])"
 _EMAIL = re.compile(
-    rf"(?:(?:(?<!{_LOCAL})(?!(?<=\\)[nrt])|(?<=\\[nrt])){_LOCAL}++|(?<![{_UNSPACED}])[{_UNSPACED}]++)"
+    rf"(?:(?:(?<!{_LOCAL})(?!(?<=\\)[nrt])|(?<=\\[nrt])){_LOCAL}++[{_UNSPACED}]*+"
+    rf"|(?<![{_UNSPACED}])[{_UNSPACED}]++)"
     rf"@(?:{_LETTER}+(?:\.{_LETTER}+)*{_LAST_LABEL}|[\w-]+(?:\.[\w-]+)*{_LAST_LABEL})"
 )
 

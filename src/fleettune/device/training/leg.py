@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import groupby
 from statistics import fmean
 
@@ -28,6 +28,9 @@ TIMEOUT_S = 3600.0
 server that is getting nowhere says so itself."""
 RETRY_S = 5.0
 """A call that has failed is repeated until this long after it was first made."""
+
+BeforeTry = Callable[[Batch], None]
+"""Called whenever a batch is about to be sent. It raises `Refused` to end the leg."""
 
 
 class Leg:
@@ -68,13 +71,13 @@ class Leg:
             "step_ms": [round(1000 * seconds) for seconds in self.step_s],
         }
 
-    def run(self, batches: Iterator[Batch]) -> pb.HandInRequest | None:
+    def run(self, batches: Iterator[Batch], before_try: BeforeTry = lambda _: None) -> pb.HandInRequest | None:
         """The update, if any step is stored. Examples that its receipt does not count are left for a later leg."""
         half = None
         if self._base.config.is_small:
             keep_freed_memory()
         try:
-            self._train(half := self.open(), batches)
+            self._train(half := self.open(), batches, before_try)
             self.close()
         except (Refused, TryAgain) as failure:
             self.failure = failure.with_traceback(None)
@@ -91,7 +94,7 @@ class Leg:
             version = unpack(reply.adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
         return DeviceHalf(self._base, version, ticket.cut, ticket.rank, self._codec == Codec.EXACT, seed=ticket.leg)
 
-    def step(self, half: DeviceHalf, batch: Batch) -> None:
+    def step(self, half: DeviceHalf, batch: Batch, before_try: BeforeTry = lambda _: None) -> None:
         """Adds one to `steps`, or sets it back to the first step that the replica lacks."""
         started, layout, trains = time.monotonic(), batch.layout, trains_own_layers(self.ticket, self.steps)
         hidden, columns = encode_activations(half.forward(batch, keep_graph=trains), self._codec)
@@ -104,6 +107,7 @@ class Leg:
             columns=columns,
         )
         for attempts_left in reversed(range(MOST_LATE)):
+            before_try(batch)
             try:
                 self._exchange(half, request, batch, trains)
                 break
@@ -121,7 +125,7 @@ class Leg:
         factors = pack(half.change(), update_codec(self._codec))
         return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses.values()))
 
-    def _train(self, half: DeviceHalf, batches: Iterator[Batch]) -> None:
+    def _train(self, half: DeviceHalf, batches: Iterator[Batch], before_try: BeforeTry) -> None:
         taken: list[Batch] = []
         while not self.steps or time.monotonic() + fmean(self.step_s) < self._ends_at:
             if self.steps == len(taken):
@@ -129,7 +133,7 @@ class Leg:
                     break
                 taken.append(batch)
             try:
-                self.step(half, taken[self.steps])
+                self.step(half, taken[self.steps], before_try)
             except Refused as refusal:
                 if refusal.reason != Reason.OVER_TICKET or not self.steps:
                     raise

@@ -36,7 +36,7 @@ def measure(
         request.held.extend(pb.HeldBack(night=each.number, cluster=each.cluster) for each in disk.held_back.nights)
         reply, request = servers.measure(request), pb.MeasureRequest(round=night)
         disk.held_back.drop([(each.night, each.cluster) for each in reply.worthless])
-        if reply.HasField("call_again_s"):
+        if reply.HasField("call_again_s") and limits.affords(0):
             servers.rest(reply.call_again_s)
             continue
         if not reply.HasField("ticket"):

@@ -16,12 +16,18 @@ class Gpu:
     def __init__(self, base: BaseModel, device: str, dtype: torch.dtype = torch.bfloat16) -> None:
         """The device may be "cpu", which is how tests run without a GPU."""
         self.base, self.config, self.device, self.dtype = base, base.config, torch.device(device), dtype
+        self.make_current()
         self.layer = torch.compile(layer) if self.device.type == "cuda" else layer
         torch.backends.cuda.matmul.allow_tf32 = dtype != torch.float32
         torch.backends.cuda.enable_cudnn_sdp(False)  # it would make a plan for every new size
         self.frozen = {index: self._frozen(base, index) for index in range(1, base.config.layers)}
         self._final_gain_D = self.tensor(base.final_norm)
         self._head_VD = self._whole(base.head, torch.float32)
+
+    def make_current(self) -> None:
+        """For the calling thread, which would otherwise also take memory on GPU 0, where another server has planned."""
+        if self.device.type == "cuda" and self.device.index is not None:
+            torch.cuda.set_device(self.device)
 
     def spare_bytes(self) -> int:
         """What a server may plan on. The rest is for the head's logits, and for gaps between tensors."""

@@ -2,8 +2,11 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import accumulate
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import torch
@@ -12,6 +15,7 @@ from torch import Tensor
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.batch import Layout
 from fleettune.model.codec import LEAST_SPREAD, BadTensor, Codec, decode, decode_flat, encode, encoded_size
+from fleettune.model.footprint import graph_bytes
 from fleettune.model.gpu.codec import Blocks, decode_rows, encode_rows
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.layer import of_any_size, positions
@@ -23,6 +27,10 @@ from fleettune.model.server_half import SHORTEST, Pass, ServerHalf, with_rows
 
 MOST_PASSES = 64
 """The most passes in one product. For a moment, each takes as much memory as the weights."""
+
+T = TypeVar("T")
+Checked = tuple[int, Pass, Floats | None]
+"""A pass, with its place among the call's, and its columns."""
 
 
 class Graph(NamedTuple):
@@ -41,10 +49,26 @@ class Product(NamedTuple):
     input_TD: Tensor
     graph: Graph | None
 
+    def part(self, part: range) -> "Product":
+        if len(part) == len(self.passes):
+            return self
+        starts, own = [0, *accumulate(each.layout.positions for each in self.passes)], slice(part.start, part.stop)
+        return Product(self.indices[own], self.passes[own], self.input_TD[starts[part.start] : starts[part.stop]], None)
+
+
+def _in_parts_that_fit(work: Callable[[range], list[T | BadTensor]], passes: range) -> list[T | BadTensor]:
+    """Halves the passes while memory runs out. One that does not fit alone is refused, so that it stops no others."""
+    with suppress(torch.OutOfMemoryError):
+        return work(passes)
+    if (middle := len(passes) // 2) == 0:
+        return [BadTensor("the GPU has no memory for this batch")]
+    return _in_parts_that_fit(work, passes[:middle]) + _in_parts_that_fit(work, passes[middle:])
+
 
 class GpuHalf(ServerHalf):
     def __init__(self, gpu: Gpu, version: Adapter, cut: int, exact: bool = True) -> None:
         """The products are in the GPU's type, whether or not the weights travel `exact`."""
+        gpu.make_current()  # a half is made on the thread that computes with it
         super().__init__(gpu.base, version, cut, exact)
         self._gpu, self._layers, self.group_positions = gpu, range(cut, gpu.config.layers), 8192
         self._write(self._stack.parameters)
@@ -58,6 +82,14 @@ class GpuHalf(ServerHalf):
         taken, self._sum_LN = self._sum_LN, None
         return None if taken is None else taken.flatten().numpy(force=True)
 
+    def graph_bytes(self, layouts: Sequence[Layout]) -> int:
+        """Rows are padded to whole chunks, and every example to the longest. Each pass has a gradient of its own."""
+        config, packing = self._gpu.config, Packing.of(layouts)
+        attention = 4 * packing.paths_EL.size * config.heads * config.head_dim * len(self._layers)
+        gradients = (min(len(layouts), MOST_PASSES) + 1) * self._weights_LN.numel()
+        padded_bytes = graph_bytes(config, self._cut, len(packing.places_T))
+        return padded_bytes + self._gpu.dtype.itemsize * attention + torch.float32.itemsize * gradients
+
     @torch.no_grad()
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         with torch.enable_grad():  # as in training, or the layer would be compiled again
@@ -67,7 +99,7 @@ class GpuHalf(ServerHalf):
 
     def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[list[EncodedPrediction | BadTensor], Any]:
         replies: dict[int, EncodedPrediction | BadTensor] = {}
-        by_codec, products = defaultdict(list), []
+        by_codec, products = defaultdict(list), list[Product]()
         for index, each in enumerate(passes):
             try:
                 by_codec[each.codec].append((index, each, self._check(each)))
@@ -75,12 +107,20 @@ class GpuHalf(ServerHalf):
                 replies[index] = BadTensor(str(error))  # its traceback would keep this frame's graphs in a cycle
         for alike in by_codec.values():
             for first in range(0, len(alike), MOST_PASSES):
-                indices, some, columns = map(list, zip(*alike[first : first + MOST_PASSES], strict=True))
-                input_TD = self._decode(some, columns)
-                graph = self._through_layers(input_TD, [each.layout for each in some])
-                replies.update(zip(indices, self._predictions(some, graph.hidden_AD.detach()), strict=True))
-                products.append(Product(indices, some, input_TD, graph if keep_graph else None))
+                some = alike[first : first + MOST_PASSES]
+                own = _in_parts_that_fit(partial(self._forward, some, keep_graph, products), range(len(some)))
+                replies.update(zip((index for index, _, _ in some), own, strict=True))
         return [replies[index] for index in range(len(passes))], products
+
+    def _forward(
+        self, checked: list[Checked], keep_graph: bool, products: list[Product], part: range
+    ) -> list[EncodedPrediction | BadTensor]:
+        indices, passes, columns = map(list, zip(*checked[part.start : part.stop], strict=True))
+        input_TD = self._decode(passes, columns)
+        graph = self._through_layers(input_TD, [each.layout for each in passes])
+        replies = self._predictions(passes, graph.hidden_AD.detach())
+        products.append(Product(indices, passes, input_TD, graph if keep_graph and len(part) == len(checked) else None))
+        return replies
 
     @np.errstate(all="ignore")
     def backward(
@@ -90,33 +130,36 @@ class GpuHalf(ServerHalf):
         for product in activations:
             given = [gradients[index] for index in product.indices]
             if any(gradient is not None for gradient in given):
-                own = self._backward(product, given, [weights[index] for index in product.indices])
+                own = _in_parts_that_fit(partial(self._backward, product, gradients, weights), range(len(given)))
                 for index, gradient, reply in zip(product.indices, given, own, strict=True):
                     replies[index] = None if gradient is None else reply
         return replies
 
-    def _backward(self, product: Product, given: list[Floats | None], weights: list[float]) -> list[bytes | BadTensor]:
+    def _backward(
+        self, whole: Product, gradients: Sequence[Floats | None], weights: Sequence[float], part: range
+    ) -> list[bytes | BadTensor]:
+        product = whole.part(part)
         layouts, codec = [each.layout for each in product.passes], product.passes[0].codec
         graph = product.graph or self._through_layers(product.input_TD, layouts)
         gradient_AD = np.zeros(graph.hidden_AD.shape, np.float32)
         wanted = np.zeros(len(layouts) + 1, np.float32)
-        for index, (each, _, answers) in enumerate(with_rows(product.passes)):
-            if (given_AD := given[index]) is not None:
+        for place, (each, _, answers) in enumerate(with_rows(product.passes)):
+            if (given_AD := gradients[index := product.indices[place]]) is not None:
                 gradient_AD[answers] = given_AD
-                wanted[index] = weights[index] * pass_length(given_AD, len(each.layout.lengths), self._longest_row)
+                wanted[place] = weights[index] * pass_length(given_AD, len(each.layout.lengths), self._longest_row)
         wanted_P = self._gpu.tensor(wanted)
         gradient_TD, *layers = torch.autograd.grad(graph.hidden_AD, graph.leaves, self._gpu.tensor(gradient_AD))
         lengths_P = torch.stack([torch.linalg.vector_norm(own_PN, dim=1) for own_PN in layers]).norm(dim=0)
         scales_P = torch.where(lengths_P > SHORTEST, wanted_P / lengths_P, 0)
         if self._sum_LN is None:
             self._sum_LN = torch.zeros(self._weights_LN.shape, device=self._gpu.device)
-        for sum_N, own_PN in zip(self._sum_LN, layers, strict=True):
-            sum_N.addmv_(own_PN.nan_to_num_(0, 0, 0).T, scales_P)
         rows = [rows for each, rows, _ in with_rows(product.passes) if each.with_loss]
         encoded, replies = iter(self._encode(gradient_TD, rows, codec)), []
         for each, length in zip(product.passes, lengths_P[:-1].tolist(), strict=True):
             data = next(encoded) if each.with_loss else b""
             replies.append(data if math.isfinite(length) else BadTensor("the gradient is not finite"))
+        for sum_N, own_PN in zip(self._sum_LN, layers, strict=True):  # last, since all before it may be tried again
+            sum_N.addmv_(own_PN.nan_to_num_(0, 0, 0).T, scales_P)
         return replies
 
     def _write(self, parameters: Floats) -> None:

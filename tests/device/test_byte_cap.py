@@ -1,0 +1,100 @@
+"""Nothing that a device repeats takes it past its cap."""
+
+import asyncio
+from unittest.mock import Mock
+
+from fleettune.device import adapter
+from fleettune.device import servers as servers_module
+from fleettune.ledger import records
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import TryAgain
+from tests.device.test_adapter import Coordinator
+from tests.device.test_limits import CAP, limited
+from tests.device.test_night import history, night
+from tests.support.servers import running_servers
+
+
+def within_the_cap(traffic) -> None:
+    assert traffic.up + traffic.down <= CAP
+
+
+async def test_an_unanswered_update_waits_for_the_next_rounds_cap_and_is_saved_once(tmp_path, monkeypatch):
+    def lose_the_answer(call, reply):
+        within_the_cap(traffic)
+        if call is calls.HAND_IN:
+            raise TryAgain("lost")
+        return reply
+
+    monkeypatch.setattr(servers_module, "pause_s", lambda _: 0)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        device, traffic = limited(servers, "a", 8, lose_the_answer, bytes_a_night=CAP)
+        await night(device)
+        device, again = limited(servers, "a", 8, bytes_a_night=CAP)
+        await night(device)
+        assert not history(servers, "a", "acked") and again.up + again.down < CAP / 10
+
+        await servers.ledger.propose(records.CloseRound(1, ""))
+        await servers.open_round([])
+        await night(device, after=1)
+        assert history(servers, "a", "acked") and servers.ledger.state.devices["a"].position == 8
+        assert sum(len(lines) for lines in device._inventory.files) == device.progress["examples"].acknowledged
+
+
+async def test_steps_that_are_taken_again_keep_to_the_cap(tmp_path):
+    def lose_the_first_step(call, reply):
+        within_the_cap(traffic)
+        if call is calls.FORWARD and reply.stamp.step:
+            return pb.ForwardReply(stamp=pb.Stamp(leg=reply.stamp.leg, version=reply.stamp.version, step=0))
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        device, traffic = limited(servers, "a", 400, lose_the_first_step, bytes_a_night=CAP)
+        link, first_step = device._link.link, {}
+
+        def answer_the_first_step_as_before(address, call, request, timeout_s, ask=link.call):
+            if call in (calls.FORWARD, calls.BACKWARD) and not request.stamp.step:
+                key = call.name, request.stamp.leg
+                return first_step.get(key) or first_step.setdefault(key, ask(address, call, request, timeout_s))
+            return ask(address, call, request, timeout_s)
+
+        link.call = answer_the_first_step_as_before
+        await night(device)
+        assert history(servers, "a", "finished")[0]["why"] == "byte_cap"
+
+
+async def test_a_device_that_waits_for_a_slot_keeps_to_the_cap(tmp_path):
+    def tell_it_to_wait(call, reply):
+        within_the_cap(traffic)
+        if call is calls.CHECK_IN:
+            traffic.down += 5000  # a new connection's handshake
+            return pb.CheckInReply(call_again_s=0)
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        device, traffic = limited(servers, "a", 0, tell_it_to_wait, bytes_a_night=CAP)
+        await night(device)
+        assert history(servers, "a", "finished")[0]["why"] == "byte_cap"
+
+
+async def test_what_the_application_fetches_is_counted(tmp_path, monkeypatch):
+    def link_that_carries_a_whole_cap(_credentials, traffic=None):
+        (traffic or Mock(down=0)).down += CAP
+        return Mock()
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        await night(limited(servers, "a", 0, bytes_a_night=CAP)[0])
+        coordinator = Coordinator(state := tmp_path / "a")
+        coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
+        monkeypatch.setattr(adapter, "GrpcLink", link_that_carries_a_whole_cap)
+        assert (await asyncio.to_thread(adapter.fetch_adapter, state)).version == 5
+        await night(limited(servers, "a", 8, bytes_a_night=CAP)[0])
+        assert not history(servers, "a", "trained") and history(servers, "a", "finished")[-1]["why"] == "byte_cap"

@@ -1,0 +1,111 @@
+"""A fetch survives other fetches, kills and power cuts, and every device gets its turn."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+from threading import Thread
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from fleettune.device import adapter
+from fleettune.device.adapter import Adapters, fetch_adapter
+from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.wire import fleet_pb2 as pb
+from tests.device.test_adapter import CONFIG, Coordinator, coordinator, in_use  # noqa: F401
+
+DAY_S = 86_400
+
+
+def test_a_whole_download_that_another_process_clears_away_is_no_error(coordinator, monkeypatch):  # noqa: F811
+    fetch_piece = Adapters._fetch_piece
+
+    def overtaken_at_the_end(*arguments):
+        if (reply := fetch_piece(*arguments)) is None:
+            monkeypatch.setattr(Adapters, "_fetch_piece", fetch_piece)
+            coordinator.release("c1", 6), coordinator.fetch()
+        return reply
+
+    coordinator.release("c1", 5)
+    monkeypatch.setattr(Adapters, "_fetch_piece", overtaken_at_the_end)
+    assert coordinator.fetch() == 6
+
+
+def test_two_fetches_that_name_the_base_model_do_not_share_a_draft(coordinator, monkeypatch):  # noqa: F811
+    coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
+    replace_file, other = adapter.replace_file, Thread(target=fetch_adapter, args=(coordinator.folder, "other"))
+
+    def while_the_other_runs(*arguments):
+        monkeypatch.setattr(adapter, "replace_file", replace_file)
+        other.start(), other.join(2)
+        assert other.is_alive()
+        replace_file(*arguments)
+
+    monkeypatch.setattr(adapter, "replace_file", while_the_other_runs)
+    folder = fetch_adapter(coordinator.folder, "one").folder
+    other.join()
+    assert json.loads((folder / "adapter_config.json").read_text())["base_model_name_or_path"] == "other"
+
+
+def test_a_draft_that_a_power_cut_has_zeroed_is_fetched_again_at_once(coordinator):  # noqa: F811
+    coordinator.release("c1", 5)
+    coordinator.meddle = Mock(side_effect=[None, None, KeyboardInterrupt])
+    with pytest.raises(KeyboardInterrupt):
+        coordinator.fetch()
+    [draft] = coordinator.folder.glob("adapters/*.draft")
+    draft.write_bytes(bytes(draft.stat().st_size))
+    coordinator.meddle = Mock()
+    assert coordinator.fetch() == 5
+
+
+def test_an_adapter_that_was_half_deleted_is_not_put_in_use_by_a_rollback(coordinator, monkeypatch):  # noqa: F811
+    def killed_after_the_weights(folder):
+        (folder / "adapter_model.safetensors").unlink()
+        raise KeyboardInterrupt
+
+    coordinator.release("c1", 5), coordinator.fetch()
+    first = (cluster := coordinator.state.clusters["c1"]).released
+    coordinator.release("c1", 6), coordinator.fetch(), coordinator.release("c1", 7)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(shutil, "rmtree", killed_after_the_weights)
+        coordinator.fetch()
+    cluster.released = replace(first, number=8)
+    Adapters(coordinator, CONFIG, coordinator.folder, adapter.Limits()).update("", Mock())
+    assert in_use(coordinator) == 8 and (coordinator.folder / "adapter/adapter_model.safetensors").exists()
+
+
+def test_a_power_cut_neither_brings_an_old_adapter_back_nor_a_withdrawn_one(coordinator, monkeypatch):  # noqa: F811
+    def links(folder):
+        return {path.name: path.readlink() for path in folder.iterdir() if path.is_symlink()}
+
+    def sync(descriptor):
+        if (path := Path(f"/proc/self/fd/{descriptor}").readlink()) in on_disk:
+            on_disk[path] = links(path)
+
+    on_disk = {coordinator.folder: {}, coordinator.folder / "adapters": {}}
+    monkeypatch.setattr(os, "fsync", sync)
+    coordinator.release("c1", 5)
+    for change in (coordinator.fetch, AdapterFolder(coordinator.folder).clear):
+        change()
+        assert on_disk == {folder: links(folder) for folder in on_disk}
+
+
+def test_every_device_gets_a_turn_though_the_fleets_downloads_take_two_days(coordinator):  # noqa: F811
+    state, fetched = coordinator.state, set()
+    state.devices = dict.fromkeys(map(str, range(100)), state.devices["a"])
+    coordinator.release("c1", 5)
+    state.round.open, state.terms, coordinator.now = True, Mock(version_rank=4), lambda: state.released_at
+
+    def waits_s(mb_s):
+        hellos = {name: coordinator._service.announce(pb.HelloReply(), name, CONFIG, mb_s) for name in state.devices}
+        return {name: hello.fetch_in_s for name, hello in hellos.items()}
+
+    mb_s = max(waits_s(1.0).values()) / (2 * DAY_S)
+    for night in range(14):
+        state.released_at = night * DAY_S
+        tonight = {name for name, wait_s in waits_s(mb_s).items() if wait_s < DAY_S}
+        assert len(tonight) < 70
+        fetched |= tonight
+    assert len(fetched) == 100

@@ -1,0 +1,76 @@
+"""A GPU's half says what its graphs take, goes on when memory runs out, and keeps to its own GPU."""
+
+from threading import get_ident
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+import torch
+
+from fleettune.model.batch import Batch
+from fleettune.model.codec import BadTensor, Codec
+from fleettune.model.gpu.engine import Gpu
+from fleettune.model.gpu.half import GpuHalf
+from fleettune.split.compute_thread import ComputeThread
+from tests.model.test_gpu import base, batches_of, results  # noqa: F401
+from tests.support.models import random_adapter
+from tests.support.passes import error, exchange, pass_of
+
+
+@pytest.fixture
+def half(base):  # noqa: F811
+    return GpuHalf(Gpu(base, "cpu", torch.float32), random_adapter(base.config, 8), 1)
+
+
+def passes_of(half, batches):
+    return [pass_of(half._base, random_adapter(half._base.config, 8), batch, 1, Codec.EXACT) for batch in batches]
+
+
+@pytest.mark.parametrize("lengths", [[[2]] * 30, [[190], *[[2] * 16] * 8], [[40] * 4] * 4], ids=str)
+def test_a_kept_graph_takes_no_more_than_is_budgeted(half, lengths):
+    batches, held = [Batch.of([(np.arange(length) % 50, 1) for length in each]) for each in lengths], {}
+    gpu = half._gpu
+    fixed = [*half._factors, *(x for layer in gpu.frozen.values() for part in layer for x in part.values())]
+
+    def note(tensor):
+        held[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
+        return tensor
+
+    with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
+        _kept = half.forward(passes_of(half, batches), keep_graph=True)
+    taken = sum(held.values()) - sum(held.get(x.untyped_storage().data_ptr(), 0) for x in fixed)
+    gradients = 4 * len(batches) * half._weights_LN.numel()
+    assert taken + gradients <= half.graph_bytes([batch.layout for batch in batches]) < 3 * (taken + gradients)
+
+
+@pytest.mark.parametrize("where", ["_predictions", "_encode"])
+def test_passes_that_do_not_fit_together_are_computed_in_parts(half, monkeypatch, where):
+    def only_for_two(*arguments, work=getattr(half, where)):
+        if len(next(each for each in arguments if isinstance(each, list))) > 2:
+            raise torch.OutOfMemoryError
+        return work(*arguments)
+
+    batches = batches_of(half._base, 2, 5, 1, 4, 3)
+    expected = list(results(half._base, half, batches, passes := passes_of(half, batches)))
+    monkeypatch.setattr(half, where, only_for_two)
+    assert max(error(*pair) for pair in zip(results(half._base, half, batches, passes), expected, strict=True)) < 1e-4
+
+
+def test_a_pass_that_does_not_fit_alone_stops_no_other(half, monkeypatch):
+    def only_for_few_examples(input_TD, layouts, work=half._through_layers):
+        if any(len(each.lengths) > 4 for each in layouts):
+            raise torch.OutOfMemoryError
+        return work(input_TD, layouts)
+
+    monkeypatch.setattr(half, "_through_layers", only_for_few_examples)
+    batches = batches_of(half._base, 2, 5, 1)
+    replies, gradients = exchange(half._base, half, batches, passes_of(half, batches), [1.0] * 3)
+    assert isinstance(replies[1], BadTensor) and list(map(type, gradients)) == [bytes, type(None), bytes]
+
+
+async def test_the_thread_that_computes_has_the_servers_gpu_as_its_own(half, monkeypatch):
+    current, gpu, thread = {}, half._gpu, ComputeThread()
+    monkeypatch.setattr(torch.cuda, "set_device", lambda device: current.update({get_ident(): device.index}))
+    gpu.device, gpu.tensor = torch.device("cuda:3"), Mock(side_effect=torch.from_numpy)
+    await thread.compute(GpuHalf, gpu, random_adapter(gpu.config, 8), 1)
+    assert await thread.compute(lambda: current.get(get_ident())) == 3
