@@ -20,6 +20,31 @@ LAYOUTS = {
 }
 
 
+@pytest.mark.parametrize("is_wiped", [True, False])
+def test_lines_that_were_held_back_are_not_counted_as_saved_and_hide_no_missing_ones(monkeypatch, is_wiped):
+    monkeypatch.setattr("tests.device.test_inventory.Backlog", partial(Backlog, hold_back=8))
+    machine = Machine(first=range(200))
+    machine.night()
+    old = Inventory() if is_wiped else copy.deepcopy(machine.inventory)
+    machine.files |= {"short": list(range(200, 205)), "long": list(range(205, 400))}
+    machine.night()
+    machine.inventory, lacks_a_file = copy.deepcopy(old), machine.clone()
+    assert (machine.night(), machine.missing, len(machine.called_saved())) == ([], 0, len(machine.ledger.trained))
+    lacks_a_file.inventory = old
+    del lacks_a_file.files["short"]
+    assert (lacks_a_file.night(), lacks_a_file.missing) == ([], 5)
+
+
+@pytest.mark.xfail(strict=True, reason="a bookmark of 256 bytes cannot tell a year's files from new ones")
+def test_no_new_file_is_unsure_after_a_loss_however_many_old_ones_there_are():
+    machine = Machine(**{f"day{day}": range(3 * day, 3 * day + 3) for day in range(365)})
+    machine.night()
+    del machine.files["day0"]
+    machine.files |= {f"new{day}": list(range(3 * day, 3 * day + 3)) for day in range(400, 430)}
+    machine.wipe()
+    assert machine.night() == list(range(1200, 1290))
+
+
 @pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("is_wiped", [True, False])
 def test_what_was_held_back_or_trained_in_nights_that_were_cut_short_stays_out(monkeypatch, layout, is_wiped):

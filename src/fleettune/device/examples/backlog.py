@@ -92,7 +92,7 @@ class Backlog:
         )
 
     def progress(self) -> dict[str, Progress]:
-        left_out = Status.SKIPPED, Status.HELD_BACK
+        left_out = Status.SKIPPED, Status.HELD_BACK, Status.FOUND_HELD_BACK
         return {
             name: Progress(int(is_saved(lines).sum()), int((~np.isin(lines["status"], left_out)).sum()))
             for name, lines in zip(self._names, self._inventory.files, strict=True)

@@ -20,8 +20,9 @@ from fleettune.device.examples.lines import Lines, Status, is_settled
 SPANS = 6
 ANCHOR_LINES = 4
 FILTER_BYTES = 96
+HELD_BACK_WRAP = 2**16
 
-_HEADER, _SPAN = struct.Struct("<BII"), struct.Struct("<5I")
+_HEADER, _SPAN = struct.Struct("<BIIH"), struct.Struct("<5I")
 _MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
 
 
@@ -43,6 +44,8 @@ class Bookmark(NamedTuple):
     older_total: int
     older_files: bytes
     """A Bloom filter of the first line of each file that has lines older than the spans."""
+    held_back: int = 0
+    """How many lines the device has ever held back, modulo `HELD_BACK_WRAP`. The spans have them among the saved."""
 
     @classmethod
     def of(cls, files: list[Lines], gone: list[Lines], starts: Sequence[int]) -> Self:
@@ -62,7 +65,7 @@ class Bookmark(NamedTuple):
         return cls(latest, newest, total % 2**32, np.packbits(bits).tobytes())
 
     def encrypt(self, key: bytes) -> bytes:
-        header = _HEADER.pack(len(self.spans), self.older_newest, self.older_total)
+        header = _HEADER.pack(len(self.spans), self.older_newest, self.older_total, self.held_back)
         return AESSIV(key).encrypt(b"".join([header, *(_SPAN.pack(*s) for s in self.spans), self.older_files]), None)
 
     @classmethod
@@ -71,9 +74,10 @@ class Bookmark(NamedTuple):
             data = AESSIV(key).decrypt(data, None)
         except (InvalidTag, ValueError):
             return None
-        count, newest, total = _HEADER.unpack_from(data)
+        count, newest, total, held_back = _HEADER.unpack_from(data)
         end = _HEADER.size + count * _SPAN.size
-        return cls([Span(*fields) for fields in _SPAN.iter_unpack(data[_HEADER.size : end])], newest, total, data[end:])
+        spans = [Span(*fields) for fields in _SPAN.iter_unpack(data[_HEADER.size : end])]
+        return cls(spans, newest, total, data[end:], held_back)
 
     def find(self, files: list[Lines], since: int) -> None:
         """Settles those of the new lines that were trained at or after that position."""

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, Self
 
 import numpy as np
 
-from fleettune.device.examples.bookmark import Bookmark, Span
+from fleettune.device.examples.bookmark import HELD_BACK_WRAP, Bookmark, Span
 from fleettune.device.examples.lines import LINE, Lines, Status, joined
 from fleettune.device.examples.matching import match
 
@@ -34,7 +34,7 @@ class Search(NamedTuple):
     unread: list[int]
 
     def as_json(self) -> list[object]:
-        return [*self.bookmark[:-1], self.bookmark.older_files.hex(), self.since, self.unread]
+        return [*self.bookmark[:3], self.bookmark.older_files.hex(), self.since, self.unread]
 
     @classmethod
     def from_json(cls, fields: list[Any]) -> Self:
@@ -54,6 +54,8 @@ class Inventory:
     """A hash of each line that was broken or skipped at the last reading."""
     reported: np.ndarray = field(default_factory=lambda: np.zeros(0, np.uint32))
     """The same of the last reading that led to an acknowledgement, whose counts the servers therefore have."""
+    held_back: int = 0
+    """How many lines it has ever held back, as the bookmark counts them."""
     search: Search | None = None
     _unread: list[int] = field(default_factory=list)
 
@@ -87,15 +89,18 @@ class Inventory:
 
     def advance(self, position: int) -> None:
         """The queue has been acknowledged up to here."""
+        for lines in self.files if position > self.position else ():
+            confirmed = (lines["status"] == Status.HELD_BACK) & (lines["position"] == self.position)
+            self.held_back = (self.held_back + int(confirmed.sum())) % HELD_BACK_WRAP
         self.position = position
         for lines in self.files:
             lines["status"][(lines["status"] == Status.QUEUED) & (lines["position"] < position)] = Status.SAVED
 
     def bookmark(self, position: int) -> Bookmark:
         """The bookmark as it will be once the queue is acknowledged up to there."""
-        then = Inventory(self.position, [lines.copy() for lines in self.files])
+        then = Inventory(self.position, [lines.copy() for lines in self.files], held_back=self.held_back)
         then.advance(position)
-        return Bookmark.of(then.files, self.gone, self.starts)
+        return Bookmark.of(then.files, self.gone, self.starts)._replace(held_back=then.held_back)
 
     def catch_up(self, position: int, bookmark: Bookmark | None) -> int:
         """Takes the ledger's position, and empties the queue. Returns how many saved examples it cannot account for.
@@ -106,12 +111,12 @@ class Inventory:
             self.files, self.gone = [], []
         self._unqueue(Status.QUEUED)
         self._undo_holding_back()
-        gap, found = position - self.position, self.count(Status.FOUND)
+        missing = max(0, gap := position - self.position)
         if gap > 0 and bookmark:
-            bookmark.find(self.files, self.position)
+            missing = self._find(bookmark, gap)
         elif gap > 0:
             self._doubt_the_first(gap, position - 1)
-        missing = max(0, gap - (self.count(Status.FOUND) - found))
+        self.held_back = bookmark.held_back if bookmark else 0
         if gap < 0:
             self.search = None
         elif missing and bookmark and self._unread:
@@ -119,14 +124,14 @@ class Inventory:
         for lines in (*self.files, *self.gone):
             is_undone = lines["position"] >= position
             lines["status"][is_undone & np.isin(lines["status"], (Status.SAVED, Status.HELD_BACK))] = Status.NEW
-            is_undone &= np.isin(lines["status"], (Status.FOUND, Status.UNSURE))
+            is_undone &= np.isin(lines["status"], (Status.FOUND, Status.FOUND_HELD_BACK, Status.UNSURE))
             lines["status"][is_undone] = Status.UNSURE
             lines["position"][is_undone] = max(0, position - 1)
         self.position = position
         return missing
 
     def search_returned_files(self) -> bool:
-        """Call after a reading. True if it has emptied the queue, to look for saved examples in sources that are back."""
+        """Call after a reading. True if it emptied the queue, to look for saved examples in sources that are back."""
         if not self.search or set(self.search.unread) <= set(self._unread):
             return False
         bookmark, since, unread = self.search
@@ -145,7 +150,7 @@ class Inventory:
 
     def to_bytes(self) -> bytes:
         sizes = [len(lines) for lines in (*self.files, *self.gone)]
-        counts = len(self.files), sizes, self.most_lines, len(self.left_out)
+        counts = len(self.files), sizes, self.most_lines, len(self.left_out), self.held_back
         heading = json.dumps([self.position, self.starts, *counts, self.search and self.search.as_json()])
         parts = joined([*self.files, *self.gone]), self.left_out, self.reported
         return heading.encode() + b"\n" + b"".join(part.tobytes() for part in parts)
@@ -153,12 +158,27 @@ class Inventory:
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         heading, _, body = data.partition(b"\n")
-        position, starts, present, sizes, most_lines, left_out, search = json.loads(heading)
+        position, starts, present, sizes, most_lines, left_out, held_back, search = json.loads(heading)
         lines = np.frombuffer(body, LINE, sum(sizes)).copy()
         hashes = np.frombuffer(body[lines.nbytes :], np.uint32)
         files = [lines[start:stop] for start, stop in pairwise(np.cumsum([0, *sizes]))]
-        rest = hashes[:left_out], hashes[left_out:], search and Search.from_json(search)
+        rest = hashes[:left_out], hashes[left_out:], held_back, search and Search.from_json(search)
         return cls(position, files[:present], files[present:], starts, most_lines, *rest)
+
+    def _find(self, bookmark: Bookmark, saved: int) -> int:
+        """Settles what was saved or held back since this disk's position. Returns how many of those it lacks."""
+        were_new = [lines["status"] == Status.NEW for lines in self.files]
+        bookmark.find(self.files, self.position)
+        found = [
+            (lines, np.flatnonzero(was_new & (lines["status"] == Status.FOUND)))
+            for lines, was_new in zip(self.files, were_new, strict=True)
+        ]
+        held_back, spare = (bookmark.held_back - self.held_back) % HELD_BACK_WRAP, sum(len(x) for _, x in found) - saved
+        missing, spare = max(0, held_back - spare), min(held_back, spare)
+        for lines, rows in reversed(found):
+            lines["status"][rows[::-1][: max(0, spare)]] = Status.FOUND_HELD_BACK
+            spare -= len(rows)
+        return missing
 
     def _unqueue(self, *statuses: Status) -> None:
         for lines in self.files:

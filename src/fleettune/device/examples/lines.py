@@ -23,6 +23,8 @@ class Status(IntEnum):
     """It may or may not have been saved, so it is neither trained nor called saved."""
     HELD_BACK = 6
     """Kept to measure with. Its position is the device's when it was chosen, and the choice stands once that moves."""
+    FOUND_HELD_BACK = 7
+    """Found, and counted as held back. The bookmark says how many of the found were, though not which."""
 
 
 LINE = np.dtype([("digest", "<u8"), ("position", "<u4"), ("status", "u1")])

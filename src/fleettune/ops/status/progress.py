@@ -134,8 +134,14 @@ def _forecast(
     tail = f" It will end waiting for {plural(slow, 'device')}." if 0 < slow < len(left) / 2 else ""
     if unknown := len(left.keys() - rates.keys()):
         tail += f" It may take longer: the speed of {plural(unknown, 'device')} is not known yet."
-    if ends_s >= window_s and median_low([in_leg_s.get(name, 0.0) for name in left] or [0]) > (now - this.opened_at) / 2:
-        return window_s, f"Round {this.number} will end within {duration(window_s)}. Most first legs are still under way."
+    if (
+        ends_s >= window_s
+        and median_low([in_leg_s.get(name, 0.0) for name in left] or [0]) > (now - this.opened_at) / 2
+    ):
+        return (
+            window_s,
+            f"Round {this.number} will end within {duration(window_s)}. Most first legs are still under way.",
+        )
     if ends_s >= window_s:
         return window_s, (
             f"Round {this.number} will end in {duration(window_s)}, at this pace {count(short)} examples short.{tail}"
