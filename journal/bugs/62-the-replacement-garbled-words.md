@@ -12,5 +12,5 @@ with an s after it, a name's words run together, and a code of letters and digit
 
 **Test.** `tests/device/test_spellings.py`, `test_a_word_or_a_number_that_only_holds_a_secret_s_letters_stays`.
 
-**Cost.** A name of under six letters that a function finds is left where it is part of any other longer word,
-as in `tomsmith`: nothing tells that from `tomorrow`.
+**Cost.** A name of under six letters was left where it is part of any other longer word, as in `Tomsmith`: nothing tells
+that from `Tomorrow`. If the function finds it there, the example is now skipped.

@@ -45,7 +45,9 @@ def test_a_kept_graph_takes_no_more_than_is_budgeted(half, lengths):
 
 @pytest.mark.parametrize("where", ["_predictions", "_encode"])
 def test_passes_that_do_not_fit_together_are_computed_in_parts(half, monkeypatch, where):
-    def only_for_two(*arguments, work=getattr(half, where)):
+    work = getattr(half, where)
+
+    def only_for_two(*arguments):
         if len(next(each for each in arguments if isinstance(each, list))) > 2:
             raise torch.OutOfMemoryError
         return work(*arguments)

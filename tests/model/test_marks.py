@@ -1,6 +1,9 @@
 """An answer is taught only if nothing marks it as bad, and only as the model's template writes it."""
 
+from contextlib import suppress
+
 import pytest
+from transformers import AutoTokenizer
 
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.shapes import Broken, parse_example
@@ -64,6 +67,43 @@ def test_an_earlier_call_is_scored_although_the_list_of_tools_has_moved(tmp_path
     ids, mask = ours(folder, {"messages": turns, "tools": TOOLS})
     scored = Encoder(folder).decode([token for token, is_scored in zip(ids, mask, strict=True) if is_scored])
     assert scored == 'CALL {"name": "weigh", "arguments": {"box": "SEVEN"}}\nNo\nYes\n'
+
+
+THINKS_SINCE_THE_LAST_QUESTION = """\
+{% for turn in messages %}
+{{ turn.role }}:{{ '<think/>' if turn.role == 'assistant' and not messages[loop.index:] | selectattr('role', '==', 'user') | list }}\
+{{ turn.content or '' }}{% for call in turn.tool_calls or [] %}{{ ' + ' if turn.content }}CALL {{ call.function.name }}{% endfor %};
+{% endfor %}
+{{ 'assistant:<think/>' if add_generation_prompt }}"""  # noqa: E501
+
+
+def test_an_earlier_call_is_scored_where_content_would_have_a_separator_after_it(tmp_path):
+    folder = model(tmp_path / "model", THINKS_SINCE_THE_LAST_QUESTION)
+    turns = [ASKED, CALLED, {"role": "tool", "content": "dry"}, ANSWERED, *say("Sure?", "Yes")]
+    ids, mask = ours(folder, {"messages": turns})
+    scored = Encoder(folder).decode([token for token, is_scored in zip(ids, mask, strict=True) if is_scored])
+    assert scored == "CALL weigh;\nNo;\nYes;\n"
+
+
+@pytest.mark.parametrize("read_as", ["reasoning_content", "thinking"])
+@pytest.mark.parametrize("given_as", ["reasoning_content", "thinking", "reasoning"])
+def test_reasoning_reaches_the_template_under_any_name_as_in_transformers(tmp_path, given_as, read_as):
+    template = "{% for turn in messages %}{{ turn.role }}: {{ turn.NAME }} {{ turn.content }};{% endfor %}"
+    folder, turns = model(tmp_path / "model", template.replace("NAME", read_as)), [ASKED, ANSWERED | {given_as: "Wet"}]
+    wanted = AutoTokenizer.from_pretrained(folder).apply_chat_template(turns, tokenize=False)
+    assert "Wet" in wanted and Encoder(folder).decode(ours(folder, {"messages": turns})[0]) == wanted
+
+
+def test_a_tools_answer_is_not_scored_where_the_template_writes_it_inside_the_calling_turn(tmp_path):
+    template = """{% for turn in messages if turn.role != 'tool' %}{{ turn.role }}:{% if turn.tool_calls %}
+    CALL {{ turn.tool_calls[0].function.name }} {{ messages[2].content if messages[2:] }} {% endif %}{{ turn.content }};
+    {% endfor %}{{ 'assistant:' if add_generation_prompt }}"""
+    turns = [ASKED, CALLED | {"content": "Wait"}, {"role": "tool", "content": "dry"}, ANSWERED]
+    encoder = Encoder(model(tmp_path / "model", template))
+    with suppress(Unusable):
+        encoded = encoder.encode_or_explain(parse_example({"messages": turns}))
+        answer = encoded.ids[-encoded.answer :]
+        assert "dry" not in encoder.decode([each for at, each in enumerate(answer) if at not in encoded.ignored])
 
 
 @pytest.mark.parametrize("shape", SHAPES)

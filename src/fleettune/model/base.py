@@ -84,6 +84,7 @@ class BaseModel:
         weight = self.tensors.get(name)
         if weight is None or weight.shape != shape:
             raise UserError(f"{self.folder} has no tensor {name} of shape {shape}: download the whole model again.")
+        _ = weight.stored_as  # it refuses a type that is not computed
         return weight
 
 

@@ -50,8 +50,8 @@ class ChatTemplate:
     def render(self, messages: Sequence[Message], first: int, options: Mapping[str, Any]) -> tuple[str, list[Span]]:
         """The text, and where in it the assistant's turns lie, from the message `first` on."""
         text = _unmarked(marked := self._render(messages, options))
-        self._check_all_is_written(messages, options)
         turns = [index for index, message in enumerate(messages) if message["role"] == "assistant" and index >= first]
+        self._check_all_is_written(messages, turns if text == marked else [], options)
         if text == marked:
             return text, [self._find_turn(text, messages, index, options) for index in turns]
         edges = [mark.start() - count for count, mark in enumerate(re.finditer(f"[{_OPEN}{_CLOSE}]", marked))]
@@ -61,11 +61,20 @@ class ChatTemplate:
         start = _shared(text, self.prompt(messages[:first], options)) if first else 0
         return text, [(max(start, begin), end) for begin, end in spans if end > start]
 
-    def _check_all_is_written(self, messages: Sequence[Message], options: Mapping[str, Any]) -> None:
-        tags = list[str]()
-        text = self._render([_tagged(turn, tags) for turn in messages], options)
-        if not set(tags) <= set(re.findall(r"_(770\d+077)", text)):
+    def _check_all_is_written(
+        self, messages: Sequence[Message], to_find: list[int], options: Mapping[str, Any]
+    ) -> None:
+        """Templates write calls in many ways, so it also checks that a call's span has all of it, and no other turn."""
+        tags, tagged, own = list[str](), list[Message](), list[set[str]]()
+        for turn in messages:
+            earlier = len(tags)
+            tagged.append(_tagged(turn, tags))
+            own.append(set(tags[earlier:]))
+        if not set(tags) <= _tags_in(text := self._render(tagged, options)):
             raise LostTurn
+        for index in (index for index in to_find if messages[index].get("tool_calls")):
+            if _tags_in(text[slice(*self._find_turn(text, tagged, index, options))]) != own[index]:
+                raise LostTurn
 
     def _find_turn(self, text: str, messages: Sequence[Message], index: int, options: Mapping[str, Any]) -> Span:
         """A turn's span, from its prompt's end to its own, for a template without `{% generation %}`."""
@@ -78,11 +87,11 @@ class ChatTemplate:
         # Some write a turn otherwise once it is not the last, as by dropping its reasoning. So find its content.
         swapped = [*messages[:index], {**messages[index], "content": _STAND_IN}, *messages[index + 1 :]]
         head, found, tail = self._render(swapped, options).partition(_STAND_IN)
-        if found:
+        if found and not messages[index].get("tool_calls"):
             start, end = _shared(text, head), len(text) - _shared(text[::-1], tail[::-1])
             closing = self._render(swapped[: index + 1], options).partition(_STAND_IN)[2]
         else:
-            # Some write no content beside a call to a tool. So find the tool's name, and what surrounds it.
+            # A call's content may be empty, or not written. So find the tool's name, and what surrounds it.
             swapped[index] = _tagged(messages[index], [])
             end = _shared(text, self._render(swapped, options))
             if (place := _shared(through, self._render(swapped[: index + 1], options))) == len(through):
@@ -93,7 +102,8 @@ class ChatTemplate:
 
     def _render(self, messages: Sequence[Message], options: Mapping[str, Any], **more: bool) -> str:
         template = self._template if options.get("tools") is None else self._template_with_tools
-        return template.render({"add_generation_prompt": False, **options, **more}, messages=messages)
+        turns = list(map(_with_reasoning_by_any_name, messages))
+        return template.render({"add_generation_prompt": False, **options, **more}, messages=turns)
 
 
 class _GenerationMarks(Extension):
@@ -105,6 +115,14 @@ class _GenerationMarks(Extension):
         next(parser.stream)
         body = parser.parse_statements(("name:endgeneration",), drop_needle=True)
         return [nodes.Output([nodes.Const(_OPEN)]), *body, nodes.Output([nodes.Const(_CLOSE)])]
+
+
+def _with_reasoning_by_any_name(turn: Message) -> Message:
+    """Applications and templates differ in what they call it, and transformers makes up for that."""
+    for name in ("reasoning_content", "thinking", "reasoning"):
+        if turn.get(name) is not None:
+            return {"thinking": turn[name]} | dict(turn) | {"reasoning_content": turn[name]}
+    return turn
 
 
 def _tagged(turn: Message, tags: list[str]) -> Message:
@@ -122,6 +140,10 @@ def _tagged(turn: Message, tags: list[str]) -> Message:
     if calls := turn.get("tool_calls"):
         return {**turn, "tool_calls": list(map(call_with_tag, calls))}
     return with_tag(turn, "content") if (turn.get("content") or "").strip() else turn
+
+
+def _tags_in(text: str) -> set[str]:
+    return set(re.findall(r"_(770\d+077)", text))
 
 
 def _unmarked(text: str) -> str:

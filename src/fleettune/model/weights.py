@@ -50,7 +50,7 @@ class Weight:
             pages = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
         if len(pages) < self.offset + self.size:
             raise UserError(f"{self.path} is cut short: download it again.")
-        return np.frombuffer(pages, self._stored_as, math.prod(self.shape), self.offset).reshape(self.shape)
+        return np.frombuffer(pages, self.stored_as, math.prod(self.shape), self.offset).reshape(self.shape)
 
     mapped = cached_property(map)
 
@@ -75,13 +75,13 @@ class Weight:
         return self._gather([(first, last - first)])
 
     @property
-    def _stored_as(self) -> str:
+    def stored_as(self) -> str:
         if self.dtype not in _STORED_AS:
             raise UserError(f"{self.path} holds {self.dtype} weights: use a float32, float16 or bfloat16 model.")
         return _STORED_AS[self.dtype]
 
     def _gather(self, runs: list[tuple[int, int]]) -> Floats:
-        stored = np.empty((sum(count for _, count in runs), *self.shape[1:]), self._stored_as)
+        stored = np.empty((sum(count for _, count in runs), *self.shape[1:]), self.stored_as)
         row_bytes, filled = stored[:1].nbytes, 0
         with self.path.open("rb") as file:
             for first, count in runs:

@@ -51,6 +51,14 @@ def test_a_model_that_lacks_any_one_tensor_is_refused(tmp_path):
             init(tmp_path / "site", model=model)
 
 
+def test_a_model_with_one_matrix_of_a_type_that_is_not_computed_is_refused(tmp_path):
+    model = shutil.copytree(SMALL_MODEL, tmp_path / "model")
+    tensors, name = load_file(file := model / "model.safetensors"), "model.layers.1.mlp.up_proj.weight"
+    save_file(tensors | {name: tensors[name].astype("int8")}, file)
+    with pytest.raises(UserError, match="holds I8 weights"):
+        init(tmp_path / "site", model=model)
+
+
 def test_tensors_that_the_model_does_not_use_are_no_part_of_what_devices_download(tmp_path):
     model = shutil.copytree(SMALL_MODEL, tmp_path / "model")
     tensors = load_file(model / "model.safetensors")

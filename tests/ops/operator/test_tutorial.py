@@ -8,6 +8,7 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
 import pytest
 
 from fleettune.lab.emulator.sizing import free_ports
@@ -20,6 +21,12 @@ def blocks(text: str, language: str) -> str:
     return "".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
 
 
+def is_a_device_of(process: psutil.Process, group: int) -> bool:
+    with suppress(psutil.Error, ProcessLookupError):
+        return os.getpgid(process.pid) == group and "device" in process.cmdline()
+    return False
+
+
 @pytest.mark.slow
 def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
     with free_ports() as port, (tmp_path / "output").open("w") as output:
@@ -30,11 +37,13 @@ def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
         )
         try:
             code = shell.wait(900)
+            left = [each.cmdline() for each in psutil.process_iter() if is_a_device_of(each, shell.pid)]
         finally:
             with suppress(ProcessLookupError):
                 os.killpg(shell.pid, signal.SIGKILL)
     said = (tmp_path / "output").read_text()
     assert code == 0, said
+    assert not left
     assert "Round 1 has closed with 1,176 examples saved: every device is done." in said
     assert said.count("392 examples saved, 8 held back to measure with, and 0 left") == 3
     assert "of c1 is released: its loss on 24 held-back examples" in said

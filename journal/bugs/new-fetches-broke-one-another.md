@@ -1,0 +1,15 @@
+# NN. A fetch could fail beside another, or after a kill or a power cut
+
+**Showed.** A whole download that another process cleared away ended in an error. Two fetches with `--base` wrote through one
+draft. A draft that a power cut had zeroed left the device without the release until the next round. A kill while an old adapter
+was deleted left its `release.json`, and a rollback to it then put a folder with no weights in use. Links and deletions were not
+synced, so a withdrawn adapter could come back.
+
+**Cause.** The draft was trusted outside the lock, and a folder's files were deleted in any order.
+
+**Fix.** The draft is checked under the lock, and one that was resumed and is bad is begun again. `release.json` goes first. Each
+change of a link and each deletion is synced.
+
+**Test.** `tests/device/test_fetches.py`. The power cuts are simulated.
+
+**Cost.** A few more syncs for each release.
