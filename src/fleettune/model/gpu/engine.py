@@ -16,7 +16,6 @@ class Gpu:
     def __init__(self, base: BaseModel, device: str, dtype: torch.dtype = torch.bfloat16) -> None:
         """The device may be "cpu", which is how tests run without a GPU."""
         self.base, self.config, self.device, self.dtype = base, base.config, torch.device(device), dtype
-        self.make_current()
         self.layer = torch.compile(layer) if self.device.type == "cuda" else layer
         torch.backends.cuda.matmul.allow_tf32 = dtype != torch.float32
         torch.backends.cuda.enable_cudnn_sdp(False)  # it would make a plan for every new size
