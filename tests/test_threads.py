@@ -1,4 +1,4 @@
-"""A job is stuck when it has stopped using the processor, however long another takes."""
+"""A job is stuck when it has stopped using the processor, or getting anywhere by it, however long another takes."""
 
 import asyncio
 import os
@@ -10,6 +10,8 @@ import time
 
 import pytest
 
+from fleettune import threads as watching
+from fleettune.progress import note_progress
 from fleettune.split import compute_thread
 from fleettune.threads import STUCK_S, WatchedThreads
 
@@ -39,6 +41,27 @@ def test_only_a_job_that_shows_no_progress_is_stuck(computes, spins, is_stuck):
     assert (looks[-1] > 0) == is_stuck
 
 
+@pytest.mark.parametrize("gets_anywhere", [True, False])
+def test_a_job_that_spins_is_stuck(monkeypatch, gets_anywhere):
+    monkeypatch.setattr(watching, "STUCK_S", 0.2)
+    used, done = [0.0], threading.Event()
+
+    def job() -> None:
+        while not done.is_set():
+            used[0] = time.thread_time()
+            if gets_anywhere:
+                note_progress()
+
+    with WatchedThreads(1) as threads:
+        threads.submit(job)
+        for look in range(1, 10):
+            while used[0] < 0.05 * look:
+                time.sleep(0.01)
+            stuck_s = threads.stuck_s(since_s=0)
+        done.set()
+    assert (stuck_s == 0) == gets_anywhere
+
+
 async def test_a_job_of_a_late_rank_is_not_put_off_for_ever(monkeypatch):
     monkeypatch.setattr(compute_thread, "RANK_S", 0.05)
     thread = compute_thread.ComputeThread()
@@ -57,7 +80,7 @@ async def test_a_job_of_a_late_rank_is_not_put_off_for_ever(monkeypatch):
 
 
 SERVER = """
-import asyncio, os, signal, sys, time
+import asyncio, ctypes, os, signal, sys, time
 from unittest.mock import MagicMock
 from fleettune import threads
 from fleettune.ops.launch import serve
@@ -66,16 +89,20 @@ async def run(*_):
     await asyncio.sleep(0.1)
     if sys.argv[1] == "hangs":
         time.sleep(60)
+    if sys.argv[1] == "hangs in C":
+        await asyncio.to_thread(ctypes.PyDLL(None).sleep, 60)
     os.kill(os.getpid(), signal.SIGSTOP)
     await asyncio.sleep(0.5)
 
 threads.LOOK_EVERY_S, serve._run, serve.Monitor = 0.01, run, MagicMock()
+if sys.argv[1] == "hangs in C":
+    threads.HUNG_INTERPRETER_S = 2
 serve.Monitor().listening().__aexit__.return_value = False
 serve.uvloop.run(serve._run_monitored(None, MagicMock(), None))
 """
 
 
-@pytest.mark.parametrize(("mishap", "code"), [("hangs", os.EX_SOFTWARE), ("is paused", os.EX_OK)])
+@pytest.mark.parametrize(("mishap", "code"), [("hangs", os.EX_SOFTWARE), ("hangs in C", 1), ("is paused", os.EX_OK)])
 def test_a_server_ends_if_its_loop_hangs_but_not_if_it_was_only_paused(mishap, code):
     with subprocess.Popen([sys.executable, "-c", SERVER, mishap]) as server:
         try:

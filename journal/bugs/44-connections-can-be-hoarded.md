@@ -21,5 +21,11 @@ configuration has changed, so `fleettune keys` must write it again.
 the address with the most gives way. And a stranger at any private address could claim a new address for each socket, as a proxy does, and so take every turn; now
 that is believed only where the deployment has a proxy.
 
-**Open.** A stranger who shares the devices' address can still fill the lobby before them, and so can one who reaches a proxied server directly from a private
-address. Before a handshake there is nothing else to tell callers apart by. `test_a_stranger_at_the_devices_own_address_keeps_none_of_them_out`.
+**Then: a stranger at the devices' own address, or one who gets round the proxy.** Either could fill the lobby before them. A device now names a
+knock among the protocols in its TLS hello, derived from the devices' authority, which nobody is given before joining. Hellos with it have a lobby of their own, which
+is served first. That costs 17 bytes a handshake, and up to twice the sockets in a lobby. `tests/wire/test_lobby.py`, and the case "many" in `test_door.py`.
+
+**Open** for one who knows the knock, from a stolen device or by overhearing, and is at the devices' address or gets round the proxy.
+`test_one_who_knows_the_knock_and_is_at_the_devices_own_address_keeps_none_of_them_out`. A knock for each device would bound a thief, but would let an
+eavesdropper follow the device from network to network; it was not built. By reading, a stranger at that address can also still delay joining, which has no
+knock, and use up the 8,192 connections that a proxy allows one address.

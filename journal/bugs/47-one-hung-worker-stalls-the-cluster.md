@@ -10,8 +10,8 @@ and exits for the supervisor after five minutes. An aggregator with a stuck thre
 
 **Test.** `tests/split/test_long_steps.py`, `tests/test_threads.py`.
 
-**Cost.** A new field in a heartbeat. A job that loops for ever on a CPU looks like work, and ends only with its call, after half an hour.
+**Cost.** A new field in a heartbeat.
 
 **A hole, mended.** A server whose event loop hung was left by its callers, but never restarted. A thread now ends the process, with every thread's stack in the
-log, after 120 looks a second apart at a loop that has not turned. A pause does not count. A hang in C that holds the interpreter's lock stops that thread too.
+log, after 120 looks a second apart at a loop that has not turned. A pause does not count.
 `test_a_server_ends_if_its_loop_hangs_but_not_if_it_was_only_paused`.

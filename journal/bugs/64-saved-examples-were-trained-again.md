@@ -16,9 +16,21 @@ data folder if it may write there. Without its key it refuses a token for anothe
 **Cost.** Up to twice the inventory. Tokens carry their name. A wiped device waits for its operator. A hidden file
 may appear in the data folder.
 
-**Open** for a device that keeps its examples and loses every note, as when its machine is set up afresh and its data
-folder is read-only (the shipped unit makes it so) or its examples come from an application. It joins as a new one:
-`test_a_machine_that_loses_every_note_does_not_join_under_a_second_name` is expected to fail. The note in the data folder
-was the attempt, and closes the case only where that can be written. Two ways through the servers were weighed and not
-built. Showing a newcomer its depot's bookmarks would let any holder of the token test guesses at its neighbours'
-examples. Naming a machine by its hardware would shut out honest devices, since containers share addresses and images share ids.
+**Then: a device that loses every note,** as when its machine is set up afresh and its data folder is read-only. It still joins as a
+new one, but finds its old bookmark. Each bookmark is labelled with a keyed hash of the 16 lines up to the last that it covers, and of the
+state folder's path. A depot's newcomer is shown the labels' tags, and is given a bookmark only if it shows what its tag was made from.
+`tests/device/test_forerunners.py`, and `test_a_machine_that_loses_every_note_trains_nothing_twice_under_its_next_names`, which replaces a test
+that asked for the old name of a device with no examples at all.
+
+That costs a new call, 12 bytes of each bookmark, a field in the inventory, and 8 bytes for each device of its depot to a newcomer, each night until it
+has saved something. A holder of the depot's key can test a guess at 16 whole examples in a row. Machines of one image that all have the same file
+may train it once between them, and not once each. Rounds wait for the old name.
+
+Showing a newcomer all of its depot's bookmarks would have let it test guesses at single examples. Naming a machine by its hardware would shut out
+honest devices, since containers share addresses and images share ids.
+
+**Open** if those 16 lines are gone or have changed, or the state folder's path has, or the device had fewer, or over half of them were repeats.
+`test_a_newcomer_with_a_few_lines_trains_none_twice` is expected to fail.
+
+**No fix.** With no note, a machine shows nothing but its examples, and two honest devices can have the same few. Any rule that takes those for
+a former name's leaves a neighbour's untrained, and lets a thief confirm guesses at them. The number 16 can be moved, but not removed.

@@ -1,4 +1,4 @@
-"""Threads that can tell a job which is stuck from one which is only long: the long one uses the processor."""
+"""Threads that can tell a stuck job from one that is only long: the long one computes, and notes progress."""
 
 import asyncio
 import faulthandler
@@ -8,27 +8,34 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NoReturn, TypeVar
+
+from fleettune import progress
 
 T = TypeVar("T")
 
 STUCK_S = 15.0
 HUNG_LOOP_S = 120
+HUNG_INTERPRETER_S = 180.0
 LOOK_EVERY_S = 1.0
 
 
 def exit_if_the_loop_hangs() -> None:
-    """Ends the process, so that it is started afresh. Looks are counted, so one that was only paused goes on."""
+    """Ends the process, so that it is started afresh. Looks are counted, so one that was only paused goes on.
+
+    A hang in C that holds the interpreter's lock stops the looks too. A timer in C ends that, or as long a pause.
+    """
     loop, has_turned = asyncio.get_running_loop(), threading.Event()
 
     def watch() -> None:
         while True:
+            faulthandler.dump_traceback_later(HUNG_INTERPRETER_S, exit=True)
             has_turned.clear()
             try:
                 loop.call_soon_threadsafe(has_turned.set)
             except RuntimeError:  # it is closed
-                return
+                return faulthandler.cancel_dump_traceback_later()
             time.sleep(LOOK_EVERY_S)
             if not any(has_turned.wait(LOOK_EVERY_S) or loop.is_closed() for _ in range(HUNG_LOOP_S)):
                 faulthandler.dump_traceback()
@@ -39,9 +46,26 @@ def exit_if_the_loop_hangs() -> None:
 
 @dataclass(eq=False)
 class _Job:
-    clock: int
+    thread: int = field(default_factory=threading.get_ident)
+    clock: int = field(default_factory=lambda: time.pthread_getcpuclockid(threading.get_ident()))
+    pieces: int = -1
     used_s: float = 0.0
-    quiet_s: float = 0.0
+    idle_s: float = 0.0
+    """Since it last used the processor."""
+    spent_s: float = 0.0
+    """Of the processor's time, since it last noted progress."""
+    longest_quiet_s: float = 0.0
+
+    @property
+    def quiet_s(self) -> float:
+        return max(self.idle_s, self.spent_s)
+
+    def look(self, since_s: float, spins: bool) -> None:
+        pieces, used_s = progress.pieces[self.thread], time.clock_gettime(self.clock)
+        self.idle_s = self.idle_s + since_s if spins or used_s == self.used_s else 0.0
+        self.spent_s = self.spent_s + used_s - self.used_s if pieces == self.pieces else 0.0
+        self.pieces, self.used_s = pieces, used_s
+        self.longest_quiet_s = max(self.longest_quiet_s, self.quiet_s)
 
 
 class WatchedThreads(ThreadPoolExecutor):
@@ -49,16 +73,16 @@ class WatchedThreads(ThreadPoolExecutor):
         super().__init__(count, "worker", prepare)
         self._jobs: set[_Job] = set()
         self._outlasted_s = deque([0.0], maxlen=16)
-        """How long the latest jobs had been quiet when they ended."""
+        """How long the latest jobs that did end had been quiet."""
 
     def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
         def watched() -> T:
-            self._jobs.add(job := _Job(time.pthread_getcpuclockid(threading.get_ident())))
+            self._jobs.add(job := _Job())
             try:
                 return work(*arguments, **named)
             finally:
                 self._jobs.remove(job)
-                self._outlasted_s.append(job.quiet_s)
+                self._outlasted_s.append(job.longest_quiet_s)
 
         return super().submit(watched)
 
@@ -75,7 +99,6 @@ class WatchedThreads(ThreadPoolExecutor):
         A thread that waits for a GPU `spins`, so its use of the processor shows nothing.
         """
         for job in (jobs := self._jobs.copy()):
-            earlier_s, job.used_s = job.used_s, time.clock_gettime(job.clock)
-            job.quiet_s = job.quiet_s + since_s if spins or job.used_s == earlier_s else 0.0
+            job.look(since_s, spins)
         patience_s = max(STUCK_S, 2 * max(self._outlasted_s.copy()))
         return max(0.0, max((job.quiet_s for job in jobs), default=0.0) - patience_s)

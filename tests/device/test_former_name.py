@@ -1,12 +1,14 @@
 """A device that loses its state folder does not become a second device."""
 
+import json
 import shutil
-from contextlib import suppress
 
 import pytest
 
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
+from fleettune.wire.identity import Credentials
+from tests.support.servers import sums
 from tests.support.site import running_site, until
 
 
@@ -41,12 +43,22 @@ def test_a_machine_that_keeps_only_its_examples_finds_its_name_with_them(tmp_pat
         Trainer(tmp_path / "neighbour", depot, data=data).close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from a new device of its depot")
-def test_a_machine_that_loses_every_note_does_not_join_under_a_second_name(tmp_path):
-    state = tmp_path / "machine/state"
-    with running_site(tmp_path) as site:
+def test_a_machine_that_loses_every_note_trains_nothing_twice_under_its_next_names(tmp_path):
+    state, days = tmp_path / "machine/state", sums(100)
+
+    def saved_of(examples: list[tuple[str, str]], folder=state) -> int:
+        """On a machine that is set up afresh."""
+        shutil.rmtree(folder.parent, ignore_errors=True)
+        with Trainer(folder, depot) as trainer:
+            assert trainer.train("days", examples, measure=False) == (len(examples), len(examples))
+        history = map(json.loads, (folder / "history.jsonl").read_text().splitlines())
+        return sum(line["examples"] for line in history if line["event"] == "sent")
+
+    with running_site(tmp_path, "coordinator.discover_tasks=false") as site:
         depot = site.run("enroll", "north", "--depot", 9)
-        with Trainer(state, depot) as first:
-            shutil.rmtree(state.parent)
-        with suppress(UserError), Trainer(state, depot) as again:
-            assert again.name == first.name
+        with Trainer(tmp_path / "idle", depot):  # it keeps the round open
+            server = site.deployment.keys_of(site.deployment.of_role("split")[0])
+            assert Credentials.load(tmp_path / "idle/keys").knock == Credentials.load(server).knock
+        site.run("open")
+        assert [saved_of(days[:count]) for count in (40, 40, 70, 100)] == [40, 0, 30, 30]
+        assert saved_of(days[:40], tmp_path / "neighbour/state") == 40

@@ -1,6 +1,7 @@
 """A step that is only long ends no leg. One that is stuck, or can never be stored, holds no device."""
 
 import asyncio
+import hashlib
 import json
 import threading
 import time
@@ -60,13 +61,15 @@ async def test_a_leg_outlives_steps_that_are_longer_than_a_slot_is_remembered(
     assert trained == sent
 
 
-async def test_a_cluster_goes_on_without_a_worker_whose_thread_is_stuck(tmp_path, monkeypatch):
+@pytest.mark.parametrize("spins", [False, True], ids=["waits", "spins"])
+async def test_a_cluster_goes_on_without_a_worker_whose_thread_is_stuck(tmp_path, monkeypatch, spins):
     forward, mended, stuck = ServerHalf.forward, threading.Event(), []
 
     def stick_once(*arguments):
         if not stuck:
             stuck.append(True)
-            mended.wait()
+            while not mended.wait(0 if spins else None):
+                hashlib.sha256(bytes(1 << 20))  # without the interpreter's lock, as a kernel would
         return forward(*arguments)
 
     monkeypatch.setattr(threads, "STUCK_S", 2.0)

@@ -32,10 +32,10 @@ def port():
         yield reserve_ports(claims)
 
 
-def client_hello() -> bytes:
+def client_hello(*knock: str) -> bytes:
     sent = ssl.MemoryBIO()
     with suppress(ssl.SSLWantReadError):
-        (tls := ssl.create_default_context()).set_alpn_protocols(["h2"])
+        (tls := ssl.create_default_context()).set_alpn_protocols(["h2", *knock])
         tls.wrap_bio(ssl.MemoryBIO(), sent, server_hostname="stranger").do_handshake()
     return sent.read()
 
@@ -89,10 +89,11 @@ async def is_answered(authority: Authority, port: int) -> bool:
         (b"", 20 * PLACES, "127.0.0.1"),
         (client_hello()[:100], 20 * PLACES, "127.0.0.1"),
         (client_hello(), PLACES + 2, "127.0.0.1"),
+        (client_hello(), 40 * PLACES, "127.0.0.1"),
         (client_hello(), 40 * PLACES, "127.0.0.2"),
         (b"PROXY TCP4 203.0.113.9 10.0.0.1 1 443\r\n" + client_hello(), 40 * PLACES, "127.0.0.1"),
     ],
-    ids=["silent", "half a hello", "a hello from the same address", "from another", "from another through a proxy"],
+    ids=["silent", "half a hello", "a hello from the same address", "many", "from another", "through a proxy"],
 )
 async def test_strangers_keep_no_device_out(authority, port, greeting, count, source):
     async with besieged(authority, port, [hoard(port, greeting, source) for _ in range(count)]):

@@ -10,14 +10,15 @@ from fleettune.wire.lobby import Arrival, Lobby
 from tests.wire.test_door import client_hello
 
 ROOM = 16
-HELLO = client_hello()
+KNOCK = "0123456789abcdef"
+HELLO, KNOCKING = client_hello(), client_hello(KNOCK)
 
 
 async def honest_among_the_first(places: int, hoarder: str, hellos: list[bytes], may_be_proxied: bool = False) -> int:
     """The hoarder calls first, and then four devices that share an address."""
-    lobby, callers = Lobby(lambda: None, ROOM, may_be_proxied), []
+    lobby, callers = Lobby(lambda: None, ROOM, may_be_proxied, KNOCK), []
     with ExitStack() as sockets:
-        for host, hello in [*((hoarder, each) for each in hellos), *[("10.0.0.7", HELLO)] * 4]:
+        for host, hello in [*((hoarder, each) for each in hellos), *[("10.0.0.7", KNOCKING)] * 4]:
             near, far = map(sockets.enter_context, socket.socketpair())
             far.sendall(hello)
             callers.append(Arrival(near, host))
@@ -28,14 +29,23 @@ async def honest_among_the_first(places: int, hoarder: str, hellos: list[bytes],
 
 
 async def test_devices_that_share_an_address_find_room_in_a_lobby_that_another_has_filled():
-    assert await honest_among_the_first(8, "10.0.0.66", [HELLO] * 3 * ROOM) == 4
+    assert await honest_among_the_first(8, "10.0.0.66", [KNOCKING] * 3 * ROOM) == 4
 
 
 async def test_a_stranger_cannot_pose_as_a_proxy_where_there_is_none():
-    hellos = [f"PROXY TCP4 203.0.113.{each} 10.0.0.1 1 443\r\n".encode() + HELLO for each in range(3 * ROOM)]
+    hellos = [f"PROXY TCP4 203.0.113.{each} 10.0.0.1 1 443\r\n".encode() + KNOCKING for each in range(3 * ROOM)]
     assert await honest_among_the_first(8, "10.0.0.66", hellos) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="before a handshake, callers are told apart only by their addresses")
 async def test_a_stranger_at_the_devices_own_address_keeps_none_of_them_out():
-    assert await honest_among_the_first(ROOM, "10.0.0.7", [HELLO] * 3 * ROOM)
+    assert await honest_among_the_first(4, "10.0.0.7", [HELLO] * 3 * ROOM) == 4
+
+
+async def test_a_stranger_who_gets_round_the_proxy_keeps_none_of_them_out():
+    hellos = [f"PROXY TCP4 203.0.113.{each} 10.0.0.1 1 443\r\n".encode() + HELLO for each in range(3 * ROOM)]
+    assert await honest_among_the_first(4, "10.0.0.66", hellos, may_be_proxied=True) == 4
+
+
+@pytest.mark.xfail(strict=True, reason="the whole fleet has one knock, which is sent in the clear")
+async def test_one_who_knows_the_knock_and_is_at_the_devices_own_address_keeps_none_of_them_out():
+    assert await honest_among_the_first(ROOM, "10.0.0.7", [KNOCKING] * 3 * ROOM)

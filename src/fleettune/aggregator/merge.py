@@ -12,6 +12,7 @@ from fleettune.model.codec import decode_flat, encode_flat
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
 from fleettune.model.probe import SIZE, probe
+from fleettune.progress import note_progress
 
 MOST_EXAMPLES = 1024
 """An update's size is the root of its examples, up to this many, whatever its device sent."""
@@ -107,6 +108,7 @@ class Merge:
             return
         gradients = unflatten(self._gradient, self.version)
         for key, (a_RI, b_RO) in unflatten(self._parameters, self.version).items():
+            note_progress()
             a_KI, b_KO = (np.concatenate(parts) for parts in zip(*(each[key] for each in self._stack), strict=True))
             gradients[key].a_RI[:] -= b_RO @ b_KO.T @ a_KI
             gradients[key].b_RO[:] -= a_RI @ a_KI.T @ b_KO
@@ -138,6 +140,7 @@ def _size(adapter: Adapter) -> float:
     """The products' norm. Huge rows that cancel would still flood the sum with rounding, so they count too."""
     energy = 0.0
     for factors in adapter.values():
+        note_progress()
         a_RI, b_RO = (factor.astype(np.float64) for factor in factors)
         overlaps_RR = (a_RI @ a_RI.T) * (b_RO @ b_RO.T)
         energy += max(float(overlaps_RR.sum()), 1e-3 * float(overlaps_RR.trace()))

@@ -10,6 +10,7 @@ from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.clusters.regrouping import keep_clusters
 from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.forerunners import ForerunnerService
 from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
 from fleettune.coordinator.releases.measurements import MeasurementService
@@ -67,6 +68,7 @@ async def run(context: Context, settings: Settings) -> None:
         handlers: Handlers = {
             calls.HELLO: hello,
             calls.CHECK_IN: catch_up.in_this_era(check_ins.check_in),
+            calls.FORERUNNERS: ForerunnerService(ledger, catch_up).find,
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: downloads.fetch,
             calls.MEASURE: catch_up.in_this_era(MeasurementService(context, view, catch_up.enrolled).measure),

@@ -115,7 +115,8 @@ class Disk:
 
     def train_in(self, era: int, former_era: int) -> None:
         """A backup from another era than its own may have trained other examples, which only the bookmark can tell."""
-        if self.notes.era not in (era, former_era):
+        is_only_inherited = self.inventory.has_inherited and not self.inventory.position
+        if self.notes.era != era and (self.notes.era != former_era or is_only_inherited):
             self.inventory = Inventory()
             self.save_inventory()
         if self.notes.era != era:

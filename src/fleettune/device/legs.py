@@ -8,6 +8,7 @@ from itertools import chain, takewhile
 
 from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
+from fleettune.device.forerunners import Bookmarks
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
@@ -25,10 +26,10 @@ StopIn = Callable[[int, str], int]
 
 class Legs:
     def __init__(
-        self, servers: Servers, link: Link, disk: Disk, limits: Limits, subscription: Subscription, bookmark_key: bytes
+        self, servers: Servers, link: Link, disk: Disk, limits: Limits, subscription: Subscription, bookmarks: Bookmarks
     ) -> None:
         self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
-        self._subscription, self._bookmark_key = subscription, bookmark_key
+        self._subscription, self._bookmarks = subscription, bookmarks
         self._failed_legs = self._void_updates = 0
         self.failed_server = ""
         """The split server at which the latest leg failed, if it did."""
@@ -59,9 +60,7 @@ class Legs:
             return
         self._failed_legs = 0
         pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
-        request.bookmark = self._disk.inventory.bookmark(position + pending.receipt.examples).encrypt(
-            self._bookmark_key
-        )
+        request.bookmark = self._bookmarks.write(self._disk.inventory, position + pending.receipt.examples)
         self._disk.put_pending(pending)
         self.deliver()
         if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step

@@ -12,12 +12,12 @@ from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
-from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.held_back import places_in_runs
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
+from fleettune.device.forerunners import Bookmarks
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.releases import LONGEST_REST_S, Subscription
@@ -31,6 +31,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.enrollment import depot_of
 from fleettune.wire.fingerprint import TELLING
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
@@ -69,7 +70,9 @@ class Device:
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
         self._disk = Disk(folder)
         self._notes = self._disk.notes
-        self._bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
+        bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
+        self._bookmarks = Bookmarks(bookmark_key, folder)
+        self._is_of_a_depot = depot_of(credentials.name) != credentials.name
         self._given_base, self._download = base, Download(self._servers, self._disk.model)
         self._sources = sources
         self._most_memory = self._memory_bytes = memory_bytes
@@ -79,7 +82,7 @@ class Device:
         self._link = link
         self._measures, self._on_progress = measures, on_progress
         self._fetches, self._subscription = fetches, Subscription(self._servers, self._disk, folder, self._limits)
-        self._legs = Legs(self._servers, link, self._disk, self._limits, self._subscription, self._bookmark_key)
+        self._legs = Legs(self._servers, link, self._disk, self._limits, self._subscription, self._bookmarks)
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._most_held_back = self._missing = 0
@@ -230,6 +233,18 @@ class Device:
         if not self._base.config.is_small:
             map_large_blocks()
 
+    def _read_as_heir(self) -> Backlog:
+        """A depot's device that has saved nothing may have lost a former name."""
+        backlog, inventory = self._read(), self._inventory
+        if inventory.position or inventory.has_inherited or not self._is_of_a_depot:
+            return backlog
+        if not (forerunners := self._bookmarks.of_forerunners(inventory, self._servers)):
+            return backlog
+        log.warning("This device was %s: what it saved then is not trained again.", " and ".join(forerunners))
+        inventory.inherit(forerunners.values())
+        del backlog, self._chooser
+        return self._read()
+
     def _read(self) -> Backlog:
         held, sources = self._disk.held_back, self._sources(self._night)
         held.drop_unconfirmed(self._inventory.position)
@@ -270,7 +285,7 @@ class Device:
         self._disk.train_in(hello.era, hello.former_era)
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
         self._notes.began = self._night, self._inventory.position - self._saved
-        backlog, fingerprints = self._read(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
+        backlog, fingerprints = self._read_as_heir(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
             if self.progress != (progress := backlog.progress()):
                 self.progress = progress
@@ -289,7 +304,7 @@ class Device:
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
-                bookmark = Bookmark.decrypt(reply.bookmark, self._bookmark_key)
+                bookmark = self._bookmarks.read(reply.bookmark)
                 undone = max(0, self._inventory.position - reply.position)
                 self._notes.began = self._night, reply.position - max(0, self._saved - undone)
                 self._missing += self._inventory.catch_up(reply.position, bookmark)
@@ -308,7 +323,7 @@ class Device:
                 self._legs.run(self._night, self._base, reply, backlog, self._leg_stop, time.monotonic() - started)
             if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
                 del backlog, self._chooser  # two at once may not fit
-                backlog = self._read()
+                backlog = self._read_as_heir()
 
     def _leg_stop(self, first: int, cluster: str) -> int:
         return self._chooser.leg_stop(self._centres, first, cluster)

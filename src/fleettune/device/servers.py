@@ -46,6 +46,9 @@ class Servers:
         with suppress(Refused, TryAgain):
             self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
 
+    def forerunners(self, request: pb.ForerunnersRequest) -> pb.ForerunnersReply:
+        return self._ask_coordinator(calls.FORERUNNERS, request, 0.0)
+
     def catalogue(self) -> pb.CatalogueReply:
         return self._ask_coordinator(calls.CATALOGUE, pb.CatalogueRequest(), 0.0)
 

@@ -7,6 +7,7 @@ import numpy as np
 from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
 from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.progress import note_progress
 
 VERSION_CODEC = Codec.HALF
 ROW_NORM = 1.0
@@ -17,6 +18,7 @@ def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
     """Changes nothing yet, and is the same on every machine."""
     adapter = {}
     for layer, projection in product(range(config.layers), PROJECTIONS):
+        note_progress()
         outputs, inputs = config.shape(projection)
         random = np.random.default_rng([layer, PROJECTIONS.index(projection)])
         a_RI = random.uniform(-1, 1, (rank, inputs)) * ROW_NORM * np.sqrt(3 / inputs)

@@ -15,6 +15,7 @@ import numpy as np
 from fleettune.model import kernels
 from fleettune.model.arrays import Floats
 from fleettune.model.kernels.portable import BLOCK
+from fleettune.progress import note_progress
 
 
 class Codec(IntEnum):
@@ -43,6 +44,7 @@ def encoded_size(shape: tuple[int, ...], codec: Codec) -> int:
 
 def encode(array: Floats, codec: Codec) -> bytes:
     """A value that is not finite gives bytes that `decode` refuses."""
+    note_progress()
     if codec == Codec.EXACT or array.ndim < 2:
         return array.astype("<f4", copy=False).tobytes()
     rows = array.astype(np.float32, copy=False).reshape(-1, array.shape[-1])
@@ -76,6 +78,7 @@ def decode_activations(rows: bytes, columns: bytes, shape: tuple[int, int], code
 
 
 def decode(data: bytes | memoryview, shape: tuple[int, ...], codec: Codec) -> Floats:
+    note_progress()
     if len(data) != encoded_size(shape, codec):
         raise BadTensor(f"{len(data)} bytes are not a tensor of shape {shape} in {Codec(codec).name}")
     array = _decode(data, shape, codec)

@@ -13,6 +13,7 @@ import numpy as np
 
 from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.codec import Codec, decode, encode
+from fleettune.progress import note_progress
 
 BLOCK, SMALL_BLOCK, MANY_COLUMNS = 128, 32, 1 << 15
 """A step's time grows with the block. An adapter with many columns gets the small one."""
@@ -130,6 +131,7 @@ class _Whitener:
     """One factor of every layer: the covariance of its gradient's rows, and of each block of its columns."""
 
     def __init__(self, layers: int, rank: int, width: int, widest: int) -> None:
+        note_progress()
         self._block = block = max(size for size in range(1, widest + 1) if width % size == 0)
         self._rows_LRR, self._row_root_LRR = np.tile(np.eye(rank, dtype=np.float32), (2, layers, 1, 1))
         shape = 2, layers, width // block, 1, 1
@@ -209,6 +211,7 @@ class _Whitener:
 
 
 def _inverse_root(covariance: Floats, power: float) -> Floats:
+    note_progress()
     values, vectors = np.linalg.eigh(covariance)
     values = np.abs(values) + FLOOR * values.mean(-1, keepdims=True) + 1e-6
     return (vectors * values[..., None, :] ** -power) @ vectors.mT
@@ -226,5 +229,6 @@ def _orthogonalizer(gram_LRR: Floats) -> Floats:
 
 
 def _normalized(x_LRW: Floats) -> Floats:
+    note_progress()
     mean_square_L = np.einsum("lrw,lrw->l", x_LRW, x_LRW) / x_LRW[0].size
     return x_LRW / (np.sqrt(mean_square_L)[:, None, None] + 1e-20)

@@ -8,6 +8,7 @@ import numpy as np
 from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.kernels.portable import Adapted, Kernels, Operand, Outer
+from fleettune.progress import note_progress
 
 Sink = Callable[[tuple[int, str], Outer, Outer], None]
 """Takes the gradients of a projection's two factors, not yet summed over the positions."""
@@ -64,6 +65,7 @@ class Projection:
             self._kept.clear()
 
     def _adapted(self, backward: bool) -> Adapted:
+        note_progress()
         kept = {} if self._kept is None else self._kept
         if backward not in kept:
             down, up = self._factors()[:: -1 if backward else 1]

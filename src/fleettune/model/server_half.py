@@ -26,6 +26,7 @@ from fleettune.model.projection import Start
 from fleettune.model.recipe import pass_length
 from fleettune.model.stack import Stack
 from fleettune.model.weights import Weight
+from fleettune.progress import note_progress
 
 ROUNDING = 1.25
 _GROUP_FLOPS = 2e11
@@ -137,6 +138,7 @@ class ServerHalf:
             if (given_AD := gradients[index]) is None:
                 continue
             for (thin, x), factor in zip(outers, factors, strict=True):
+                note_progress()
                 some = rows if len(x) == layout.positions else answers
                 self._run.sum_outer(thin[some], x[some], factor)
             if not math.isfinite(length := math.sqrt(own @ own)):

@@ -54,6 +54,7 @@ class Door:
         has_business: Callable[[str], bool] = lambda name: False,
         lobby: int = ROOM,
         may_be_proxied: bool = False,
+        knock: str = "",
     ) -> None:
         """A device that `has_business` here keeps its place between calls, however long."""
         self.inside = f"fleettune-{secrets.token_hex(8)}"
@@ -62,7 +63,7 @@ class Door:
         self._loop, self._numbers, self._lobby = (
             asyncio.get_running_loop(),
             itertools.count(),
-            Lobby(self._let_in, lobby, may_be_proxied),
+            Lobby(self._let_in, lobby, may_be_proxied, knock),
         )
         self._guests: dict[str, Guest] = {}
         self._trusted: dict[str, Guest] = {}

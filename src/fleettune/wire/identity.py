@@ -54,6 +54,11 @@ class Credentials:
     bookmark_key: bytes = field(default=b"", repr=False)
     """A device encrypts its bookmark with this. The operator's is the one that those derive from. No server has one."""
 
+    @property
+    def knock(self) -> str:
+        """Sent in TLS's first message, as a protocol's name. Nobody is given the devices' authority before joining."""
+        return hmac.digest(self.devices_ca_pem, b"knock", "sha256")[:8].hex()
+
     def save(self, folder: Path) -> None:
         if self.bookmark_key:
             _write(folder / _BOOKMARK_FILE, self.bookmark_key)

@@ -100,7 +100,7 @@ def _tls_context(credentials: Credentials) -> ssl.SSLContext:
     """A device that is still joining has no key."""
     tls = ssl.create_default_context(cadata=credentials.servers_ca_pem.decode())
     tls.minimum_version = ssl.TLSVersion.TLSv1_3
-    tls.set_alpn_protocols(["h2"])
+    tls.set_alpn_protocols(["h2", credentials.knock] if credentials.key_pem else ["h2"])
     if credentials.key_pem:
         with os.fdopen(os.memfd_create("key"), "wb", buffering=0) as file:  # `ssl` reads a key only from a path
             file.write(credentials.key_pem + credentials.certificate_pem)

@@ -1,7 +1,8 @@
 """Where a connection waits, at the cost of a bare socket, until it has said hello and a server has a place for it.
 
 Addresses take turns. So one that holds a thousand sockets delays another by one place, and one that many honest
-devices share still gets every place that nobody else wants.
+devices share still gets every place that nobody else wants. A hello that has the fleet's knock goes before all
+that have not, so a stranger gains nothing by being at the devices' address, or by claiming many.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 ROOM = 1024
-"""For those that have yet to say hello, and again for those that have."""
+"""For those that have yet to say hello, and again for those that have, with the knock and without."""
 HELLO_S = 10.0
 QUEUE_S = 5.0
 """Less than a device waits for a handshake, so that it takes the server for crowded and not for dead."""
@@ -28,20 +29,20 @@ class Arrival:
     since: float = field(default_factory=time.monotonic)
 
 
-class Lobby:
-    def __init__(self, on_hello: Callable[[], None], room: int, may_be_proxied: bool) -> None:
-        self._room, self._may_be_proxied = room, may_be_proxied
-        self._loop, self._on_hello = asyncio.get_running_loop(), on_hello
-        self._silent: dict[Arrival, None] = {}
+class _Turns:
+    """Callers who have said hello."""
+
+    def __init__(self, room: int) -> None:
+        self._room, self.queued = room, 0
         self._queues: dict[str, list[Arrival]] = {}
         """By address, the next in turn first."""
-        self.queued = 0
 
-    def enter(self, caller: Arrival) -> None:
-        if len(self._silent) >= self._room:
-            self._stop_hearing(next(iter(self._silent))).socket.close()
-        self._silent[caller] = None
-        self._loop.add_reader(caller.socket.fileno(), self._hear, caller)
+    def add(self, caller: Arrival, address: str) -> None:
+        if not self._make_room(address):
+            return caller.socket.close()
+        caller.since = time.monotonic()
+        self._queues.setdefault(address, []).append(caller)
+        self.queued += 1
 
     def take(self) -> Arrival:
         caller, *rest = self._queues.pop(address := next(iter(self._queues)))
@@ -51,15 +52,51 @@ class Lobby:
         return caller
 
     def send_away(self, now: float) -> None:
-        """Closes those that have waited too long."""
-        for caller in [each for each in self._silent if now > each.since + HELLO_S]:
-            self._stop_hearing(caller).socket.close()
         for address, queue in list(self._queues.items()):
             while queue and now > queue[0].since + QUEUE_S:
                 queue.pop(0).socket.close()
                 self.queued -= 1
             if not queue:
                 del self._queues[address]
+
+    def _make_room(self, address: str) -> bool:
+        """In a full lobby, the address with the most callers gives up its latest to one with fewer."""
+        own = len(self._queues.get(address, ()))
+        if self.queued < self._room * (1 if own else 2):
+            return True
+        if len(longest := max(self._queues.values(), key=len)) <= own + 1:
+            return False
+        longest.pop().socket.close()
+        self.queued -= 1
+        return True
+
+
+class Lobby:
+    def __init__(self, on_hello: Callable[[], None], room: int, may_be_proxied: bool, knock: str = "") -> None:
+        self._room, self._may_be_proxied, self._knock = room, may_be_proxied, knock.encode()
+        self._loop, self._on_hello = asyncio.get_running_loop(), on_hello
+        self._silent: dict[Arrival, None] = {}
+        self._fleet, self._others = _Turns(room), _Turns(room)
+
+    @property
+    def queued(self) -> int:
+        return self._fleet.queued + self._others.queued
+
+    def enter(self, caller: Arrival) -> None:
+        if len(self._silent) >= self._room:
+            self._stop_hearing(next(iter(self._silent))).socket.close()
+        self._silent[caller] = None
+        self._loop.add_reader(caller.socket.fileno(), self._hear, caller)
+
+    def take(self) -> Arrival:
+        return (self._fleet if self._fleet.queued else self._others).take()
+
+    def send_away(self, now: float) -> None:
+        """Closes those that have waited too long."""
+        for caller in [each for each in self._silent if now > each.since + HELLO_S]:
+            self._stop_hearing(caller).socket.close()
+        self._fleet.send_away(now)
+        self._others.send_away(now)
 
     def _hear(self, caller: Arrival) -> None:
         try:
@@ -73,23 +110,10 @@ class Lobby:
         except (OSError, ValueError):
             data = b""
         self._stop_hearing(caller)
-        if not data or not self._make_room(address):
+        if not data:
             return caller.socket.close()
-        caller.since = time.monotonic()
-        self._queues.setdefault(address, []).append(caller)
-        self.queued += 1
+        (self._fleet if self._knock in caller.hello else self._others).add(caller, address)
         self._on_hello()
-
-    def _make_room(self, address: str) -> bool:
-        """In a full lobby, the address with the most callers gives up its latest to one with fewer."""
-        own = len(self._queues.get(address, ()))
-        if self.queued < self._room * (1 if own else 2):
-            return True
-        if len(longest := max(self._queues.values(), key=len)) <= own + 1:
-            return False
-        longest.pop().socket.close()
-        self.queued -= 1
-        return True
 
     def _stop_hearing(self, caller: Arrival) -> Arrival:
         del self._silent[caller]

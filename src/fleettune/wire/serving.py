@@ -95,7 +95,7 @@ async def serving(
         if not calling[device]:
             del calling[device]
 
-    door = Door(limits.connections, has_business, limits.lobby, may_be_proxied)
+    door = Door(limits.connections, has_business, limits.lobby, may_be_proxied, credentials.knock)
     async with _started(server, listen, tls, handlers, admit_few, limits, door):
         yield
 

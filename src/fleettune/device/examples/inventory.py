@@ -6,7 +6,7 @@ line is given the position at which it will be trained, so an acknowledgement on
 
 import json
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, NamedTuple, Self
@@ -57,6 +57,7 @@ class Inventory:
     held_back: int = 0
     """How many lines it has ever held back, as the bookmark counts them."""
     search: Search | None = None
+    has_inherited: bool = False
     _unread: list[int] = field(default_factory=list)
 
     def reread(self, files: list[Lines], unread: Sequence[str] = ()) -> int:
@@ -108,7 +109,7 @@ class Inventory:
         The ledger is ahead of a disk that is empty, old or cloned, and behind one after a backup was restored.
         """
         if not position:  # nothing is saved, so every line is met anew, and copies are found again
-            self.files, self.gone = [], []
+            self.files, self.gone, self.has_inherited = [], [], False
         self._unqueue(Status.QUEUED)
         self._undo_holding_back()
         missing = max(0, gap := position - self.position)
@@ -142,6 +143,16 @@ class Inventory:
         self.search = Search(bookmark, since, unread) if unread else None
         return True
 
+    def inherit(self, bookmarks: Iterable[Bookmark]) -> None:
+        """Settles the lines that were saved under former names. They lie before all of this name's positions."""
+        self._unqueue(Status.QUEUED)
+        self._undo_holding_back()
+        for bookmark in bookmarks:
+            self._find(bookmark, saved=1 + max((span.newest for span in bookmark.spans), default=0))
+        for lines in self.files:
+            lines["position"] = 0
+        self.has_inherited = True
+
     def retrain_unsure(self) -> None:
         self._unqueue(Status.UNSURE)
 
@@ -150,7 +161,7 @@ class Inventory:
 
     def to_bytes(self) -> bytes:
         sizes = [len(lines) for lines in (*self.files, *self.gone)]
-        counts = len(self.files), sizes, self.most_lines, len(self.left_out), self.held_back
+        counts = len(self.files), sizes, self.most_lines, len(self.left_out), self.held_back, self.has_inherited
         heading = json.dumps([self.position, self.starts, *counts, self.search and self.search.as_json()])
         parts = joined([*self.files, *self.gone]), self.left_out, self.reported
         return heading.encode() + b"\n" + b"".join(part.tobytes() for part in parts)
@@ -158,11 +169,11 @@ class Inventory:
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         heading, _, body = data.partition(b"\n")
-        position, starts, present, sizes, most_lines, left_out, held_back, search = json.loads(heading)
+        position, starts, present, sizes, most_lines, left_out, held_back, has_inherited, search = json.loads(heading)
         lines = np.frombuffer(body, LINE, sum(sizes)).copy()
         hashes = np.frombuffer(body[lines.nbytes :], np.uint32)
         files = [lines[start:stop] for start, stop in pairwise(np.cumsum([0, *sizes]))]
-        rest = hashes[:left_out], hashes[left_out:], held_back, search and Search.from_json(search)
+        rest = hashes[:left_out], hashes[left_out:], held_back, search and Search.from_json(search), has_inherited
         return cls(position, files[:present], files[present:], starts, most_lines, *rest)
 
     def _find(self, bookmark: Bookmark, saved: int) -> int:

@@ -15,6 +15,7 @@ from fleettune.model.kernels import packed
 from fleettune.model.kernels.compiled import Compiled
 from fleettune.model.kernels.portable import ACTIVATIONS, BLOCK, Operand
 from fleettune.model.weights import Weight, widen
+from fleettune.progress import note_progress
 
 _THIN = 32  # as in products.h
 _RUN = 512  # of the head's rows: their logits stay in the cache, and their weights share a scale
@@ -85,6 +86,7 @@ class Int8(Compiled):
         peak_A, total_A = np.full(answers, -np.inf, np.float32), np.zeros(answers, np.float32)
         (sum_AD := self.empty(answers, width)).fill(0)
         for rows, to_run, from_run in zip(_runs(head.mapped), to_logits, from_logits, strict=True):
+            note_progress()
             build.multiply(hidden, to_run, None, logits_AV)
             is_half = head.dtype == "F16"
             build.softmax_run(logits_AV, hidden_AD, rows, len(rows), is_half, peak_A, total_A, sum_AD, weights)

@@ -8,6 +8,7 @@ import numpy as np
 
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.weights import Weight
+from fleettune.progress import note_progress
 
 Operand = Any
 """Rows in the form in which a build multiplies them."""
@@ -137,6 +138,7 @@ class Kernels:
         peak_A1 = np.full((len(hidden_AD), 1), -np.inf, np.float32)
         total_A1, sum_AD = np.zeros_like(peak_A1), np.zeros_like(hidden_AD)
         for _, tile in head.tiles():
+            note_progress()
             for first in range(0, len(tile), _WORDS_AT_ONCE):
                 rows_VD = tile[first : first + _WORDS_AT_ONCE]
                 weights_AV = hidden_AD @ rows_VD.T
@@ -188,6 +190,7 @@ class _Block(NamedTuple):
 def _blocks(qkv: Sequence[Floats], heads: Heads) -> Iterator[_Block]:
     (q, k, v), path, next_key, next_query = qkv, np.arange(0), 0, 0
     for length, shared, asking in heads.examples_E3.astype(int):
+        note_progress()
         path = np.concatenate([path[:shared], next_key + np.arange(length - shared)])
         keys, values = _turned(_by_head(k[path], k, heads), heads, slice(length), 1), _by_head(v[path], k, heads)
         next_key += length - shared
