@@ -9,3 +9,6 @@
 **Test.** `tests/coordinator/test_schedule.py`.
 
 **Cost.** None.
+
+**A hole, mended.** Every half hour's opening time held through both changes in nine zones. But a wall clock that was set back by over a minute, or a new leader's
+that was so far behind, still opened a second round. A round now records the opening time that it is for, which costs the ledger a field.

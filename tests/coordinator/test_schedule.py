@@ -33,3 +33,14 @@ def test_a_night_has_one_round_of_the_whole_window(in_new_york, day, opens_at):
             script.write(OpenRound(number := script.state.round.number + 1, window_s), now)
             script.write(CloseRound(number, "every device is done"), now)
     assert windows == [settings.window_s]
+
+
+def test_a_clock_that_is_set_back_or_is_behind_the_last_leaders_opens_no_second_round():
+    script, settings = Script(), Settings(opens_at=datetime.time(22))
+    script.write(CloseRound(1, ""))
+    evening, now = datetime.datetime(2027, 6, 1, 22), 10**6
+    script.write(OpenRound(2, settings.window_s, timing.due_at(settings, evening)), now)
+    script.write(CloseRound(2, "every device is done"), now)
+    for real_s, is_due in (3600, False), (86_400 + 600, True):
+        behind = evening + datetime.timedelta(seconds=real_s - 300)
+        assert bool(timing.window_to_open(script.state, settings, now + real_s, behind)) == is_due

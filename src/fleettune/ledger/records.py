@@ -66,6 +66,7 @@ class Revoke(Record, frozen=True):
 class OpenRound(Record, frozen=True):
     number: int
     window_s: float
+    due_at: int = 0
 
 
 class CloseRound(Record, frozen=True):

@@ -141,7 +141,8 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
 def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     if state.round.open or record.number != state.round.number + 1:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
-    state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number)
+    due_at = record.due_at or state.round.due_at
+    state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number, due_at=due_at)
     for device in state.devices.values():
         device.backlog_report, device.excuse, device.strikes = None, None, 0
         device.pulls, device.legs, device.lost_legs, device.backlog = {}, 0, 0, 0

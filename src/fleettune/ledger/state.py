@@ -29,6 +29,8 @@ class Round(Struct):
     """Draws the devices that measure its last versions."""
     opened_in: int = 0
     """The number of the record that opened it."""
+    due_at: int = 0
+    """The latest of the schedule's opening times that has had its round, by the wall clock."""
 
     @property
     def ends_at(self) -> float:

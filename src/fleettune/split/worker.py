@@ -64,8 +64,7 @@ class Worker:
             for each in step.workers[0].legs:
                 if slot := self._pool.by_leg.get(each.leg):
                     slot.hear_roll_call(each.stored)
-            await self._tree.gather(step, step.workers[1:])
-            return Sum()
+            return add_up(await self._tree.gather(step, step.workers[1:]), None, step.exact)[0]
         (own, gradient), below = await asyncio.gather(self._own_part(step), self._tree.gather(step, step.workers[1:]))
         return with_gradient(*add_up([own, *below], gradient, step.exact), step.exact)
 

@@ -118,7 +118,10 @@ class Connection:
             self._due += frame(frames.RESET, 0, self._stream, bytes(4))
         self._receiving_room -= len(body)
         details = unquote(headers.get(b"grpc-message", b""))
-        return Response(int(headers.get(b"grpc-status", _UNKNOWN)), details, bytes(memoryview(body)[_PREFIX.size :]))
+        status = int(headers.get(b"grpc-status", _UNKNOWN))
+        if not status and _PREFIX.unpack_from(body) != (False, len(body) - _PREFIX.size):  # a part may well parse
+            raise ConnectionError("the reply is not one whole message")
+        return Response(status, details, bytes(memoryview(body)[_PREFIX.size :]))
 
     def _begin(self, headers: bytes) -> None:
         if self._receiving_room < 2 * MAX_REPLY_BYTES:

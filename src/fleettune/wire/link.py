@@ -43,7 +43,7 @@ class GrpcLink:
             if response.status == _FAILED_PRECONDITION:
                 raise Refused.parse(response.details)
             failure, trouble = Crowded if response.status == _RESOURCE_EXHAUSTED else TryAgain, response.details
-        except (OSError, DecodeError) as error:
+        except (OSError, DecodeError, ValueError) as error:
             failure, trouble = TryAgain, str(error)
             if isinstance(error, Silence):
                 self._suspect(_host(address))

@@ -64,6 +64,8 @@ class Sum(Struct):
     """How many took part."""
     seconds: float = 0.0
     """The longest that one of them took over its own part."""
+    unreached: list[str] = []
+    """The workers that were called, and did not answer."""
 
 
 def add_up(sums: list[Sum], gradient: Floats | None, exact: bool) -> tuple[Sum, Floats | None]:
@@ -73,6 +75,7 @@ def add_up(sums: list[Sum], gradient: Floats | None, exact: bool) -> tuple[Sum, 
         total.passes += each.passes
         total.turnarounds_s |= each.turnarounds_s
         total.workers += each.workers
+        total.unreached += each.unreached
         total.seconds = max(total.seconds, each.seconds)
         if each.gradient:
             part = decode_flat(each.gradient, exact)

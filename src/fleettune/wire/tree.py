@@ -1,7 +1,8 @@
 """Carries a step down a tree of split servers, and their sums back up, over gRPC with mutual TLS.
 
 The tree is drawn anew in each step from the list of workers, so there is no membership to agree on. A worker that does
-not answer is left out, and the next in its branch takes its place.
+not answer is left out, and the next in its branch takes its place. If it was another worker that could not
+reach it, those above call it themselves for a while, since the fault may lie with the one that called.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ HUNG_S = 1800.0
 """A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
 CUT_OFF_S = 5.0
 IDLE_S = 30.0
+DIRECT_S = 300.0
 MAX_STRANGERS = 128
 """Connections that have yet to call a step."""
 _SERVICE, _METHOD = "fleettune.Worker", "Step"
@@ -73,6 +75,7 @@ class Tree:
         self._channels: dict[str, grpc.aio.Channel] = {}
         self._calls: Counter[str] = Counter()
         self._used_at: dict[str, float] = {}
+        self._direct_until: dict[str, float] = {}
         self._failing: tuple[float, float] | None = None
         """The first and the last call to fail since one was answered."""
 
@@ -84,25 +87,33 @@ class Tree:
 
     async def gather(self, step: Step, workers: list[Worker]) -> list[Sum]:
         await self._close_idle()
-        return await asyncio.gather(*(self._branch(step, branch) for branch in branches(workers)))
+        now = time.monotonic()
+        direct = self._direct_until = {name: until for name, until in self._direct_until.items() if until > now}
+        apart = [[each] for each in workers if each.name in direct]
+        parts = branches([each for each in workers if each.name not in direct]) + apart
+        return await asyncio.gather(*(self._branch(step, branch) for branch in parts))
 
     async def _branch(self, step: Step, workers: list[Worker]) -> Sum:
         """After a failure that took time the whole branch sits this step out, since its neighbours may be gone too."""
         timeout_s, started = HUNG_S + step.window_s + 2 * step.patience_s, time.monotonic()
+        unreached: list[str] = []
         for first, worker in enumerate(workers):
             request = msgspec.msgpack.encode(replace(step, workers=workers[first:]))
             try:
                 with self._channel(worker.address) as channel:
                     call: Any = channel.unary_unary(f"/{_SERVICE}/{_METHOD}")
                     reply, self._failing = await call(request, timeout=timeout_s), None
-                return msgspec.msgpack.decode(reply, type=Sum)
+                total = msgspec.msgpack.decode(reply, type=Sum)
+                self._direct_until |= dict.fromkeys(total.unreached, time.monotonic() + DIRECT_S)
+                return replace(total, unreached=unreached + total.unreached)
             except grpc.aio.AioRpcError as error:
                 log.debug("step %d of %s goes on without %s: %s", step.number, step.cluster, worker.name, error.code())
+            unreached.append(worker.name)
             now = time.monotonic()
             self._failing = self._failing[0] if self._failing and now < self._failing[1] + CUT_OFF_S else now, now
             if now > started + SILENCE_MS / 2000:
                 break
-        return Sum()
+        return Sum(unreached=unreached)
 
     @contextmanager
     def _channel(self, address: str) -> Iterator[grpc.aio.Channel]:

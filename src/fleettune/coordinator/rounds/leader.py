@@ -40,8 +40,10 @@ class Leader:
             with suppress(StoreUnavailable):
                 if timing.why_close(state, self._view.census, now, self._settings.close_at_share):
                     await self._close()
-                elif window_s := timing.window_to_open(state, self._settings, now, timing.local_now()):
-                    await ledger.propose(OpenRound(state.round.number + 1, window_s))
+                elif window_s := timing.window_to_open(state, self._settings, now, local := timing.local_now()):
+                    await ledger.propose(
+                        OpenRound(state.round.number + 1, window_s, timing.due_at(self._settings, local))
+                    )
                 elif now > state.time + QUIET_TICK_S:
                     await ledger.propose(Tick())
 

@@ -50,12 +50,17 @@ def around_opening_time(opens_at: datetime.time, local: datetime.datetime) -> tu
     return min(each for each in ago_s if each >= 0), min(-each for each in ago_s if each < 0)
 
 
+def due_at(settings: Settings, local: datetime.datetime) -> int:
+    """Names the night. Unlike the time since it began, this is the same by a clock that is wrong, or has been set."""
+    return round(local.timestamp() - around_opening_time(settings.opens_at, local)[0]) if settings.opens_at else 0
+
+
 def window_to_open(state: State, settings: Settings, now: float, local: datetime.datetime) -> float | None:
     """What is left of tonight's window, if it has begun and has had no round yet."""
     if settings.opens_at is None:
         return None
     since_s, _ = around_opening_time(settings.opens_at, local)
-    if since_s >= settings.window_s or state.round.open:
+    if since_s >= settings.window_s or state.round.open or state.round.due_at == due_at(settings, local):
         return None
     if any(cluster.measuring for cluster in state.clusters.values()):  # opening would cancel the verdict
         return None
