@@ -208,6 +208,16 @@ def _decodes(decoder: Callable, *arguments) -> bool:
     return True
 
 
+async def _memory_at_rest_mb(rig: Rig) -> dict[str, float]:
+    """The least of several readings. An owner that is still loading or publishing has 30 MB more for that moment."""
+    state, readings = rig.ledger.state, []
+    await rig.until(lambda: not any(map(state.is_unfinished, state.clusters.values())))
+    for _ in range(10):
+        readings.append(rig.memory_mb())
+        await asyncio.sleep(0.2)
+    return {name: min(reading[name] for reading in readings) for name in rig.servers}
+
+
 async def fuzz(rig: Rig, each: int, seed: int = 0) -> dict:
     """Memory is read after each tenth of the messages."""
     await rig.open_round(["absent"])
@@ -215,6 +225,6 @@ async def fuzz(rig: Rig, each: int, seed: int = 0) -> dict:
     fuzzer, readings = Fuzzer(rig, seed), []
     for _ in range(10):
         await asyncio.gather(*(fuzzer.run(each // 10 // LANES) for _ in range(LANES)))
-        readings.append(rig.memory_mb())
+        readings.append(await _memory_at_rest_mb(rig))
     memory = {name: [reading[name] for reading in readings] for name in rig.servers if "store" not in name}
     return {"outcomes": fuzzer.outcomes, "memory_mb": memory, "trouble": rig.trouble()}

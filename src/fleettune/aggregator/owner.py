@@ -123,6 +123,8 @@ class Owner:
                         break
                     rest_s = max(REST_TIMES * (time.monotonic() - started), len(snapshot.legs) / LEGS_A_SECOND)
                     publish_at = time.monotonic() + min(max(rest_s, SHORTEST_CYCLE_S), LONGEST_REST_S)
+                    del snapshot  # several copies of the weights, which an idle owner would keep all night
+                    return_freed_memory()
                 await asyncio.sleep(0.05)
 
     async def _load(self) -> Draft:
