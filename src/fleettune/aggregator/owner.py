@@ -70,6 +70,8 @@ class Draft:
     upper_probe: np.ndarray
     """The probe of the parent's layers above the cut."""
     night: saved_replica.Night
+    usual_passes: float
+    """As of the parent."""
     weights: dict[int, float] = field(default_factory=dict)
     """The weight of each update stacked so far."""
 
@@ -139,7 +141,8 @@ class Owner:
 
         def prepare() -> Draft:
             stepper = Stepper(state, self._name, number, replica, self._workers)
-            return Draft(head.generation, merge, replica, stepper, probe(of_layers(version, self._upper)), night)
+            upper_probe = probe(of_layers(version, self._upper))
+            return Draft(head.generation, merge, replica, stepper, upper_probe, night, replica.stride.usual_passes)
 
         return await asyncio.to_thread(prepare)
 
@@ -230,5 +233,6 @@ class Owner:
         probes = sums.sum.tolist(), sums.step.tolist(), whole.tolist()
         arithmetic = records.Arithmetic(*probes, *tolerances, snapshot.rate, sums.distance)
         steps = snapshot.legs, snapshot.tokens, change, snapshot.lead, snapshot.slow_steps
-        replica = records.ReplicaUpdate(draft.stepper.id, *steps)
+        usual, draft.usual_passes = draft.usual_passes, float(snapshot.stride.usual_passes)
+        replica = records.ReplicaUpdate(draft.stepper.id, *steps, (usual, draft.usual_passes))
         return (merged.version, upper), arithmetic, replica if snapshot.legs else None

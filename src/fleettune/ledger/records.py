@@ -257,6 +257,7 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     """The probe of what they changed in the layers above the cut."""
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
+    usual_passes: tuple[float, float] | None = None
 
 
 class Refusal(Record, frozen=True):

@@ -102,6 +102,24 @@ def publish_only_the_lagging_mean():
     replica.Replica._mixing = lambda *_: 1.0
 
 
+def _begin_again_after_the_second_version():
+    from fleettune.aggregator.owner import Owner
+
+    @wraps(Owner, "_publish")
+    async def _(sound, owner, *arguments):
+        return await sound(owner, *arguments) and owner._cluster.head.generation != 2
+
+
+def forget_the_lead_and_the_usual_step():
+    from fleettune.model.replica import Replica
+
+    _begin_again_after_the_second_version()
+
+    @wraps(Replica, "resume")
+    def _(sound, replica, **stride):
+        return sound(replica, **stride | {"lead": 0.0, "usual_passes": 1.0})
+
+
 def merge_as_if_for_one_token():
     from fleettune.aggregator.merge import Merge
 
