@@ -8,6 +8,9 @@
 The ledger's transcript, `status`, `status --update`, `rollback` and the report say so, and an operator's `release` brings them back. An update that was muted is no longer called merged.
 Putting the device's position back was rejected: its application has been told that it may delete those examples.
 
-**Test.** `tests/ledger/test_set_aside.py`.
+Random orders of holds, rollbacks, releases, revocations and restores found the counts exact, and one half truth. A carried update's passes can be released, and the night that merges it held.
+`status --update` then named a version that had been set aside, and did not say so. Now it does.
+
+**Test.** `tests/ledger/test_set_aside.py` and `test_going_back.py`.
 
 **Cost.** A few small entries in the state for each cluster. A version's line in the transcript has one more field.

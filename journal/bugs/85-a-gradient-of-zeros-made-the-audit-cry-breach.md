@@ -1,13 +1,12 @@
-# 85. A gradient of zeros makes the audit report a breach
+# 85. A gradient of zeros made the audit report a breach
 
-**Open.**
+**Showed.** A hostile device had a step to itself and sent a spoilt gradient. The replica did not move, and `audit` exited with 1: the update "names steps, and leaves no trace in its version". No acknowledged work was touched.
 
-**Showed.** A hostile device had a step to itself and sent a spoilt gradient. The replica did not move, and `audit` exited with 1: the update "names steps, and leaves no trace in its version". No acknowledged work was touched. The gradient was not recorded, and was probably all zeros. As a cluster's only step, such a one gives "the server half is the same after all its merges".
+**Cause.** A split server counts such a pass like any other, and the audit could not tell it from a step that an owner dropped.
 
-**Cause.** A split server counts such a pass like any other, and the audit cannot tell it from a step that an owner dropped.
+**Fix.** A version's record says whether any of its steps had a gradient. The owner notes that from the workers' sum, before the replica sees it, so a replica that drops a step is still caught. The audit lists the others as not checked.
+Refusing such a pass would not do, since two devices' gradients can cancel.
 
-**Fix.** None was tried, since it was found last. Either such a pass should not be counted, or the ledger should say that a step's gradient was zero.
+**Test.** `tests/lab/audit/test_false_alarms.py`.
 
-**Test.** `tests/lab/audit/test_false_alarms.py`, `test_a_gradient_of_zeros_does_not_make_the_audit_find_a_breach`, expected to fail.
-
-**Cost.** None.
+**Cost.** `Lead` has one more field. A split server that lost every sum would now show as not checked, and not as a breach.

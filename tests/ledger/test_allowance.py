@@ -154,12 +154,11 @@ def test_legs_that_are_given_up_before_their_steps_are_stored_count_as_lost_too(
     assert night.state.devices["eve"].excuse == Reason.LEGS_LOST and not night.state.legs
 
 
-def test_legs_that_others_revocations_end_are_not_held_against_a_device():
-    night = Night("ann", *(stolen := [f"d{n}" for n in range(20)]))
-    for name in stolen:
+def test_legs_that_a_new_lineage_ends_are_not_held_against_a_device():
+    night = Night("ann")
+    for _ in range(20):
         night.store(night.assign("ann"), 8)
-        night.assign(name)
-        night.write(r.Revoke(name))
+        night.write(r.Rollback("c1", night.state.clusters["c1"].head.number))
     assert night.state.devices["ann"].excuse is None
 
 

@@ -50,7 +50,7 @@ def test_carried_updates_and_legs_in_flight_do_not_outlive_the_two_commands(orde
     for command in order:
         script.propose(r.Revoke("eve") if command == "revoke" else r.Rollback("c1", good.number))
     reasons = {"revoke": "eve was revoked", "rollback": f"c1 was rolled back to version {good.number}"}
-    assert script.hand_in(in_flight, updates[in_flight.number]).why == reasons[order[0]]
+    assert script.hand_in(in_flight, updates[in_flight.number]).why == reasons["rollback"]
     assert muted(script) == {poison.update_id: reasons[order[0]], tainted.update_id: reasons["rollback"]}
 
     script.open(), script.publish("c1")
@@ -64,11 +64,24 @@ def test_carried_updates_and_legs_in_flight_do_not_outlive_the_two_commands(orde
 def test_a_revocation_alone_loses_nothing_of_an_honest_device():
     script, _ = after_an_honest_night()
     poison, honest = script.leg("eve", "c1", 8), script.leg("ann", "c1", 8)
-    script.assign("bob", "c1")
+    update = script.train(in_flight := script.assign("bob", "c1"), 8)
+    script.assign("eve", "c1")
     script.propose(r.Revoke("eve"))
     assert list(muted(script)) == [poison.update_id]
     assert waiting(script) == ["ann"] and honest.number in script.state.clusters["c1"].pending
-    assert script.state.devices["bob"].remaining == 64 and not script.state.legs
+    assert script.state.devices["bob"].remaining == 64 and list(script.state.legs) == [in_flight.number]
+    assert script.hand_in(in_flight, update).reason is None  # or its stored passes would be trained a second time
+
+
+def test_a_revocation_ends_the_momentum_of_a_carried_update_that_was_merged_tonight():
+    script, _ = after_an_honest_night()
+    update = script.train(late := script.assign("eve", "c1"), 8)
+    script.close()
+    assert script.hand_in(late, update).carried
+    script.open(), script.publish("c1")
+    before = script.state.clusters["c1"].head
+    script.propose(r.Revoke("eve"))
+    assert script.state.clusters["c1"].head.lineage > before.lineage
 
 
 def test_revoking_a_device_with_no_work_in_flight_disturbs_nobody():

@@ -122,6 +122,25 @@ async def test_a_leg_equals_peft_on_one_machine(bench: Bench, skips: int):
     assert receipt.tokens == sum(len(ids) for examples in passes for ids, _ in examples)
 
 
+async def test_a_leg_that_is_cut_off_hands_in_only_the_passes_that_its_receipt_counts(bench: Bench):
+    servers, config, rank = bench.servers, bench.servers.base.config, bench.servers.recipe.version_rank
+    passes = [random_examples(config, 4, seed) for seed in range(3)]
+
+    def until_cut_off():
+        yield from map(Batch.of, passes)
+        raise TryAgain("the split server is gone")
+
+    leg, owner = bench.leg("cut-off", rank=rank), bench.owner()
+    async with owner.stepping(leg):
+        update = await asyncio.to_thread(leg.run, until_cut_off())
+
+    assert (leg.steps, servers.seal.verify(update.receipt, pb.Receipt, "cut-off").steps) == (3, 2)
+    losses, _, lowers = bench.expected(passes[:2])
+    change = Reference(servers.base.folder, bench.version, 1).change(lowers, [*range(rank)])
+    assert distance(products(unpack(update.factors, config, range(1), 2 * rank, Codec.EXACT)), change) < 0.03
+    assert update.loss == pytest.approx(np.mean(losses), rel=1e-3)
+
+
 async def test_a_step_down_a_deep_tree_equals_peft_without_a_dead_worker_or_a_bad_tensor(bench: Bench):
     others = await asyncio.gather(*(bench.servers.start("split", f"deep-{index}") for index in range(2)))
     dead = replace(bench.split, credentials=replace(bench.split.credentials, name="dead"), peer_address="127.0.0.1:1")

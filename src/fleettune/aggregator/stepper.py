@@ -113,6 +113,7 @@ class Stepper:
         self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
+        self._had_gradient = False
         self._lead, self._saved_steps = _lead_probe(replica, replica.published()), replica.optimizer.settling.steps
         self._pulls: dict[str, float] = {}
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
@@ -138,8 +139,9 @@ class Stepper:
         published, settled = replica.published(), b""
         if (settling_steps := replica.optimizer.settling.steps) != self._saved_steps:
             settled, self._saved_steps = replica.optimizer.save(), settling_steps
-        lead = Lead(self._lead, _lead_probe(replica, published), math.exp(-replica.faded), replica.travelled)
-        self._unstored, self._slow_steps, self._lead = defaultdict(list), [], lead.after
+        moves = math.exp(-replica.faded), replica.travelled, self._had_gradient
+        lead = Lead(self._lead, _lead_probe(replica, published), *moves)
+        self._unstored, self._slow_steps, self._lead, self._had_gradient = defaultdict(list), [], lead.after, False
         replica.faded = replica.travelled = 0.0
         saved = replica.stride, replica.optimizer.save_latest(), settled
         return Snapshot(published, legs, round(replica.tokens), replica.rate, *saved, lead, slow_steps)
@@ -289,7 +291,8 @@ class Stepper:
             self._unstored[each].append((counted, number))
             self._pulls[each.leg.assignment.device] += each.leg.assignment.weight * counted.examples
             each.examples += counted.examples
-        if gathered.gradient is not None:
+        if gathered.gradient is not None and gathered.gradient.any():
+            self._had_gradient = True
             self._parameters, self._weights = await asyncio.to_thread(move, gathered.gradient), self._weights + 1
 
 

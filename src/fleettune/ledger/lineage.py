@@ -1,8 +1,8 @@
 """The rules that end a cluster's lineage, so that work which can no longer be trusted never moves its adapter.
 
-Each gives the cluster a new head. Legs in flight are void, and their examples are trained again. An acknowledged update
-cannot be taken back, so a rollback or a revocation *mutes* it: the new head is the one version that holds it, with a
-weight of zero.
+Each gives the cluster a new head, and ends its momentum. Legs in flight are void, and their examples are trained again,
+except that other devices' legs outlive a revocation. An acknowledged update cannot be taken back, so a rollback or a
+revocation *mutes* it: the new head is the one version that holds it, with a weight of zero.
 """
 
 from collections.abc import Callable
@@ -22,11 +22,11 @@ def shut_out(state: State, device: str) -> None:
         return saved.device == device
 
     own = state.devices[device]
-    leg, pulls = state.legs.get(own.leg or 0), own.pulls if state.round.open else {}
     for name, cluster in state.clusters.items():
-        is_in_optimizer = (leg and leg.assignment.cluster == name) or name in pulls
-        if is_in_optimizer or any(map(is_its, cluster.pending.values())):
-            begin(state, name, cluster.head, f"{device} was revoked", is_its)
+        leg, has_momentum = state.legs.get(own.leg or 0), state.round.open or state.is_unfinished(cluster)
+        is_in_momentum = has_momentum and (name in own.pulls or device in cluster.unreviewed)
+        if is_in_momentum or (leg and leg.assignment.cluster == name) or any(map(is_its, cluster.pending.values())):
+            begin(state, name, cluster.head, f"{device} was revoked", is_its, only=device)
 
 
 def resume_from_backup(state: State) -> None:
@@ -43,11 +43,17 @@ def resume_from_backup(state: State) -> None:
 
 
 def begin(
-    state: State, name: str, start: Version, why: str, is_muted: Callable[[Saved], bool] = lambda _: False
+    state: State,
+    name: str,
+    start: Version,
+    why: str,
+    is_muted: Callable[[Saved], bool] = lambda _: False,
+    only: str = "",
 ) -> int:
-    """Returns how many acknowledged examples this sets aside."""
+    """Ends every leg of the cluster, or `only` one device's. Returns how many acknowledged examples this sets aside."""
     cluster = state.clusters[name]
-    for leg in [leg for leg in state.legs.values() if leg.assignment.cluster == name]:
+    legs = [leg for leg in state.legs.values() if leg.assignment.cluster == name]
+    for leg in [leg for leg in legs if only in ("", leg.assignment.device)]:
         state.void_leg(device := state.devices[leg.assignment.device])
         allowance.forgive_lost_legs(device)
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)

@@ -235,6 +235,7 @@ class Lead(msgspec.Struct, frozen=True, array_like=True):
     """The share of the earlier lead that the version has yet to take in."""
     travelled: float
     """The lengths of the steps' probes, added up."""
+    had_gradient: bool = True
 
 
 class SlowStep(msgspec.Struct, frozen=True, array_like=True):

@@ -10,6 +10,7 @@ from fleettune.model.adapter import Adapter
 from fleettune.model.arrays import Factors, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
+from fleettune.model.codec import Codec, decode
 from fleettune.model.layer import Graph
 from fleettune.model.prediction import Prediction
 from fleettune.model.projection import Start
@@ -56,9 +57,15 @@ class DeviceHalf:
         weights_A1 = self._batch.scored_A[:, None] / np.float32(len(mean_row_AD))
         return (mean_row_AD - self._base.head.rows(self._batch.labels_A)) * weights_A1
 
-    def backward(self, gradient_TD: Floats) -> None:
-        """Adds to the leg's gradient, each token alike. The weights stay the version's."""
-        self._sum += len(self._batch.labels_A) * self._stack.backward(self._graphs, gradient_TD)[1]
+    def backward(self, gradient_TD: Floats) -> Floats:
+        """Adds to the leg's gradient, each token alike, and returns what it added. The weights stay the version's."""
+        added = len(self._batch.labels_A) * self._stack.backward(self._graphs, gradient_TD)[1]
+        self._sum += added
+        return added
+
+    def take_back(self, added: bytes, codec: Codec) -> None:
+        """Takes a pass out of the leg's gradient, given what it added as one encoded row."""
+        self._sum -= decode(added, (1, len(self._sum)), codec)[0]
 
     def change(self) -> Adapter:
         """The leg's one step, of `update_rank`. Only its direction counts: the merge sets its length."""

@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from fleettune.device.joining import join
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.wire.enrollment import read_token
@@ -11,7 +9,6 @@ from tests.support.light import Light, check_in
 from tests.support.site import running_site
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its pass is counted, and looks like a dropped step")
 def test_a_gradient_of_zeros_does_not_make_the_audit_find_a_breach(tmp_path):
     async def train(device: Light) -> None:
         leg = await device.get_ticket(check_in())

@@ -51,6 +51,8 @@ class Leg:
         """Why it ended early."""
         self._losses: dict[int, float] = {}
         self._receipt: pb.Sealed | None = None
+        self._beyond_receipt: dict[int, bytes] = {}
+        """What each step that the receipt does not count has added to the device's own layers' gradient."""
 
     def summary(self) -> dict[str, object]:
         """Its steps, for the device's history."""
@@ -119,9 +121,14 @@ class Leg:
 
     def close(self) -> None:
         """The server answers once the leg's steps are in a published version."""
-        self._receipt = self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp)).receipt
+        self._keep_receipt(self._call(calls.CLOSE, pb.CloseRequest(stamp=self._stamp)).receipt)
 
     def update(self, half: DeviceHalf) -> pb.HandInRequest:
+        """Of the steps that its receipt counts. The others will be trained again."""
+        while self._beyond_receipt:
+            step, added = self._beyond_receipt.popitem()
+            half.take_back(added, update_codec(self._codec))
+            del self._losses[step]
         factors = pack(half.change(), update_codec(self._codec))
         return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses.values()))
 
@@ -159,12 +166,18 @@ class Leg:
         )
         check_stamp(backward.stamp, stamp)
         if trains and self.steps not in self._losses:  # a step that is taken again is in the device's sum already
-            half.backward(self._decode(backward.gradient, batch.layout.positions, width))
+            added = half.backward(self._decode(backward.gradient, batch.layout.positions, width))
+            self._beyond_receipt[self.steps] = encode(added[None], update_codec(self._codec))
             self._losses[self.steps] = loss
         if backward.HasField("receipt"):
-            self._receipt = pb.Sealed.FromString(backward.receipt.SerializeToString())  # a copy frees the tensor
+            self._keep_receipt(backward.receipt)
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))
         self.steps += 1
+
+    def _keep_receipt(self, sealed: pb.Sealed) -> None:
+        self._receipt = pb.Sealed.FromString(sealed.SerializeToString())  # a copy frees the reply's tensor
+        counted = pb.Receipt.FromString(sealed.body).steps
+        self._beyond_receipt = {step: added for step, added in self._beyond_receipt.items() if step >= counted}
 
     @property
     def _stamp(self) -> pb.Stamp:

@@ -64,7 +64,10 @@ async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:
         print(name, file=file)
     await ledger.propose(records.Withdraw(name))
     await enact(ledger, records.Revoke(name), "check the name")
-    return f"{name} is revoked for good, and the token with which it joined is withdrawn."
+    return (
+        f"{name} is revoked for good, and the token with which it joined is withdrawn.\n"
+        "What it has already taught stays in its adapters, unless you `fleettune rollback` to before it trained."
+    )
 
 
 def ever_revoked(deployment: Deployment) -> list[str]:

@@ -86,8 +86,9 @@ def explain_update(digest: Digest, now: float, name: str) -> Explanation:
         sentence = f"{name} was saved {how}, and then set aside, since {why}. Its examples are not trained again."
         return fate("set aside", sentence, why=why, carried=answer.carried)
     if why := state.answers.muted.get(number, ""):
-        sentence = f"{name} was saved {how}, and then muted, since {why}. It moves no adapter from then on."
-        return fate("muted", sentence, why=why, carried=answer.carried)
+        sentence = f"{name} was saved {how}, and then muted, since {why}."
+        rest = "It moves no device's layers. Its passes stay in the other layers, unless the cluster goes back."
+        return fate("muted", sentence, rest, why=why, carried=answer.carried)
     for home, cluster in state.clusters.items():
         if saved := cluster.pending.get(number):
             waits = f"round {saved.round}" if saved.round > state.round.number else "that cluster's next version"
@@ -96,7 +97,11 @@ def explain_update(digest: Digest, now: float, name: str) -> Explanation:
     if merged := digest.version_with(number):
         home, version = merged
         sentence = f"{name} was saved {how}. It is in version {version} of cluster {state.title(home)}."
-        return fate("merged", sentence, cluster=home, version=version, carried=answer.carried)
+        facts = {"cluster": home, "version": version, "carried": answer.carried}
+        if (stint := state.clusters[home].stint_of(version)) and (why := stint.why_set_aside):
+            rest = f"That was set aside, since {why}. Only its passes stay, which were in an earlier night's versions."
+            return fate("merged", sentence, rest, why=why, **facts)
+        return fate("merged", sentence, **facts)
     doubts = [
         f"If it was for cluster {state.title(home)}, it was then set aside, since {why}."
         for home, why in _stints_set_aside(state, number).items()

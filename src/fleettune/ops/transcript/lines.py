@@ -115,6 +115,8 @@ class Lead(msgspec.Struct):
     """The share of the earlier lead that the version has yet to take in."""
     travelled: float | None
     """The lengths of the steps' probes, added up."""
+    had_gradient: bool = True
+    """False if every step's gradients added up to zero, so that there was nothing to follow."""
 
 
 class SlowStep(msgspec.Struct):

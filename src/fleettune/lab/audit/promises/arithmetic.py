@@ -92,7 +92,8 @@ def _check_moved(evidence: Evidence) -> Findings:
     """An optimizer's step cannot be redone on probes, and one may be lost in rounding. But not all of them can be."""
     changes: dict[str, list[bool]] = defaultdict(list)
     for update in evidence.replica_updates.values():
-        changes[f"the server half of {update.cluster}"].append(bool(np.frombuffer(update.probe, "<f4").any()))
+        if not update.lead or update.lead.had_gradient:
+            changes[f"the server half of {update.cluster}"].append(bool(np.frombuffer(update.probe, "<f4").any()))
     for line in evidence.ledger.of(lines.Version):
         if line.arithmetic and any(line.arithmetic.sum):
             changes[f"the device half of {line.cluster}"].append(any(line.arithmetic.step))

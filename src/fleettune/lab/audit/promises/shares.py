@@ -6,7 +6,7 @@ The limits are those that `docs/learning.md` states. They are repeated, so that 
 import numpy as np
 from numpy.linalg import norm
 
-from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings
+from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.ops.transcript import lines
 
 LEAST_SHARE = 0.25
@@ -33,7 +33,9 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _check_steps(line: lines.Version, update: lines.ReplicaUpdate, inherited: np.ndarray | None) -> Findings:
-    if not np.frombuffer(update.probe, "<f4").any():
+    if update.lead and not update.lead.had_gradient:
+        yield Unchecked("steps whose gradients are said to have been zero, as only a faulty device's are")
+    elif not np.frombuffer(update.probe, "<f4").any():
         yield Breach(f"{update.update} names steps, and leaves no trace in its version", [update])
     if (lead := update.lead) is None:
         yield Breach(f"{update.update} does not say how much of its steps is in its version", [update])
