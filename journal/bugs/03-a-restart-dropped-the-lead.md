@@ -9,6 +9,9 @@ An owner always begins from the store, so the rules by which it kept a replica i
 
 A first fix stored only the lead and the settled correlations. A new owner then lacked the momentum and up to 50 steps' statistics, and in four simulated nights that raised this loss from 1.5 to 2.2.
 
+The case that first showed it compares two separate nights, and that comparison is noisy: the lesson has only 13 to 17 steps, and with no kill at all its loss ended between 0.5 and 2.9 in eight simulated nights.
+From the same state, a restart changed those by -0.05 on average, and by 0.21 at most.
+
 **Test.** `tests/aggregator/test_owner.py`: after 70 more steps, a new owner's version is within 0.5% of where the old one's would have gone, and so is its next merge within 5%. The audit and check 1h follow the lead from version to version.
 
 **Cost.** With the small model, a version takes 6.7 MB of the store where it took 1.2 (2.0 with the first fix), and the settled correlations 4.5 MB every 25 steps. At 1B those are 177 MB for 48, and 47 MB.

@@ -73,7 +73,8 @@ class Operator(Script):
         self.propose(r.Restored(self.state.epoch + 1))
 
 
-ACTS = dict(start_leg=12, end_leg=9, merge=8, turn=3, judge=10, roll_back=1, overrule=2, revoke=1, restore=0.3)
+ACTS = {"start_leg": 12, "end_leg": 9, "merge": 8, "turn": 3, "judge": 10}
+ACTS |= {"roll_back": 1, "overrule": 2, "revoke": 1, "restore": 0.3}
 
 
 @pytest.mark.parametrize("seed", range(60))

@@ -120,3 +120,16 @@ def test_a_hold_counts_nights_without_a_verdict_however_old_and_the_ledger_forge
     assert len(fleet.cluster.stints) <= 22
     fleet.night(1)
     assert fleet.judge("held").set_aside == 21
+
+
+@pytest.mark.parametrize("saw_it_merged", [False, True])
+def test_a_rebase_counts_every_saved_example_and_none_is_called_merged(saw_it_merged):
+    fleet = Fleet()
+    leg, _ = fleet.night(20)
+    digest = Digest(fleet.state)
+    for line in fleet.lines if saw_it_merged else []:
+        digest.hear(line)
+    (line,) = fleet.propose(r.Rebase(r.Terms("new", 32)))
+    assert explain_update(digest, fleet.now, leg.update_id).facts["outcome"] == "set aside"
+    assert line.set_aside == 120
+    assert fleet.fate(fleet.night(5)[0]) == "merged"

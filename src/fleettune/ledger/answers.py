@@ -28,6 +28,9 @@ class Answers(Struct):
     """The acknowledged legs' numbers in order, by round."""
     muted: dict[int, str] = {}
     """Why each of these updates was muted after its acknowledgement."""
+    rebased_in: int = 0
+    """The number of the latest rebase, which set every earlier update aside."""
+    examples_before_rebase: int = 0
 
     def get(self, leg: int) -> Answer | None:
         if answer := self.by_leg.get(leg):

@@ -1,5 +1,7 @@
 """A change of the base model, which keeps the fleet and nothing that was learnt."""
 
+from msgspec.structs import replace
+
 from fleettune.ledger.records import Rebase
 from fleettune.ledger.state import Device, State
 
@@ -14,6 +16,8 @@ def rebase(state: State, record: Rebase) -> str | None:
         return f"acknowledged updates ({carried}) are carried into round {state.round.merging_in}"
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.grouping, state.era = state.grouping + 1, state.number
+    examples = sum(device.position for device in state.devices.values())
+    state.answers = replace(state.answers, rebased_in=state.number, examples_before_rebase=examples)
     state.devices = {
         name: Device(revoked=device.revoked, highest_version=device.highest_version, keys=device.keys)
         for name, device in state.devices.items()

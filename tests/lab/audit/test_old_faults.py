@@ -69,6 +69,6 @@ def revoked_after_a_move() -> Script:
 def test_a_revocation_that_misses_a_cluster_which_its_device_has_left_is_found(tmp_path, monkeypatch):
     assert breaches(revoked_after_a_move(), tmp_path) == [[], []]
     begin = lineage.begin
-    monkeypatch.setattr(lineage, "begin", lambda state, name, *more: name == "c1" or begin(state, name, *more))
+    monkeypatch.setattr(lineage, "begin", lambda state, name, *a, **k: name == "c1" or begin(state, name, *a, **k))
     for [found] in breaches(revoked_after_a_move(), tmp_path):
         assert "a revoked device had trained" in found

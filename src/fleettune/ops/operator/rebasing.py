@@ -18,8 +18,8 @@ from fleettune.store.labels import RESTORING, SNAPSHOT, Label
 _ADVICE = "let a round finish on the old model, as with `fleettune open --wait`, and then set `model` in the file"
 
 
-async def change_model(deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path) -> int:
-    """Returns how many devices stay enrolled. The backup comes first, since the old adapters are then deleted."""
+async def change_model(deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path) -> str:
+    """Returns what it did. The backup comes first, since the old adapters are then deleted."""
     check_whole(deployment.model)
     base, recipe = BaseModel(deployment.model), deployment.recipe
     recipe.check_fits(base.config)
@@ -34,7 +34,12 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
     await back_up(store, backup_folder)
     await enact(ledger, record, _ADVICE)
     await _delete_old_blobs(store)
-    return sum(not device.revoked for device in ledger.state.devices.values())
+    devices = sum(not device.revoked for device in ledger.state.devices.values())
+    return (
+        f"The model is changed, and {devices} devices stay enrolled. To go back, restore {backup_folder}.\n"
+        f"{ledger.state.answers.examples_before_rebase:,} saved examples are set aside with the old adapters. "
+        "Devices train again those that they still have."
+    )
 
 
 async def _delete_old_blobs(store: Store) -> None:

@@ -82,6 +82,10 @@ def explain_update(digest: Digest, now: float, name: str) -> Explanation:
     if answer.reason:
         return fate("refused", f"{name} was refused ({answer.reason}): {answer.why}.", reason=answer.reason)
     how = "after its round had closed, and carried" if answer.carried else f"in round {answer.round}"
+    if number < state.answers.rebased_in:
+        why, rest = "the base model was changed", "Its examples are trained again if their device still has them."
+        sentence = f"{name} was saved {how}, and then set aside, since {why}."
+        return fate("set aside", sentence, rest, why=why, carried=answer.carried)
     if why := _why_set_aside(digest, number):
         sentence = f"{name} was saved {how}, and then set aside, since {why}. Its examples are not trained again."
         return fate("set aside", sentence, why=why, carried=answer.carried)

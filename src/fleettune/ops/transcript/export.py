@@ -171,7 +171,7 @@ def _happenings(
         case records.Revoke(device):
             yield lines.Revoked(device, **place)
         case records.Rebase(terms):
-            yield lines.Rebased(terms.model, state.number, **place)
+            yield lines.Rebased(terms.model, state.number, state.answers.examples_before_rebase, **place)
         case records.OpenRound(window_s=window_s):
             yield lines.Opened(window_s, **place)
         case records.CloseRound(why=why):

@@ -26,6 +26,8 @@ class Rebased(Line):
 
     model: str
     number: int
+    set_aside: int = 0
+    """The examples that had been acknowledged on the old model."""
 
 
 class Restored(Line):

@@ -67,8 +67,7 @@ def rebase(folder: Path, deployment_file: Path) -> None:
     """
     from fleettune.ops.operator import rebasing, session
 
-    devices = session.on_ledger(deployment_file, partial(rebasing.change_model, backup_folder=folder))
-    click.echo(f"The model is changed, and {devices} devices stay enrolled. To go back, restore {folder}.")
+    click.echo(session.on_ledger(deployment_file, partial(rebasing.change_model, backup_folder=folder)))
     click.echo(
         "Next, give every machine the model and the file, stop `fleettune up --only store` and run `fleettune up`."
     )
