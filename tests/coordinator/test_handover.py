@@ -6,10 +6,12 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
+from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
 from fleettune.ledger import records as r
 from fleettune.wire import fleet_pb2 as pb
 from tests.coordinator.test_releases import BAD, GOOD, UNTRAINED, Fleet
+from tests.coordinator.test_witnesses import marks
 
 
 def downloads(fleet: Fleet) -> AdapterDownloads:
@@ -142,6 +144,25 @@ def test_a_newcomer_is_not_given_a_release_that_fails_it(losses, is_given):
     assert bool(told(fleet, "odd")) == is_offered(fleet, "odd") == is_given and is_offered(fleet, "d0")
     fleet.night("right")
     assert told(fleet, "odd") == "c1" and is_offered(fleet, "odd")
+
+
+def test_a_newcomer_whose_first_night_was_unmeasured_is_still_compared_with_the_base_model():
+    fleet = Fleet(6)
+    fleet.night("right"), fleet.join("odd"), fleet.work("right"), fleet.review()
+    worse = {"losses": 2 * UNTRAINED, "released_losses": 2 * UNTRAINED, "swapped_losses": 3 * UNTRAINED}
+    assert night_with(fleet, "right", "odd", **worse) == "released" and not is_offered(fleet, "odd")
+    fleet.home = fleet.found("c1")
+    fleet.night("other", off=[*fleet.kinds][:-1])
+    fleet.home = "c1"
+    assert fleet.night("right", off=["odd"]) == "released" and not fleet.cluster.has_notice
+
+
+def test_a_device_speaks_for_itself_when_an_evaluation_set_releases_what_few_have_measured():
+    fleet = Fleet(6)
+    fleet.night("right"), fleet.work("right")
+    fleet.measure("d0", is_new=True, losses=[BAD] * 8)
+    passed = judging.Evaluated("set", marks(0), marks(0), marks(20, 7.0))
+    assert fleet.review(evaluated=passed).outcome == "released" and not is_offered(fleet, "d0")
 
 
 @pytest.mark.parametrize("end", ["a better night", "a rollback"])

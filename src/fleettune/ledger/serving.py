@@ -37,7 +37,7 @@ def hand_out(state: State, record: Review) -> None:
         trainers = (each for each in cluster.unreviewed if each not in record.withheld)
         _serve(state, cluster, [e for e in trainers if e in measured or state.devices[e].cluster == record.cluster])
     if record.is_release or cluster.has_own_release:
-        _move(state, record.cluster)
+        _move(state, record.cluster, has_new_number=record.outcome != "unmeasured")
 
 
 def hand_to_all(state: State, name: str) -> None:
@@ -59,9 +59,10 @@ def _serve(state: State, cluster: Cluster, devices: Collection[str]) -> None:
     cluster.served.update({each: state.round.number for each in devices if not state.devices[each].revoked})
 
 
-def _move(state: State, name: str) -> None:
+def _move(state: State, name: str, has_new_number: bool = True) -> None:
+    """Without a new number the release is too old for a newcomer that has trained, which still has nothing."""
     cluster = state.clusters[name]
     for each, device in state.devices.items():
-        is_accepted = not device.uses or (each in cluster.served and each not in cluster.waiting)
+        is_accepted = (has_new_number and not device.uses) or (each in cluster.served and each not in cluster.waiting)
         if device.cluster == name and is_accepted and each not in cluster.withheld:
             device.uses = name

@@ -28,7 +28,7 @@ class Handover:
         assert cluster.measuring
         self._measuring, self._night = cluster.measuring, state.round.number
         self._is_released = outcome in ("released", "changed")
-        self._reports = {each.device: each for each in evidence.reports}
+        self._reports = {each.device: each for _, each in self._measuring.reports if each.nights}
         measured = [each for each in self._reports.values() if len(self._served(each))]
         self._usual = float(np.median([self._served(each).mean() for each in measured] or 0))
         self.withheld = dict(cluster.withheld) if is_gated else {}
@@ -41,7 +41,8 @@ class Handover:
         def some(names: Sequence[str]) -> str:
             return ", ".join(names[:NAMED]) + (f" and {len(names) - NAMED} more" if names[NAMED:] else "")
 
-        kept = sorted({*self.withheld, *(e for e in self.strays if self._state.devices[e].cluster == self._name)})
+        here = {each for each in (*self.withheld, *self.strays) if self._state.devices[each].cluster == self._name}
+        kept = sorted(here | (self.withheld.keys() & self.failed))
         fails = (
             f"the release fails the examples of {some(self.failed)}: if those are of another task, declare both "
             "with `fleettune task`, and otherwise check their answers"
@@ -103,11 +104,11 @@ class Handover:
 
     @cached_property
     def _have_new_work(self) -> set[str | None]:
-        """The clusters of whose measured devices most say so. Those that were not drawn are taken to be like them."""
+        """The clusters of whose measured devices most, and not just one, say so. The undrawn are taken to be like them."""
         lead = Counter[str | None]()
         for name, report in self._reports.items():
             lead[self._state.devices[name].uses] += 1 if report.is_new_work else -1
-        return {*+lead}
+        return {cluster for cluster, devices in lead.items() if devices > 1}
 
     def _is_usual(self, own_E: np.ndarray) -> bool:
         return bool(len(own_E)) and rise([own_E - self._usual], MARGIN) != Rise.CLEAR
