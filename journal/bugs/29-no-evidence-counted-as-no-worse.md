@@ -27,3 +27,7 @@ Honest fleets, ten nights each, with two quiet days and three devices in ten idl
 | 2, made-up prose, 30 fleets | 21 and 0 of 278, 2.2% | 6 and 12 of 280, 0.7% |
 | 20, both kinds, 20 fleets | 5 and 0 of 200, 1.3% | 0 and 1 of 200, none |
 | 200, both kinds, 6 fleets | 0 and 0 of 60, none | 0 and 1 of 60, none |
+
+Two made-up devices leave a quarter of their nights unmeasured because some thirty examples cannot show a gain of 2%, which is what those 71 nights held back on average.
+Eight of them were truly worse. Three remedies were tried, and none was kept. Forgetting the best release left 63. A tolerance of 6% left 18, and released 20 worse nights for 13.
+Holding back one example in ten left 18, and would keep twice as many of a small device's examples out of training, to deliver those gains a night sooner.

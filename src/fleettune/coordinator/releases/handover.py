@@ -104,7 +104,7 @@ class Handover:
 
     @cached_property
     def _have_new_work(self) -> set[str | None]:
-        """The clusters of whose measured devices most, and not just one, say so. The undrawn are taken to be like them."""
+        """The clusters from which most, and not just one, say so. Devices that were not drawn count as those do."""
         lead = Counter[str | None]()
         for name, report in self._reports.items():
             lead[self._state.devices[name].uses] += 1 if report.is_new_work else -1
