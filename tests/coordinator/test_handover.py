@@ -157,6 +157,14 @@ def test_a_newcomer_whose_first_night_was_unmeasured_is_still_compared_with_the_
     assert fleet.night("right", off=["odd"]) == "released" and not fleet.cluster.has_notice
 
 
+def test_a_bad_stand_in_does_not_keep_the_first_release_from_a_device_that_is_idle_by_then():
+    fleet = Fleet()
+    fleet.night("right"), fleet.join("new")
+    fleet.home = fleet.found("c1")
+    fleet.work("other"), fleet.measure("new", released_losses=[2 * UNTRAINED] * 8), fleet.review()
+    assert fleet.night("other", idle=["new"]) == "released" and is_offered(fleet, "new")
+
+
 def test_a_device_speaks_for_itself_when_an_evaluation_set_releases_what_few_have_measured():
     fleet = Fleet(6)
     fleet.night("right"), fleet.work("right")

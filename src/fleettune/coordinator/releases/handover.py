@@ -29,10 +29,12 @@ class Handover:
         self._measuring, self._night = cluster.measuring, state.round.number
         self._is_released = outcome in ("released", "changed")
         self._reports = {each.device: each for _, each in self._measuring.reports if each.nights}
-        measured = [each for each in self._reports.values() if len(self._served(each))]
+        self._users = {*cluster.served, *(each for each, device in state.devices.items() if device.uses == name)}
+        has_release = is_gated and (self._is_released or cluster.has_own_release)
+        measured = [each for each in self._reports.values() if has_release and len(self._served(each))]
         self._usual = float(np.median([self._served(each).mean() for each in measured] or 0))
         self.withheld = dict(cluster.withheld) if is_gated else {}
-        self.failed = sorted(each.device for each in measured if is_gated and self._judge(each))
+        self.failed = sorted(each.device for each in measured if self._judge(each))
         movers = {*cluster.waiting, *(self._measuring.guests if self._is_released else ())} - self.withheld.keys()
         self.strays = sorted(each for each in movers if not self._may_move(each, is_gated))
 
@@ -41,8 +43,8 @@ class Handover:
         def some(names: Sequence[str]) -> str:
             return ", ".join(names[:NAMED]) + (f" and {len(names) - NAMED} more" if names[NAMED:] else "")
 
-        here = {each for each in (*self.withheld, *self.strays) if self._state.devices[each].cluster == self._name}
-        kept = sorted(here | (self.withheld.keys() & self.failed))
+        here = {each for each, device in self._state.devices.items() if device.cluster == self._name}
+        kept = sorted({*self.withheld, *self.strays} & here.union(self.failed))
         fails = (
             f"the release fails the examples of {some(self.failed)}: if those are of another task, declare both "
             "with `fleettune task`, and otherwise check their answers"
@@ -56,7 +58,7 @@ class Handover:
     def _judge(self, report: Measurement) -> bool:
         """Whether the release fails this device. It is withheld if worse than what that has, or if another task's."""
         served_E, rows_E, name = self._served(report), self._rows(report), report.device
-        is_enough, is_first = len(served_E) >= FEWEST_EXAMPLES, self._is_first_for(name)
+        is_enough, is_first = len(served_E) >= FEWEST_EXAMPLES, name not in self._users
         if not (is_enough or is_first or name in self.withheld):
             return False
         has_none = is_first and name not in self._measuring.guests
@@ -113,19 +115,16 @@ class Handover:
     def _is_usual(self, own_E: np.ndarray) -> bool:
         return bool(len(own_E)) and rise([own_E - self._usual], MARGIN) != Rise.CLEAR
 
-    def _is_first_for(self, name: str) -> bool:
-        return name not in self._cluster.served and self._state.devices[name].uses != self._name
-
     def _served(self, report: Measurement) -> np.ndarray:
         return badness(report.losses)[self._rows(report)] if self._is_released else self._last_release(report)
 
     def _last_release(self, report: Measurement) -> np.ndarray:
         if report.device in self._measuring.guests:
-            return badness(report.candidate_losses if self._cluster.has_own_release else [])
+            return badness(report.candidate_losses)
         return badness(report.released_losses)[self._rows(report)]
 
     def _rows(self, report: Measurement) -> np.ndarray:
         """Tonight's examples. If those are few, earlier ones too, unless they may be of other answers."""
         is_tonight_E = np.equal(report.nights, self._night)
-        is_changed = self._outcome == "changed" or self._is_first_for(report.device)
+        is_changed = self._outcome == "changed" or report.device not in self._users
         return is_tonight_E | (is_tonight_E.sum() < FEWEST_EXAMPLES and not is_changed)
