@@ -49,6 +49,20 @@ def test_two_fetches_that_name_the_base_model_do_not_share_a_draft(coordinator, 
     assert json.loads((folder / "adapter_config.json").read_text())["base_model_name_or_path"] == "other"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_a_fetch_by_root_leaves_the_device_able_to_fetch_the_next_release(coordinator, monkeypatch, tmp_path_factory):  # noqa: F811
+    coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
+    state, elsewhere = coordinator.folder, tmp_path_factory.mktemp("elsewhere") / "secret"
+    elsewhere.touch()
+    (state / "adapters").mkdir()
+    (state / "adapters/soft").symlink_to(elsewhere.parent), (state / "adapters/hard").hardlink_to(elsewhere)
+    os.chown(state, 12345, 12345)
+    fetch_adapter(state, "base")
+    written = [state / "history.jsonl", state / "adapters/lock", state / "adapter", *(state / "adapter").iterdir()]
+    assert {path.stat().st_uid for path in [state / "adapters", *written]} == {12345}
+    assert elsewhere.stat().st_uid == elsewhere.parent.stat().st_uid == 0
+
+
 def test_a_draft_that_a_power_cut_has_zeroed_is_fetched_again_at_once(coordinator):  # noqa: F811
     coordinator.release("c1", 5)
     coordinator.meddle = Mock(side_effect=[None, None, KeyboardInterrupt])

@@ -56,6 +56,11 @@ def test_a_turn_or_a_call_that_the_template_leaves_out_is_not_trained_without_it
             each.encode_or_explain(parse_example({"messages": turns}))
 
 
+def test_a_label_that_is_missing_from_a_table_is_not_taught_as_a_word():
+    with pytest.raises(Broken, match="missing"):
+        parse_example({"text": "Box crushed.", "label": float("nan")})
+
+
 def test_a_call_in_the_older_form_is_not_dropped():
     with pytest.raises(Broken, match="function_call"):
         parse_example({"messages": [ASKED, ANSWERED | {"function_call": {"name": "weigh"}}]})

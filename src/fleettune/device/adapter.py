@@ -12,7 +12,7 @@ from fleettune.device.disk import Disk
 from fleettune.device.download import sha256_of
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
-from fleettune.device.state_folder import require_room
+from fleettune.device.state_folder import give_to_the_device, require_room
 from fleettune.errors import UserError
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, packed_size, unpack
 from fleettune.model.arrays import Adapter, Factors
@@ -73,6 +73,7 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
         raise UserError(f"The cluster refused {credentials.name}: {refusal.why}.") from None
     finally:
         link.hang_up()
+        give_to_the_device(state, "adapters", "history.jsonl")
 
 
 class Adapters:

@@ -2,8 +2,11 @@
 
 import errno
 import fcntl
+import os
 import re
 import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -43,6 +46,29 @@ def _is_a_devices_history(path: Path) -> bool:
         return False
     with path.open("rb") as file:
         return bool(re.match(rb'{"t": [0-9.]+, "night": [0-9]+, "event": "', file.read(100)))
+
+
+def give_to_the_device(folder: Path, *names: str) -> None:
+    """What root has written under these names, the device's own user could neither replace nor delete."""
+    if os.geteuid() == 0 and (owner := folder.stat()).st_uid:
+        for place, folders, files, here in os.fwalk(folder.resolve()):  # it follows no link, even one made meanwhile
+            if place == str(folder.resolve()):
+                folders[:], files = [name for name in folders if name in names], [name for name in files if name in names]
+            for name in folders + files:
+                with suppress(OSError):
+                    if (found := os.lstat(name, dir_fd=here)).st_uid == 0 and (name in folders or found.st_nlink == 1):
+                        os.chown(name, owner.st_uid, owner.st_gid, dir_fd=here, follow_symlinks=False)
+
+
+@contextmanager
+def one_at_a_time(folder: Path) -> Iterator[None]:
+    """For rewriting a file that `fleettune forget` may be erasing."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def require_room(folder: Path, size: int, spare: int = SPARE_BYTES) -> None:

@@ -1,6 +1,7 @@
 """The shapes that an example may have: those that TRL's `SFTTrainer` takes, and a text with its label."""
 
 import json
+import math
 import zlib
 from collections.abc import Mapping
 from typing import Any
@@ -91,6 +92,8 @@ def _trained_fields(record: Mapping[str, Any]) -> Example:
         case {"text": text, "label_text": str(label)} | {"text": text, "label": label}:
             if not isinstance(text, str) or not isinstance(label, str | int | float):
                 raise Broken('"text" must be a string, and "label" one string, number or boolean')
+            if isinstance(label, float) and math.isnan(label):
+                raise Broken('its "label" is NaN, which stands for one that is missing')
             return _pair(text, label if isinstance(label, str) else json.dumps(label))
         case {"text": str(text)}:
             if field := next((name for name in ("completion", *_ANSWER_FIELDS) if record.get(name) is not None), None):

@@ -1,13 +1,14 @@
 """The few examples that a device keeps out of training, as tokens, so that it can measure versions on them."""
 
 import json
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from fleettune.device.state_folder import one_at_a_time
 from fleettune.wire.files import erase_file, replace_file
 
 EARLIER_NIGHTS = 3
@@ -63,8 +64,9 @@ class HeldBack:
 
     def erase(self) -> int:
         """Returns how many there were."""
-        count = sum(len(night.examples) for night in self.nights)
-        erase_file(self._path)
+        with one_at_a_time(self._path.parent):
+            count = sum(len(night.examples) for night in self.nights)
+            erase_file(self._path)
         return count
 
     def has(self, night: int) -> bool:
@@ -75,7 +77,7 @@ class HeldBack:
     ) -> None:
         if examples:
             plain = [[np.asarray(part).tolist() for part in example] for example in examples]
-            self._replace([*self.nights, Night(night, position, plain, "", list(run))])
+            self._change(lambda nights: [*nights, Night(night, position, plain, "", list(run))])
 
     def add_runs(self, night: int, position: int, examples: list[Any], places: dict[range, range]) -> None:
         """`examples` are those at the `places`. Each belongs to the cluster in which its neighbours train."""
@@ -87,13 +89,13 @@ class HeldBack:
 
     def drop_unconfirmed(self, position: int) -> None:
         """Drops examples whose holding back no update has confirmed. The inventory treats their lines as new again."""
-        self._replace([night for night in self.nights if night.position < position])
+        self._change(lambda nights: [night for night in nights if night.position < position])
 
     def note_leg(self, tonight: int, positions: range, cluster: str) -> None:
         def is_touched(night: Night) -> bool:
             return night.number == tonight and night.run[0] < positions.stop and positions.start < night.run[1]
 
-        self._replace([replace(night, cluster=cluster) if is_touched(night) else night for night in self.nights])
+        self._change(lambda nights: [replace(each, cluster=cluster) if is_touched(each) else each for each in nights])
 
     def drop(self, worthless: Collection[tuple[int, str]]) -> None:
         """Those of these nights and clusters, and all but each cluster's latest few nights."""
@@ -102,7 +104,7 @@ class HeldBack:
         def is_recent(night: Night) -> bool:
             return sum(number > night.number for number, cluster in kept if cluster == night.cluster) <= EARLIER_NIGHTS
 
-        self._replace([each for each in self.nights if (each.number, each.cluster) in kept and is_recent(each)])
+        self._change(lambda nights: [each for each in nights if (each.number, each.cluster) in kept and is_recent(each)])
 
     def within(self, token_limit: int, chosen: Collection[tuple[int, str]]) -> list[tuple[int, tuple[Any, ...]]]:
         """Each example of these nights and clusters, with its night."""
@@ -114,6 +116,7 @@ class HeldBack:
             if len(ids) <= token_limit
         ]
 
-    def _replace(self, nights: list[Night]) -> None:
-        if nights != self.nights:
-            replace_file(self._path, json.dumps(list(map(asdict, nights))).encode(), mode=0o600)
+    def _change(self, change: Callable[[list[Night]], list[Night]]) -> None:
+        with one_at_a_time(self._path.parent):
+            if (nights := change(before := self.nights)) != before:
+                replace_file(self._path, json.dumps(list(map(asdict, nights))).encode(), mode=0o600)

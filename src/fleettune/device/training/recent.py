@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.state_folder import one_at_a_time
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.files import erase_file, replace_file
 
@@ -26,10 +27,12 @@ class RecentSketches:
         """`sketches_ED` are of the queue's last examples."""
         if len(sketches_ED):
             rows = np.array(list(zip(queue.digests[-len(sketches_ED) :], sketches_ED, strict=True)), _ROW)
-            replace_file(self._path, np.append(self._rows_before(queue), rows)[-KEPT:].tobytes(), mode=0o600)
+            with one_at_a_time(self._path.parent):
+                replace_file(self._path, np.append(self._rows_before(queue), rows)[-KEPT:].tobytes(), mode=0o600)
 
     def erase(self) -> None:
-        erase_file(self._path)
+        with one_at_a_time(self._path.parent):
+            erase_file(self._path)
 
     def _rows_before(self, queue: Examples) -> np.ndarray:
         try:
