@@ -35,6 +35,22 @@ def test_lines_that_were_held_back_are_not_counted_as_saved_and_hide_no_missing_
     assert (lacks_a_file.night(), lacks_a_file.missing) == ([], 5)
 
 
+@pytest.mark.parametrize("in_common", [1, 3])
+def test_a_few_untrained_lines_of_a_file_that_two_clones_append_to_are_trained_once(in_common):
+    first = Machine(log=range(20))
+    first.night()
+    first.files["log"] += range(20, 20 + in_common)
+    second = first.clone()
+    first.files["log"] += range(100, 120)
+    second.files["log"] += range(200, 260)
+    first.night(), second.night()
+    assert (
+        len(trained := first.ledger.trained)
+        == len(set(trained))
+        == 100 + in_common - second.counts["unsure"] + in_common
+    )
+
+
 @pytest.mark.xfail(strict=True, reason="a bookmark of 256 bytes cannot tell a year's files from new ones")
 def test_no_new_file_is_unsure_after_a_loss_however_many_old_ones_there_are():
     machine = Machine(**{f"day{day}": range(3 * day, 3 * day + 3) for day in range(365)})

@@ -105,7 +105,7 @@ def test_only_the_new_examples_are_trained(change, wiped):
     if change in ("cut short", "new lines inside"):  # only the ends of the old lines can be recognised
         assert not trained and machine.counts["unsure"] >= len(NEW) and not machine.called_saved()
     elif change == "all but one erased":
-        assert trained == [99, *NEW] and machine.missing == 100
+        assert trained == NEW and (machine.missing, machine.counts["unsure"]) == (100, 1)
     else:
         assert trained == NEW
 

@@ -53,7 +53,10 @@ def give_to_the_device(folder: Path, *names: str) -> None:
     if os.geteuid() == 0 and (owner := folder.stat()).st_uid:
         for place, folders, files, here in os.fwalk(folder.resolve()):  # it follows no link, even one made meanwhile
             if place == str(folder.resolve()):
-                folders[:], files = [name for name in folders if name in names], [name for name in files if name in names]
+                folders[:], files = (
+                    [name for name in folders if name in names],
+                    [name for name in files if name in names],
+                )
             for name in folders + files:
                 with suppress(OSError):
                     if (found := os.lstat(name, dir_fd=here)).st_uid == 0 and (name in folders or found.st_nlink == 1):

@@ -15,10 +15,11 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from fleettune.device.examples.lines import Lines, Status, is_settled
+from fleettune.device.examples.lines import Lines, Status, is_settled, joined
 
 SPANS = 6
 ANCHOR_LINES = 4
+"""A span is known by so many lines at each end, or by one on a device none of whose lines repeats."""
 FILTER_BYTES = 96
 HELD_BACK_WRAP = 2**16
 
@@ -50,10 +51,12 @@ class Bookmark(NamedTuple):
     @classmethod
     def of(cls, files: list[Lines], gone: list[Lines], starts: Sequence[int]) -> Self:
         """`starts` are the positions at which the latest nights began."""
+        digests = joined([*files, *gone])["digest"]
+        width = 1 if len(digests) == len(np.unique(digests)) else ANCHOR_LINES
         spans: list[tuple[float, Span, Lines | None]] = [
-            (rank, span, file) for file in files for rank, span in _ranked_spans(file, starts)
+            (rank, span, file) for file in files for rank, span in _ranked_spans(file, starts, width)
         ]
-        spans += [(span.newest, span, None) for file in gone for _, span in _spans(file, starts)]
+        spans += [(span.newest, span, None) for file in gone for _, span in _spans(file, starts, width)]
         spans.sort(key=lambda each: -each[0])
         latest = sorted((span for _, span, _ in spans[:SPANS]), key=lambda span: -span.newest)
         older = [(span, file) for _, span, file in spans[SPANS:] if file is not None]
@@ -119,15 +122,12 @@ class _Reading:
 
     def whole(self, span: Span) -> list[int]:
         """Where the span may start: at its head, or in any order at the file's opening."""
-        starts = [
-            start for start in sorted({0, *self._anchors(span.head, span)}) if start + span.length < len(self.sums)
-        ]
+        starts = [start for start in sorted({0, *self._heads(span)}) if start + span.length < len(self.sums)]
         return [s for s in starts if (int(self.sums[s + span.length]) - int(self.sums[s])) % 2**32 == span.total]
 
     def traces(self, span: Span) -> tuple[int, int]:
         """The rows that may belong to a span of which an end is here."""
-        heads, tails = self._anchors(span.head, span), self._anchors(span.tail, span)
-        ends = [tail + min(ANCHOR_LINES, span.length) for tail in tails]
+        heads, ends = self._heads(span), [rows.stop for rows in self._anchors(span.tail, span)]
         if heads and ends and heads[0] < ends[-1]:
             return heads[0], ends[-1]
         if ends:
@@ -145,20 +145,27 @@ class _Reading:
         known = (start for start in self.whole(span) if not self.is_new[start : start + span.length].any())
         self.first_in_a_span = min([self.first_in_a_span, *known])
 
-    def _anchors(self, anchor: int, span: Span) -> list[int]:
-        return np.flatnonzero(_windows(self.words, min(ANCHOR_LINES, span.length)) == anchor).tolist()
+    def _heads(self, span: Span) -> list[int]:
+        return [rows.start for rows in self._anchors(span.head, span)]
+
+    def _anchors(self, anchor: int, span: Span) -> list[range]:
+        return [
+            range(start, start + width)
+            for width in {1, min(ANCHOR_LINES, span.length)}
+            for start in np.flatnonzero(_windows(self.words, width) == anchor).tolist()
+        ]
 
 
-def _ranked_spans(file: Lines, starts: Sequence[int]) -> list[tuple[float, Span]]:
+def _ranked_spans(file: Lines, starts: Sequence[int], width: int) -> list[tuple[float, Span]]:
     """The last first, and none below one that lies above it: only a file's unbroken opening can be told as older."""
     ranked, rank, done = list[tuple[float, Span]](), 0.0, 0
-    for start, span in _spans(file, starts):
+    for start, span in _spans(file, starts, width):
         rank, done = max(rank, span.newest) if start == done else math.inf, start + span.length
         ranked.append((rank, span))
     return ranked[::-1]
 
 
-def _spans(file: Lines, starts: Sequence[int]) -> Iterator[tuple[int, Span]]:
+def _spans(file: Lines, starts: Sequence[int], width: int) -> Iterator[tuple[int, Span]]:
     """Each with its place among the file's usable lines."""
     lines = file[file["status"] != Status.SKIPPED]
     is_unsure = lines["status"] == Status.UNSURE
@@ -166,7 +173,7 @@ def _spans(file: Lines, starts: Sequence[int]) -> Iterator[tuple[int, Span]]:
     for start, stop in pairwise([*np.flatnonzero(np.diff(kinds, prepend=-2)), len(kinds)]):
         if kinds[start] >= 0:
             words = lines["digest"][start:stop].astype(np.uint32)
-            head, tail = (int(_windows(end, len(end))[0]) for end in (words[:ANCHOR_LINES], words[-ANCHOR_LINES:]))
+            head, tail = (int(_windows(end, len(end))[0]) for end in (words[:width], words[-width:]))
             total = (int(words.sum()) + int(is_unsure[start])) % 2**32  # a wrong sum keeps unsure lines unsure
             yield start, Span(int(lines["position"][start:stop].max()), len(words), total, head, tail)
 

@@ -104,7 +104,9 @@ class HeldBack:
         def is_recent(night: Night) -> bool:
             return sum(number > night.number for number, cluster in kept if cluster == night.cluster) <= EARLIER_NIGHTS
 
-        self._change(lambda nights: [each for each in nights if (each.number, each.cluster) in kept and is_recent(each)])
+        self._change(
+            lambda nights: [each for each in nights if (each.number, each.cluster) in kept and is_recent(each)]
+        )
 
     def within(self, token_limit: int, chosen: Collection[tuple[int, str]]) -> list[tuple[int, tuple[Any, ...]]]:
         """Each example of these nights and clusters, with its night."""
