@@ -51,6 +51,17 @@ def test_a_few_untrained_lines_of_a_file_that_two_clones_append_to_are_trained_o
     )
 
 
+@pytest.mark.xfail(strict=True, reason="a bookmark keeps no trace of older files that have left the folder")
+def test_a_file_that_was_away_at_the_last_update_before_a_loss_is_not_trained_when_it_returns():
+    machine = Machine(away=range(20))
+    machine.night()
+    machine.files = {f"day{day}": list(range(20 * day, 20 * day + 20)) for day in range(1, 8)}
+    machine.night()
+    machine.wipe()
+    machine.files["away"] = list(range(20))
+    assert machine.night() == []
+
+
 @pytest.mark.xfail(strict=True, reason="a bookmark of 256 bytes cannot tell a year's files from new ones")
 def test_no_new_file_is_unsure_after_a_loss_however_many_old_ones_there_are():
     machine = Machine(**{f"day{day}": range(3 * day, 3 * day + 3) for day in range(365)})
