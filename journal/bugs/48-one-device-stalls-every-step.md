@@ -8,7 +8,23 @@
 
 **Test.** `test_a_device_that_misses_its_deadline_is_seen_to_be_slow`, in `tests/split/test_idlers.py`.
 
-**Cost.** None. A device that answers just inside the deadline, or misses one in three, still sets its lane's pace, as an honest one of that speed does.
+**Then: a device that dawdles,** by answering just inside the deadline, missing one step in three, or keeping its next pass back. A device is now also slow if it is
+among the last eighth of the quick lane, and takes 1.3 times as long as any of the rest. Its turnaround is at least the mean of its last eight but the worst, over
+its legs at that server. A window waits only a sixteenth of its length for the last eighth of its passes. `tests/split/test_pace.py`.
 
-**Open.** Such a device makes steps wait two or three times as long. No tighter limit was tried: it would put honest devices of that speed on the light
-plan, which needs its cost in learning measured. `test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace`.
+Twelve devices that take 0.5 s kept this share of their passes beside one dawdler, on real servers (one run of 25 s each):
+
+| The dawdler | Before | After |
+| --- | --- | --- |
+| Answers just in time | 0.45 | 1.00 |
+| The same, in one step of three | 0.59 | 0.87 |
+| Keeps its pass back | 0.51 | 0.97 |
+| The same, and misses one step in eight | 0.51 | 0.92 |
+| Misses one step in three, and answers its retry at once | 0.72 | 0.74 |
+
+**Cost.** An honest straggler gets the light plan, and what that does to learning was not measured. None did among twelve whose speeds differed by 2.5 times, but two of twelve
+alike did in one run on overloaded cores. A device that has recovered takes up to seven passes to show it. Without a dawdler the rate was unchanged; closing the
+window at once for the last eighth had cost 12%.
+
+**Open** for a device that hides late answers among instant ones, and where under eight devices share a lane or, for the window, a server. Judging by the second worst of
+eight would catch the first, but would call any link slow that has two hiccups. `test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace`.

@@ -1,22 +1,54 @@
 """One device does not set the pace of its cluster's quick lane."""
 
+import asyncio
+import random
 import time
+from unittest.mock import Mock
 
 import pytest
 
 from fleettune.aggregator import lanes
+from fleettune.model.recipe import Recipe
+from fleettune.split.pool import SlotPool
+from fleettune.split.settings import Settings
 from fleettune.split.slot import Exchange, Slot
+from fleettune.split.step import WorkerStep
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.steps import Step
+from tests.support.light import CONFIG
 
 USUAL_S = 1.0
+OPEN = pytest.mark.xfail(strict=True, reason="a device is judged by its mean, and against seven others at least")
 
 
-@pytest.mark.xfail(strict=True, reason="a device may take three times as long as others, and miss one step in three")
-@pytest.mark.parametrize("turnarounds_s", [(2.9, 2.9, 2.9), (1, 1, 60)], ids=["just in time", "one in three late"])
-async def test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace(turnarounds_s):
-    slot, waited_s = Slot(pb.Ticket(leg=1)), []
-    for turnaround_s in turnarounds_s * 10:
-        is_quick = lanes.lane_for(slot.turnaround_s, USUAL_S) == 0
-        waited_s.append(min(turnaround_s, lanes.patience_s(0, USUAL_S)) if is_quick else USUAL_S)
+@pytest.mark.parametrize("passes_a_leg", [30, 2])
+@pytest.mark.parametrize(
+    ("turnarounds_s", "others"),
+    [
+        pytest.param((2.9, 2.9, 2.9), 7, id="just in time"),
+        pytest.param((1, 1, 60), 7, id="one in three late"),
+        pytest.param((0, 0, 3.0), 7, id="at once, and then just in time", marks=OPEN),
+        pytest.param((2.9, 2.9, 2.9), 6, id="in a small cluster", marks=OPEN),
+    ],
+)
+async def test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace(turnarounds_s, others, passes_a_leg):
+    pool, waited_s = SlotPool(CONFIG, Recipe(), Settings(), 768), []
+    for number, turnaround_s in enumerate(turnarounds_s * 10):
+        slot = pool.admit(pb.Ticket(leg=1 + number // passes_a_leg))
+        straggling_s = lanes.straggling_s([slot.turnaround_s, *[USUAL_S] * others], USUAL_S)
+        is_quick = lanes.lane_for(slot.turnaround_s, USUAL_S, straggling_s) == 0
+        waited_s.append(max(USUAL_S, min(turnaround_s, lanes.patience_s(0, USUAL_S))) if is_quick else USUAL_S)
         slot.note_gradient(Exchange(None, predicted_at=time.monotonic() - turnaround_s))
     assert sum(waited_s) < 1.5 * USUAL_S * len(waited_s)
+
+
+def test_devices_whose_speeds_merely_differ_stay_in_the_quick_lane():
+    turnarounds_s = [random.Random(seed).uniform(1, 3) for seed in range(100)]
+    usual_s = lanes.usual_turnaround_s(turnarounds_s)
+    assert max(turnarounds_s) < lanes.straggling_s(turnarounds_s, usual_s)
+
+
+async def test_a_window_is_not_held_open_for_one_device_that_keeps_its_pass_back():
+    step = WorkerStep(Mock(), Mock(), Mock(), Step("c1", 1, 0, 1, 0, b"", True, window_s=32, patience_s=80))
+    step._taken, step._unserved = {Mock(): Mock() for _ in range(7)}, [Slot(pb.Ticket(leg=1))]
+    assert not await asyncio.wait_for(step._wait_for_passes(), 24)

@@ -8,6 +8,8 @@ is the one place that decides who is slow.
 import math
 from collections.abc import Collection
 
+from fleettune.wire.steps import FEW_ONE_IN
+
 LEAST_TURNAROUND_S = 0.1
 """Devices that are all quicker than this are not told apart."""
 MOST_TURNAROUND_S = 7.0
@@ -15,6 +17,7 @@ MOST_TURNAROUND_S = 7.0
 otherwise make it wait for as long as they liked."""
 MOST_WINDOW_S, MOST_PATIENCE_S = 60.0, 600.0
 SLOW_TIMES = 3
+STRAGGLING_TIMES = 1.3
 LANE_TIMES = 8
 """How much longer each lane waits than the one before."""
 LAST_LANE = 3
@@ -30,8 +33,16 @@ def usual_turnaround_s(turnarounds_s: Collection[float]) -> float:
     return min(max(usual_s, LEAST_TURNAROUND_S), MOST_TURNAROUND_S)
 
 
-def lane_for(turnaround_s: float, usual_s: float) -> int:
-    return min(math.ceil(math.log(max(turnaround_s / (SLOW_TIMES * usual_s), 1.0), LANE_TIMES)), LAST_LANE)
+def straggling_s(turnarounds_s: Collection[float], usual_s: float) -> float:
+    """A turnaround that is well behind all of lane 0 but its last few. Those few would make every step wait."""
+    quick = sorted(each for each in turnarounds_s if lane_for(each, usual_s) == 0)
+    pace_s = quick[-1 - few] if (few := len(quick) // FEW_ONE_IN) else math.inf
+    return max(STRAGGLING_TIMES * pace_s, SLOW_TIMES * LEAST_TURNAROUND_S)
+
+
+def lane_for(turnaround_s: float, usual_s: float, straggles_above_s: float = math.inf) -> int:
+    lane = math.ceil(math.log(max(turnaround_s / (SLOW_TIMES * usual_s), 1.0), LANE_TIMES))
+    return min(max(lane, int(turnaround_s > straggles_above_s)), LAST_LANE)
 
 
 def patience_s(lane: int, usual_s: float) -> float:

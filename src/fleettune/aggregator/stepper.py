@@ -119,6 +119,7 @@ class Stepper:
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
         self._usual_s, self._overheads_s = lanes.LEAST_TURNAROUND_S, deque([0.0], maxlen=9)
+        self._straggling_s = math.inf
 
     @property
     def has_unstored_steps(self) -> bool:
@@ -163,6 +164,7 @@ class Stepper:
                 self._overheads_s.append(time.monotonic() - started - waited_s)
             if started > judge_at:  # this sorts the cluster's devices, so it gets a hundredth of the time
                 began, self._usual_s = time.monotonic(), lanes.usual_turnaround_s(self._turnarounds_s.values())
+                self._straggling_s = lanes.straggling_s(self._turnarounds_s.values(), self._usual_s)
                 judge_at = began + 100 * (time.monotonic() - began)
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
@@ -218,7 +220,7 @@ class Stepper:
         pull = self._pulls.setdefault(assignment.device, device.pulls.get(self._cluster, 0.0))
         if overdraws(assignment, pull, each.examples):
             return
-        lane = lanes.lane_for(self._turnarounds_s.get(assignment.device, 0.0), self._usual_s)
+        lane = lanes.lane_for(self._turnarounds_s.get(assignment.device, 0.0), self._usual_s, self._straggling_s)
         self._lanes[lane].legs[each.leg.number], each.is_slow = each, lane > 0
 
     async def _gather(self, lane: Lane, gathered: Gathered) -> float:

@@ -31,6 +31,7 @@ class EndedLeg(NamedTuple):
     forget_at: float
     receipt: pb.Sealed | None
     has_idled: bool
+    turnarounds_s: tuple[float, ...]
 
 
 class SlotPool:
@@ -77,7 +78,9 @@ class SlotPool:
             ended = self.ended[ticket.device]
         if len(self.slots) >= self.capacity:
             raise Crowded("every slot is taken")
-        slot = self.slots[ticket.device] = self.by_leg[ticket.leg] = Slot(ticket, bool(ended and ended.has_idled))
+        slot = self.slots[ticket.device] = self.by_leg[ticket.leg] = Slot(
+            ticket, bool(ended and ended.has_idled), ended.turnarounds_s if ended else ()
+        )
         return slot
 
     def release(self, slot: Slot, outcome: str, receipt: pb.Sealed | None = None) -> None:
@@ -85,7 +88,9 @@ class SlotPool:
         if self.slots.get(ticket.device) is slot:
             del self.slots[ticket.device], self.by_leg[ticket.leg]
             has_idled = slot.has_idled or not slot.steps
-            self.ended[ticket.device] = EndedLeg(ticket.leg, ticket.expires_at + REMEMBER_S, receipt, has_idled)
+            self.ended[ticket.device] = EndedLeg(
+                ticket.leg, ticket.expires_at + REMEMBER_S, receipt, has_idled, (*slot.turnarounds_s,)
+            )
             slot.end()
             facts = {"leg": ticket.leg, "device": ticket.device, "version": ticket.version, "steps": slot.steps}
             log.info("a leg ended", extra=facts | {"outcome": outcome})

@@ -4,10 +4,10 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from statistics import median_low
+from statistics import fmean, median_low
 from typing import Any, TypeVar
 
 from google.protobuf.message import Message
@@ -49,7 +49,7 @@ class Exchange:
 
 
 class Slot:
-    def __init__(self, ticket: pb.Ticket, has_idled: bool = False) -> None:
+    def __init__(self, ticket: pb.Ticket, has_idled: bool = False, turnarounds_s: Iterable[float] = ()) -> None:
         self.ticket = ticket
         self.has_idled = has_idled
         """Whether its device has lately had a leg here that took no step."""
@@ -66,7 +66,7 @@ class Slot:
         self._progress, self._latest_step = LegProgress(ticket.leg, 0, 0), (0, 0)
         self._receipts = [pb.Receipt(leg=ticket.leg, device=ticket.device)]
         """A receipt for each number of steps so far."""
-        self._turnarounds_s: deque[float] = deque(maxlen=3)
+        self.turnarounds_s = deque(turnarounds_s, maxlen=8)
         self._in_flight: Exchange | None = None
         self._was_late = self._is_slow = False
         self._request: Message | None = None
@@ -82,14 +82,15 @@ class Slot:
 
     @property
     def turnaround_s(self) -> float:
-        """The recent time from a prediction to its gradient; 0 until known. One late gradient is forgiven.
+        """The recent time from a prediction to its gradient; 0 until known. One late gradient is forgiven, but
+        not one in every few.
 
         One that has missed its step counts from then on, whether or not it ever comes.
         """
-        recent, exchange = [*self._turnarounds_s], self._in_flight
+        recent, exchange = [*self.turnarounds_s], self._in_flight
         if exchange and exchange.predicted_at and exchange.gradient.done():
-            recent = [*recent[-2:], time.monotonic() - exchange.predicted_at]
-        return median_low(recent or [0.0])
+            recent.append(time.monotonic() - exchange.predicted_at)
+        return max(median_low(recent[-3:] or [0.0]), fmean(sorted(recent)[:-1] or [0.0]))
 
     @property
     def receipt(self) -> pb.Receipt:
@@ -150,7 +151,7 @@ class Slot:
     def note_gradient(self, exchange: Exchange) -> None:
         """A sound one has come, in time or not."""
         if exchange.predicted_at:
-            self._turnarounds_s.append(time.monotonic() - exchange.predicted_at)
+            self.turnarounds_s.append(time.monotonic() - exchange.predicted_at)
             exchange.predicted_at = None
 
     async def predict(self, work: Pass) -> pb.ForwardReply:

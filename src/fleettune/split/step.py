@@ -20,8 +20,11 @@ from fleettune.split.slot import Exchange, Slot
 from fleettune.store.context import Context
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
-from fleettune.wire.steps import CountedPass, Step
+from fleettune.wire.steps import FEW_ONE_IN, CountedPass, Step
 from fleettune.wire.tensors import refusal_of
+
+LAST_CALL_SHARE = 1 / 16
+"""How much of a window is left for its last few passes. Any that miss it are first in the next."""
 
 Group = dict[Slot, Exchange]
 """Passes that go into one product."""
@@ -30,7 +33,8 @@ Group = dict[Slot, Exchange]
 class WorkerStep:
     def __init__(self, context: Context, thread: ComputeThread, pool: SlotPool, step: Step) -> None:
         self._context, self._thread, self._pool, self._step = context, thread, pool, step
-        self._closes_at = time.monotonic() + step.window_s
+        self._opened_at = time.monotonic()
+        self._closes_at = self._opened_at + step.window_s
         self._stirred = asyncio.Event()
         self._unserved: list[Slot] = []
         self._taken: Group = {}
@@ -49,7 +53,7 @@ class WorkerStep:
                     if not await self._forward(half, backward):
                         break
                 for slot in filter(self._is_ready, self._unserved):
-                    if slot.waiting and slot.waiting.arrived_at < self._closes_at - self._step.window_s:
+                    if slot.waiting and slot.waiting.arrived_at < self._opened_at:
                         slot.waiting.was_left_behind = True
             return await self._thread.compute(half.take_sum, rank=0) if self.passes else None
         finally:
@@ -76,12 +80,14 @@ class WorkerStep:
         return not (slot.waiting or slot.is_closing) and now < slot.moved_at + self._step.patience_s
 
     async def _wait_for_passes(self) -> bool:
-        """False once the window has closed, which is early if nobody else is about to come."""
+        """False once the window has closed, which is early if few others or none are about to come."""
         while (now := time.monotonic()) < self._closes_at:
             if any(map(self._is_ready, self._unserved)):
                 return True
-            if not any(self._is_expected(slot, now) for slot in self._unserved):
+            if not (expected := sum(self._is_expected(slot, now) for slot in self._unserved)):
                 break
+            if expected * FEW_ONE_IN <= expected + len(self._taken):
+                self._closes_at = min(self._closes_at, now + LAST_CALL_SHARE * self._step.window_s)
             self._stirred.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(self._closes_at - now):

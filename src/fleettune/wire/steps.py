@@ -9,6 +9,9 @@ from msgspec import Struct
 from fleettune.model.arrays import Floats
 from fleettune.model.codec import decode_flat, encode_flat
 
+FEW_ONE_IN = 8
+"""Up to this share of a step's devices are too few to be waited for long."""
+
 
 class LegProgress(Struct, array_like=True, gc=False):
     leg: int

@@ -40,6 +40,7 @@ def test_a_written_file_explains_its_settings_and_reads_back_the_same(tmp_path):
         (["coordinator.idle_call_s=1e300"], {}, "make it at most 86400"),
         (["recipe.rate=0"], {}, "recipe.rate is 0.0: make it greater than 0"),
         (["store.max_gb=1e-9"], {}, "make it at least 0.01"),
+        (["proxy=fleet.example.com:99999"], {}, "write a name and a port"),
         (["coordinator.codec=int3"], {}, "'int8'"),
         (["slots"], {}, "SECTION.KEY=VALUE"),
         ([], {"splits": 1}, "machines[1].splits is unknown: write split"),

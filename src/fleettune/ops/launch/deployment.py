@@ -273,7 +273,9 @@ class Deployment(_Section):
 
     @model_validator(mode="after")
     def _is_whole(self) -> Self:
-        if self.proxy is not None and not re.fullmatch(r"[\w.:\[\]-]+:\d{1,5}", self.proxy):
+        if self.proxy is not None and not (
+            re.fullmatch(r"[\w.:\[\]-]+:\d{1,5}", self.proxy) and 0 < int(self.proxy.rpartition(":")[2]) < 2**16
+        ):
             raise ValueError(f"proxy is {self.proxy!r}: write a name and a port, as in fleet.example.com:443")
         if twice := [host for host, times in Counter(self.hosts).items() if times > 1]:
             raise ValueError(f"the host {twice[0]!r} is listed twice: give it one [[machines]] table")
