@@ -11,11 +11,23 @@ cannot take its report. They begin again when a centre is first proposed for it.
 each other, and `status` no longer calls it unheard. A first attempt let every such device wait long, and so a fleet's first caller waited
 beside its own blurred centre. Only one that is further from every cluster than noise explains does so now.
 
-**Test.** `tests/device/test_strays.py`.
+**What was left.** A task that only one device did, or whose other devices came over a tenth of the window later, still trained in the nearest
+cluster. So did a second task that devices reached at different times, since one that was at work on its first did not count as coming. `status`
+called the wait "between legs".
 
-**Cost.** While devices are away, one that fits no cluster begins up to a tenth of the window later: 24 minutes of four hours. The round was
-waiting for them anyway. While it waits, an otherwise silent ledger gets a record every two seconds. A check-in has one more field.
+**Second fix.** A device whose examples are surely no cluster's trains them in none. It waits while the round awaits enough other devices, at work
+or away, and the limit of a tenth is gone. It is then refused as `fits_no_cluster`. `status` shows both. A cluster for one device was not an option,
+since any stolen one could then found clusters.
 
-**Open.** A task that only one device does, or whose other devices come later than that, still trains in the nearest cluster. Waiting for ever
-would leave those examples untrained, and a cluster for one device would let any stolen one found clusters.
-`test_a_task_that_one_device_does_is_not_trained_in_anothers_cluster` shows it.
+"Surely" had to become stricter, as it now costs a night. Of depots that favour labels, one in a hundred is over 0.32 from its
+own task's centre by its mean, but only over 0.14 by the mean of its distinct answers. So either may fit.
+
+A waiting device would have sent its first night's fingerprint for ever. It now makes a new one when twice as many like examples have gathered.
+Three devices with 25 examples a night of a new task, among ten others, got their cluster on its third to seventh night in eight simulated fleets, and none was misplaced.
+
+**Test.** `test_a_lone_device_keeps_its_examples_and_says_why_until_its_task_is_declared`, and those beside it.
+
+**Cost.** Examples are trained in order, so a refused device's later ones wait too, until the task is founded or declared. A fleet of one device must
+declare its second task. Such a device may call every five seconds for as long as the round is open, and a round whose last device it is closes 20 seconds later.
+Under 32 odd examples amid others, a run with one answer, and a device that a blurred centre could explain still train in the nearest. A `BacklogReport` has
+one more field, and there is one more reason for a refusal.

@@ -15,7 +15,7 @@ from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 from tests.coordinator.test_clustering import day_of, days, declare, tokens
-from tests.support.fleets import ENCODER, SKETCHER, Fleet, noised
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, noised
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -59,12 +59,35 @@ def test_one_device_cannot_give_a_new_task_to_a_cluster_whose_devices_are_away()
 @pytest.mark.parametrize(("repeats", "clusters"), [(0.0, 1), (0.2, 2)])
 def test_labels_and_short_free_answers_of_the_same_form_are_two_tasks(repeats, clusters):
     fleet, free_D, near_D = Fleet(), np.zeros(wire.WIDTH), np.zeros(wire.WIDTH)
-    near_D[wire.FORM.start], near_D[wire.LABELS.start] = 0.2, repeats
+    near_D[wire.FORM.start], near_D[wire.REPEATS] = 0.2, repeats
     first = records.NewCluster(wire.encode_centre(free_D), None)
     fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(near_D)]))
     witnesses = {f"van{row}": Sighting(fleet.state.grouping, 1, []) for row in range(5)}
     fleet.write(founding.judge(fleet.state, witnesses, quorum=2).record)
     assert len(fleet.state.centres) == clusters
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers(seed):
+    rng, syllables = Random(seed), [one + other for one in "bdfgklmnprstvz" for other in "aeiou"]
+    words = ["".join(rng.choices(syllables, k=2)) for _ in range(3000)]
+
+    def day(task: str, answers: list[str], weights: list[float] | None = None) -> Day:
+        return [(task, (f"What is {rng.choice(words)}?", each)) for each in rng.choices(answers, weights, k=120)]
+
+    fleet = {f"free{seed}.{row}": day("free", words) for row in range(30)}
+    fleet |= {f"label{seed}.{row}": day("label", words[:26], [1 / n for n in range(1, 27)]) for row in range(10)}
+    night = Fleet().night(fleet)
+    assert night.together == 1 and not night.misplaced
+
+
+def test_twins_are_not_joined_by_the_labels_that_they_share():
+    fleet, (one_D, other_D) = Fleet(), np.zeros((2, wire.WIDTH))
+    one_D[wire.PAIRING], other_D[wire.PAIRING] = 0.005, -0.005
+    first = records.NewCluster(wire.encode_centre(one_D), None)
+    fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(other_D)]))
+    witnesses = {f"van{row}": Sighting(fleet.state.grouping, row % 2, [0, 1]) for row in range(30)}
+    assert founding.judge(fleet.state, witnesses, quorum=2).record.founded
 
 
 @pytest.mark.parametrize("task", ["repair", "route"])

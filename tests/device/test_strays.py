@@ -5,16 +5,20 @@ from collections import Counter
 
 import pytest
 
-from fleettune.coordinator.clusters.clustering import are_founders_away, centres_message
+from fleettune.coordinator.clusters.clustering import centres_message, may_founders_come
 from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.device.examples.encoding import Examples
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
+from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.ledger import records
+from fleettune.ops.status.stages import awaited
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fingerprint as wire
+from tests.coordinator.test_clustering import LABELS, favouring
 from tests.device.test_placing import chats, declare
-from tests.support.fleets import SKETCHER, Fleet, SimulatedDevice
+from tests.support.fleets import ENCODER, SKETCHER, Fleet, SimulatedDevice
 from tests.support.servers import running_servers, sums
 
 
@@ -104,26 +108,79 @@ def test_it_waits_afresh_once_a_centre_is_proposed_for_it():
 
 
 @pytest.mark.parametrize(
-    ("enrolled", "called", "close_at_share", "hour", "waits"),
+    ("enrolled", "done", "at_work", "strays", "close_at_share", "waits"),
     [
-        (24, 23, 1.0, 0.3, True),
-        (24, 24, 1.0, 0.3, False),
-        (24, 2, 1.0, 0.5, False),
-        (24, 22, 0.9, 0.3, False),
-        (1000, 990, 1.0, 0.3, False),
+        (24, 22, 0, 1, 1.0, True),
+        (24, 22, 1, 1, 1.0, True),
+        (24, 23, 0, 1, 1.0, False),
+        (24, 22, 0, 2, 1.0, False),
+        (24, 21, 0, 1, 0.9, False),
+        (1000, 989, 0, 1, 1.0, False),
     ],
-    ids=["one is away", "all have called", "the night is going", "some are always off", "too few to found one"],
+    ids=["one is away", "one is at work", "all are done", "two strays", "some are always off", "too few to found one"],
 )
-def test_it_waits_no_longer_than_it_must(enrolled, called, close_at_share, hour, waits):
+def test_it_waits_no_longer_than_it_must(enrolled, done, at_work, strays, close_at_share, waits):
     fleet = Fleet()
-    fleet.write(records.Enroll([f"van{row}" for row in range(enrolled)]))
-    fleet.write(records.OpenRound(1, 4 * 3600))
-    for row in range(called):
-        fleet.write(records.BacklogReport(f"van{row}", 1, "", 100, None))
-    assert are_founders_away(fleet.state, FleetCensus.of(fleet.state), close_at_share, hour * 3600) == waits
+    fleet.begin_night(f"van{row}" for row in range(enrolled))
+    for row, (total, is_stray) in enumerate([(0, False)] * done + [(100, False)] * at_work + [(100, True)] * strays):
+        fleet.write(records.BacklogReport(f"van{row}", 1, "", total, None, is_stray=is_stray))
+    assert may_founders_come(fleet.state, FleetCensus.of(fleet.state), close_at_share) == waits
 
 
-@pytest.mark.xfail(strict=True, reason="One device founds no cluster, so its task trains in the nearest.")
 def test_a_task_that_one_device_does_is_not_trained_in_anothers_cluster():
     days = {f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)}
     assert not Fleet().night(days | {"desk": [("chat", each) for each in chats(100)]}).misplaced
+
+
+async def test_a_lone_device_keeps_its_examples_and_says_why_until_its_task_is_declared(tmp_path, monkeypatch):
+    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
+    async with running_servers(tmp_path) as servers:
+        state = servers.ledger.state
+        await servers.start_all()
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["desk", "van"])
+        desk = start(servers, "desk", chats(40))
+        await servers.until(lambda: state.devices["desk"].backlog_report)
+        assert "1 device waiting for a cluster to be founded for its work (desk)" in awaited(state, 0)
+        await asyncio.gather(desk, start(servers, "van", sums(40)))
+        assert (state.devices["desk"].excuse, state.devices["desk"].cluster) == ("fits_no_cluster", None)
+        assert trained(servers) == {"c1": 40}
+        await servers.until(lambda: state.reviewed)
+        await declare(servers, "chats", chats(20, 900))
+        await servers.open_round([])
+        await start(servers, "desk", chats(40))
+        assert trained(servers)["c2"] == 40
+
+
+@pytest.mark.parametrize("count", [5, 20])
+def test_a_few_examples_of_a_new_task_do_not_move_a_device_to_the_nearest_cluster(count):
+    fleet = Fleet()
+    fleet.night({f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)})
+    for night in range(8):
+        trained = fleet.night({"van0": [("chat", each) for each in chats(count, 100 * night)]}).trained
+        assert not trained or count * (night + 1) < wire.TELLING
+
+
+def test_a_few_odd_examples_keep_no_later_ones_waiting():
+    fleet = Fleet()
+    fleet.night({f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)})
+    assert not fleet.night({"van0": [("", each) for each in sums(50) + chats(20) + sums(50, 50)]}).unplaced
+
+
+@pytest.mark.parametrize("favour", [0.5, 0.9, 1.0])
+def test_a_lone_depot_that_favours_a_label_is_not_turned_away(favour):
+    labels = [f"{kind}{number}" for kind in LABELS for number in ("", "s", " of old")]
+    (fleet := Fleet()).night(favouring(labels, 12, 0))
+    for name, day in favouring(labels, len(labels), favour).items():
+        assert not SimulatedDevice(day, 0).check_in(centres_message(fleet.state)).is_surely_stray, name
+
+
+def test_a_waiting_devices_fingerprint_grows_with_its_later_days_of_that_work(tmp_path):
+    pairs, counts = [], []
+    for day in range(3):
+        pairs += chats(40, 100 * day) + sums(100, 100 * day)
+        queue = Examples.of(pairs, ENCODER)
+        chooser = choosing.Chooser(SKETCHER, queue, [""] * len(queue))
+        sent = Fingerprints(SKETCHER, tmp_path / "sent").latest(queue, 0, chooser.run_at(0).stop, chooser.more_like(0))
+        counts += wire.decode([sent]).examples_N.tolist()
+    assert counts == [40, 40, 80]

@@ -93,7 +93,7 @@ class Fleet:
 
     def __init__(self, discovers: bool = True) -> None:
         self.state, self.reports, self.regrouper = State(), dict[str, Report](), Regrouper(discovers)
-        self.sketches: dict[str, np.ndarray] = {}
+        self.sketches, self._discovers = dict[str, np.ndarray](), discovers
 
     def write(self, record: records.AnyRecord) -> None:
         verdict = rules.apply(self.state, self.state.sequence + 1, 0, records.Envelope(record, 0, 0))
@@ -124,6 +124,7 @@ class Fleet:
             centres = clustering.centres_message(state)
             for name, device in devices.items():
                 self.reports[name] = Report.of(request := device.check_in(centres))
+                request.is_surely_stray &= self._discovers
                 if request.is_stray:
                     device.chooser.has_waited(device.first)
                 elif cluster := clustering.cluster_for(request, state.centres, state.devices[name].cluster):

@@ -297,7 +297,7 @@ class Device:
                         pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
                     )
             started = time.monotonic()
-            reply = self._check_in(self._describe(backlog, fingerprints))
+            reply = self._check_in(request := self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
                 del self._chooser  # it holds the examples
@@ -314,9 +314,10 @@ class Device:
             elif reply.HasField("centres"):
                 self._centres = reply.centres
             elif reply.HasField("stray_wait_s"):
-                if not reply.others_are_coming:
-                    self._chooser.has_waited(self._inventory.position - backlog.first)
-                self._servers.rest(reply.stray_wait_s)
+                first = self._inventory.position - backlog.first
+                waits = 0 if reply.others_are_coming else self._chooser.has_waited(first)
+                # One whose night ends with its waits gives a busy coordinator longer.
+                self._servers.rest(reply.stray_wait_s * (max(1, waits / 2) if request.is_surely_stray else 1))
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
@@ -355,8 +356,9 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
         if len(examples):
-            request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop)
             self._chooser.describe(request, self._centres, first)
+            more = self._chooser.more_like(first) if request.is_surely_stray else []
+            request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop, more)
             request.for_other_clusters = self._chooser.for_other_clusters(self._centres, first, request.cluster)
         return request
 

@@ -107,6 +107,8 @@ class BacklogReport(Record, frozen=True):
     """The scored tokens in one of its examples."""
     home: str = ""
     """The cluster of its work, if only a few last examples are left, which are another's."""
+    is_stray: bool = False
+    """Whether it waits for a cluster to be founded."""
 
 
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):

@@ -11,16 +11,18 @@ from itertools import accumulate, pairwise, starmap
 
 import numpy as np
 
-_WIDTHS = (40, 10, 6, 64, 12, 120)
-_NORMS = (0.6, 0.5, 0.15, 0.4, 0.35, 0.7)
+_WIDTHS = (40, 10, 6, 1, 64, 12, 120)
+_NORMS = (0.6, 0.5, 0.15, 0.6, 0.4, 0.35, 0.7)
 """What each part of one example's vector is clipped to."""
-_DIAMETERS = (2, 2**0.5, 2**0.5, 2, 2, 2)
-"""How far apart two unit vectors of each part can be. The histograms of lengths are never negative."""
+_DIAMETERS = (2, 2**0.5, 2**0.5, 1, 2, 2, 2)
+"""How far apart two unit vectors of each part can be. Lengths and repeats are never negative."""
 
 _PARTS = starmap(slice, pairwise(accumulate(_WIDTHS, initial=0)))
-ANSWERS, ANSWER_LENGTH, PROMPT_LENGTH, LABELS, PROMPTS, PAIRING = _PARTS
+ANSWERS, ANSWER_LENGTH, PROMPT_LENGTH, REPEATS, LABELS, PROMPTS, PAIRING = _PARTS
 FORM = slice(0, LABELS.start)
-"""The first three parts together: what the work looks like. Depots differ in their prompts' words as much as tasks."""
+"""The first four parts together: what the work looks like. Depots differ in their prompts' words as much as tasks."""
+OWN_FORM = slice(0, REPEATS.start)
+"""As much of the form as one example has alone."""
 NORMS_D = np.repeat(_NORMS, _WIDTHS)
 WIDTH = sum(_WIDTHS)
 SIZE = 2 * (1 + WIDTH)
@@ -35,6 +37,8 @@ SAME_FORM = 0.125
 """Centres this close in form are twins: only the pairing tells them apart."""
 NEAR = 0.22
 """The distance in form within one task. Depots of free text are within 0.14, and most tasks 0.25 apart."""
+NEAR_DECLARED = 0.3
+"""The distance that counts as near to a declared centre, which is the mean of only a few examples."""
 EXCUSED = 0.6
 """The share of a centre's blur that is taken off its distance. With all, a blurred one would win by luck."""
 LUCK = 1.75
@@ -67,7 +71,7 @@ def noise(examples: np.ndarray | float) -> np.ndarray:
     """
     share = np.clip(64 / np.asarray(examples, float)[..., None], 0.2, 0.9)
     moves = np.multiply(_NORMS, _DIAMETERS)
-    form, rest = math.hypot(*moves[:4]) / np.sqrt(share), math.hypot(*moves[4:]) / np.sqrt(1 - share)
+    form, rest = math.hypot(*moves[:5]) / np.sqrt(share), math.hypot(*moves[5:]) / np.sqrt(1 - share)
     return np.where(np.arange(WIDTH) < LABELS.stop, form, rest) / MU
 
 

@@ -873,7 +873,7 @@ class CheckInRequest(_message.Message):
     is_stray: _builtins.bool
     """its next examples fit no cluster, and it would wait for one to be founded"""
     is_surely_stray: _builtins.bool
-    """they are further from every cluster than its noise explains, so it would wait long"""
+    """they are further from every cluster than chance explains, so it trains them in none"""
     is_other_work: _builtins.bool
     """its examples are too few to choose by, and unlike its earlier ones"""
     home: _builtins.str

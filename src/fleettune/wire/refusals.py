@@ -23,12 +23,19 @@ class Reason(StrEnum):
     CLUSTER_ENDED = "cluster_ended"
     OLDER_VERSION = "older_version"
     TOO_FEW_EXAMPLES = "too_few_examples"
+    FITS_NO_CLUSTER = "fits_no_cluster"
     NEW_ERA = "new_era"
     ALLOWANCE_SPENT = "allowance_spent"
     LEGS_LOST = "legs_lost"
 
 
-OWN_LIMITS = (Reason.TOO_SMALL, Reason.BYTE_CAP, Reason.TOO_FEW_EXAMPLES, Reason.ALLOWANCE_SPENT)
+OWN_LIMITS = (
+    Reason.TOO_SMALL,
+    Reason.BYTE_CAP,
+    Reason.TOO_FEW_EXAMPLES,
+    Reason.FITS_NO_CLUSTER,
+    Reason.ALLOWANCE_SPENT,
+)
 """A device may be given more of any of these in mid-round, and then goes on."""
 
 

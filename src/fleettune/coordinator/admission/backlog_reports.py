@@ -44,6 +44,7 @@ class BacklogReporter:
             request.measures,
             request.backlog.mean_answer if math.isfinite(request.backlog.mean_answer) else 0.0,
             request.home if request.home in self._ledger.state.clusters else "",
+            request.is_stray,
         )
         try:
             await self._ledger.propose(backlog_report)
@@ -64,6 +65,7 @@ def is_news(device: Device, request: pb.CheckInRequest, cluster: str | None) -> 
         seen is None
         or seen.excuse is not None
         or bool(seen.pause)
+        or seen.is_stray != request.is_stray
         or seen.total != backlog.total
         or has_new_counts(device, request)
         or (device.cluster is not None and cluster != device.cluster)

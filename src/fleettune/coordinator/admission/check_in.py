@@ -86,7 +86,9 @@ class CheckInService:
         if first := clustering.centres_for(request, state):
             return first
         is_waking = timing.is_fleet_waking(state, self._settings, self._ledger.now())
-        if request.is_stray and self._settings.discover_tasks:
+        if not self._settings.discover_tasks:
+            request.is_stray = request.is_surely_stray = False
+        if request.is_stray:
             return await self._wait_for_founding(name, device, request, is_waking)
         cluster = clustering.cluster_for(request, state.centres, device.cluster)
         if backlog.total == backlog.position:
@@ -102,6 +104,8 @@ class CheckInService:
         if is_early := self._is_too_early_to_place(device, request, is_waking):
             cluster = None
         try:
+            if request.is_surely_stray:
+                raise Refused(Reason.FITS_NO_CLUSTER, "its work is like no cluster's, and too few devices do it")
             if state.centres and not (cluster or is_early):
                 raise Refused(Reason.TOO_FEW_EXAMPLES, "its examples are too few to show their task, and wait for more")
             await self._check_allowance(device, cluster, backlog.total - backlog.position)
@@ -128,11 +132,12 @@ class CheckInService:
     ) -> pb.CheckInReply:
         """A device waits only so many times, so a silent ledger must first show that it could record a founding."""
         state, view, now = self._ledger.state, self._view, self._ledger.now()
-        is_due = is_news(device, request, device.cluster) or now > state.time + REPORT_EVERY_S
+        may_come = clustering.may_founders_come(state, view.census, self._settings.close_at_share)
+        is_free = is_waking or (may_come and request.is_surely_stray)
+        is_due = is_news(device, request, device.cluster) or (not is_free and now > state.time + REPORT_EVERY_S)
         if is_due and not await self._reporter.record(name, request, None):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        are_away = clustering.are_founders_away(state, view.census, self._settings.close_at_share, now)
-        return clustering.wait_for_founding(state, is_waking or (are_away and request.is_surely_stray))
+        return clustering.wait_for_founding(state, is_free, now)
 
     def _is_too_early_to_place(self, device: Device, request: pb.CheckInRequest, is_waking: bool) -> bool:
         """A new device that cannot choose takes the only cluster, once it is clear that there is only one."""

@@ -17,15 +17,16 @@ Centres = Mapping[str, Sequence[bytes]]
 ODDS = 1000
 """How much likelier a fingerprint must be in one cluster than in any other, to place a device."""
 STRAY_WAIT_S, STRAY_CALLS_PER_S = 0.5, 10_000
-PATIENCE = 0.1
-"""The share of a window in which a device that fits no cluster waits for devices that are away."""
+LONGEST_STRAY_WAIT_S = 5.0
 
 
 def cluster_for(request: pb.CheckInRequest, centres: Centres, last: str | None) -> str | None:
     """The device's own choice, or what its fingerprint shows beyond doubt, or where it was, or the only one.
 
-    Only one with too few examples is left to wait, since more would not help any other.
+    It is left to wait if it has too few examples, or if they are surely no cluster's.
     """
+    if request.is_surely_stray:
+        return None
     if request.cluster in centres:
         return request.cluster
     if not centres or not request.fingerprint:
@@ -52,18 +53,19 @@ def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | N
     return pb.CheckInReply(centres=centres_message(state)) if is_stale else None
 
 
-def are_founders_away(state: State, census: FleetCensus, close_at_share: float, now: float) -> bool:
-    """Whether the round awaits enough devices to found a cluster with one more, and has time to spare for them."""
-    if now >= state.round.opened_at + PATIENCE * state.round.window_s:
-        return False
+def may_founders_come(state: State, census: FleetCensus, close_at_share: float) -> bool:
+    """Whether the round awaits enough devices to found a cluster with the strays. Any may yet come to such work."""
     if census.round != state.round.number:
         return True
-    return census.away + 1 >= quorum(census.enrolled) and 1 - census.away / census.enrolled < close_at_share
+    others = census.unfinished - census.strays
+    return census.unfinished >= quorum(census.enrolled) and 1 - others / census.enrolled < close_at_share
 
 
-def wait_for_founding(state: State, others_are_coming: bool) -> pb.CheckInReply:
+def wait_for_founding(state: State, others_are_coming: bool, now: float) -> pb.CheckInReply:
     """The wait of a device that fits no cluster. One may be founded soon, and a leg can be a whole night."""
     wait_s = STRAY_WAIT_S + len(state.devices) / STRAY_CALLS_PER_S
+    if others_are_coming:  # this may last all night
+        wait_s = max(wait_s, min((now - state.round.opened_at) / 100, LONGEST_STRAY_WAIT_S))
     return pb.CheckInReply(stray_wait_s=wait_s, others_are_coming=others_are_coming)
 
 

@@ -13,14 +13,10 @@ import numpy as np
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
-from fleettune.wire.fingerprint import FORM, NEAR
+from fleettune.wire.fingerprint import FORM, NEAR, NEAR_DECLARED
 
-OVERLAPPING = 0.2
+OVERLAPPING = 0.3
 """How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
-NEAR_DECLARED = 0.3
-"""The distance that counts as near to a declared centre, which is the mean of only a few examples."""
-FREE_TEXT, LABELLED = 0.075, 0.12
-"""The length of a centre's labels if no answer is common, and if some are: that of 28 and of 11 equally likely ones."""
 
 
 class Sighting(NamedTuple):
@@ -47,10 +43,10 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
     reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
     is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
-    overlap_CC = _overlapping(owners, list(current.values()), quorum)
-    is_unlike_CC = _labels_and_free_text(centres, overlap_CC)
     is_near_CC = (apart_CC < NEAR) & ~is_twin_C & ~is_twin_C[:, None]
-    joined_CC = (is_near_CC & ~is_unlike_CC) | overlap_CC
+    may_overlap_C = ~is_twin_C | np.array(list(map(bool, owners)))  # a new twin has its sibling's labels
+    overlap_CC = _overlapping(owners, list(current.values()), quorum) & may_overlap_C & may_overlap_C[:, None]
+    joined_CC = is_near_CC | overlap_CC
     kept = {name: list(own) for name, own in state.centres.items()}
     founded, founders, proposed = [], [], []
     for group in _connected(joined_CC):
@@ -59,7 +55,7 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
         if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
             middle_F = forms_CF[[current[name].nearest for name in heard]].mean(axis=0)
             is_within_C = np.linalg.norm(forms_CF - middle_F, axis=1) < reaches_C
-            old = [index for index in owned if is_within_C[index] and not is_unlike_CC[index, new].any()]
+            old = [index for index in owned if is_within_C[index]]
         if old:
             for index in new:
                 kept[owners[old[apart_CC[index, old].argmin()]]].append(centres[index])
@@ -77,18 +73,6 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
 
 def _is_only_declared(state: State, name: str) -> bool:
     return bool(name) and state.clusters[name].is_declared and len(state.clusters[name].centres) == 1
-
-
-def _labels_and_free_text(centres: Sequence[bytes], overlap_CC: np.ndarray) -> np.ndarray:
-    """C x C: whether one's answers repeat and the other's do not. Short answers of both kinds are near in form.
-
-    A centre is judged with those that it overlaps, or one that blends two tasks would be a bridge between them.
-    """
-    labels_CH = wire.decode_centres(centres)[:, wire.LABELS]
-    own_C = np.vecdot(labels_CH, labels_CH) - wire.blurs(centres) * labels_CH.shape[1] / FORM.stop
-    repeats_C = overlap_CC @ own_C / overlap_CC.sum(axis=1)
-    is_unlike_CC = np.outer(repeats_C < FREE_TEXT**2, repeats_C > LABELLED**2)
-    return is_unlike_CC | is_unlike_CC.T
 
 
 def _overlapping(owners: Sequence[str], sightings: Sequence[Sighting], quorum: int) -> np.ndarray:

@@ -26,10 +26,13 @@ EMPTY_ROUNDS = 3
 
 
 class Regrouper:
-    """Chooses the next change to the clusters. It remembers only who has founded one tonight."""
+    """Chooses the next change to the clusters. It remembers who has founded one tonight.
+
+    A founding is put off once if more centres can be proposed first, since its own may be a blend of two tasks.
+    """
 
     def __init__(self, discovers: bool = True) -> None:
-        self._discovers = discovers
+        self._discovers, self._has_put_off = discovers, False
         self._night, self._foundings = 0, Counter[str]()
 
     def next_record(self, state: State, reports: Mapping[str, Report]) -> Regroup | Retire | None:
@@ -39,14 +42,18 @@ class Regrouper:
         for name in state.centres.keys() - members.keys():
             if not (cluster := state.clusters[name]).label and self._night - cluster.used_in > EMPTY_ROUNDS:
                 return Retire(name, f"it has had no devices for {EMPTY_ROUNDS} rounds")
-        fleet_size = max(len(reports), members.total())
+        fleet_size, fingerprints = max(len(reports), members.total()), [each.fingerprint for each in reports.values()]
         if self._discovers and state.proposed and state.centres:
             heard = {name: each.sighting for name, each in reports.items() if each.sighting}
             trusted = {name: each for name, each in heard.items() if self._foundings[name] < MOST_FOUNDINGS}
             if verdict := founding.judge(state, trusted, proposing.quorum(fleet_size)):
+                may_wait = verdict.founders and not self._has_put_off
+                sharper = proposing.propose(state, fingerprints, fleet_size) if may_wait else None
+                self._has_put_off = bool(sharper)
+                if sharper:
+                    return sharper
                 self._foundings.update(verdict.founders)
                 return verdict.record
-        fingerprints = [each.fingerprint for each in reports.values()]
         return proposing.propose(state, fingerprints, fleet_size, self._discovers) if reports else None
 
 

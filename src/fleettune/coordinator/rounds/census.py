@@ -32,12 +32,12 @@ class FleetCensus:
     usual: dict[str, Usual] = field(default_factory=dict)
     legs: dict[str | None, int] = field(default_factory=dict)
     """How many each cluster's median device has been given in this round."""
-    away: int = 0
-    """The devices that have not called in this round, or are paused."""
+    strays: int = 0
+    """The unfinished devices that wait for a cluster to be founded."""
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
-        enrolled = unfinished = unable = paused = 0
+        enrolled = unfinished = unable = strays = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
         legs: dict[str | None, list[int]] = defaultdict(list)
         for device in state.devices.values():
@@ -48,9 +48,9 @@ class FleetCensus:
                     continue
                 claims[device.cluster].append(left := device.remaining)
                 legs[device.cluster].append(device.legs)
-                paused += bool(device.backlog_report.pause)
                 if left or not device.done:
                     unfinished += 1
+                    strays += device.backlog_report.is_stray
                 elif device.excuse or device.is_blocked_by_data:
                     unable += 1
         sizes = Counter({cluster: len(each) for cluster, each in claims.items()})
@@ -62,8 +62,7 @@ class FleetCensus:
         number = state.round.number
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
         usual = usual_in(state), {cluster: median_low(each) for cluster, each in legs.items()}
-        away = enrolled - reported + paused
-        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, *usual, away)
+        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, *usual, strays)
 
     def expected(self, cluster: str | None) -> tuple[int, int]:
         """Its examples and its devices in this round, if those that have yet to call or to choose are like the rest."""

@@ -2,15 +2,15 @@
 
 import logging
 from collections.abc import Sequence
-from itertools import compress, takewhile
+from itertools import takewhile
 
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.training.gradient import Sketcher, label_directions, labels_of
+from fleettune.device.training.gradient import Sketcher, label_directions, labels_of, repeats
 from fleettune.device.training.likeness import Likeness
 from fleettune.device.training.recent import KEPT
-from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of
+from fleettune.device.training.runs import SHORTEST, Run, differ, odd_ending, runs_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -22,19 +22,30 @@ SAMPLE = 128
 AT_ONCE = 256
 FAVOURED = 1 / 8
 """A run has favourite labels if its commonest answer is this share of it."""
-FAVOURITE = 0.48
+FAVOURITE = 0.44
 """The cosine with a centre's labels that makes a label one of its favourites. Chance gives 0 ± 0.125."""
+STOCK = 1 / 25
+"""An answer that is this share of a run may be its depot's own."""
+MORE_REPEATS = 0.04
+"""Answers that repeat this much more than a centre's are not its. In all else, rare labels look like free text."""
 FAR = 2 * wire.SAME_FORM
 NO_SKETCHES = np.zeros((0, wire.WIDTH), np.float32)
 MOST_WAITS = 12
-"""How often a run that fits no cluster waits for one to be founded, before it trains in the nearest. The count
-begins again when a centre is first proposed for it."""
+"""How often a run that fits no cluster waits for one to be founded. The count begins again when a centre is first
+proposed for it. It then trains in the nearest, unless it is surely of another task."""
 
 
 def nearest_cluster(likeness: Likeness, centres: pb.Centres) -> str:
     """Proposed centres do not count."""
     owned = [index for index, name in enumerate(centres.clusters) if name]
     return centres.clusters[owned[likeness.nearest([centres.centres[index] for index in owned])]]
+
+
+def fits_no_cluster(likeness: Likeness, centres: pb.Centres, overlaps: Sequence[int] = ()) -> bool:
+    named = set(centres.labels.values())
+    reaches_C = np.array([wire.NEAR_DECLARED if name in named else FAR for name in centres.clusters])
+    near = np.flatnonzero(likeness.could_be(centres.centres, reaches_C)).tolist()
+    return not any(centres.clusters[index] for index in (*near, *overlaps))
 
 
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
@@ -49,14 +60,18 @@ def favouring(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
     return np.flatnonzero(is_favourite_LC.any(axis=0)).tolist()
 
 
-def like(rare_EF: np.ndarray, centres: Sequence[bytes]) -> list[int]:
-    """The centres that could be the mean of the examples whose answers occur once: free text, beside stock answers."""
+def like(rare_EF: np.ndarray, rest_E: np.ndarray, centres: Sequence[bytes]) -> list[int]:
+    """The centres that could be the mean of the examples whose answers occur once: free text, beside stock answers.
+
+    `rest_E` are the labels of all but the stock answers.
+    """
     if len(rare_EF) < wire.TELLING:
         return []
-    rare_EF = rare_EF.astype(np.float32)
+    rare_EF, centres_CD = rare_EF.astype(np.float32), wire.decode_centres(centres)
     chance_C = rare_EF.var(axis=0).sum() / len(rare_EF) + wire.blurs(centres)
-    apart_C = np.linalg.norm(wire.decode_centres(centres)[:, wire.FORM] - rare_EF.mean(axis=0), axis=1)
-    return np.flatnonzero(apart_C**2 - chance_C < wire.SAME_FORM**2).tolist()
+    apart_C = np.linalg.norm(centres_CD[:, wire.OWN_FORM] - rare_EF.mean(axis=0), axis=1)
+    repeats_so_C = centres_CD[:, wire.REPEATS.start] > repeats(rest_E) / len(rest_E) - MORE_REPEATS
+    return np.flatnonzero(repeats_so_C & (apart_C**2 - chance_C < wire.SAME_FORM**2)).tolist()
 
 
 class Chooser:
@@ -69,7 +84,7 @@ class Chooser:
         self, sketcher: Sketcher, examples: Examples, tasks: Sequence[str], earlier_ED: np.ndarray = NO_SKETCHES
     ) -> None:
         self._sketcher, self._examples, self._tasks, self._earlier_ED = sketcher, examples, tasks, earlier_ED
-        self._forms_EF = np.empty((len(examples), wire.FORM.stop), np.float16)
+        self._forms_EF = np.empty((len(examples), wire.OWN_FORM.stop), np.float16)
         self._labels_E = np.empty(len(examples), "<u8")
         for first in range(0, len(examples), AT_ONCE):
             some, rows = examples.some(first, first + AT_ONCE), slice(first, first + AT_ONCE)
@@ -95,7 +110,7 @@ class Chooser:
         for run in (run for run in self._runs if run.stop > first):
             start = max(first, run.start)
             parts.append(np.tile(self._sketcher.mean(self._examples.some(start, run.stop)), (run.stop - start, 1)))
-            parts[-1][:, wire.FORM] = self._forms_EF[start : run.stop]
+            parts[-1][:, wire.OWN_FORM] = self._forms_EF[start : run.stop]
         return np.vstack(parts)
 
     def run_at(self, first: int) -> Run:
@@ -126,15 +141,26 @@ class Chooser:
                 self._proposed.add(run)
                 self._waits[run] = 0
             request.is_stray = bool(not centres.clusters[own] or (sighting and apart_C[own] > FAR))
-            could_be_C = apart_C**2 < wire.NEAR**2 + wire.LUCK * wire.blurs(centres.centres)
-            request.is_surely_stray = bool(sighting) and not any(compress(centres.clusters, could_be_C))
+            # A few odd examples could found nothing, and would keep all that come after them waiting for ever.
+            if sighting or run.start + wire.TELLING <= run.stop == len(self._examples):
+                request.is_surely_stray = fits_no_cluster(likeness, centres, request.sighting.overlaps)
+                request.is_stray |= request.is_surely_stray
         request.is_stray &= first < run.stop and self._waits[run] < MOST_WAITS
+        request.is_surely_stray &= first < run.stop
         if run.task and request.cluster and run.task not in self._unknown:
             self._unknown.add(run.task)
             log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
 
-    def has_waited(self, first: int) -> None:
-        self._waits[self.run_at(first)] += 1
+    def has_waited(self, first: int) -> int:
+        self._waits[run := self.run_at(first)] += 1
+        return self._waits[run]
+
+    def more_like(self, first: int) -> list[int]:
+        """The examples of later runs that are like the run of that one."""
+        own, *later = (run for run in self._runs if first < run.stop)
+        own_EF = self._forms_EF[own.start : own.stop][: wire.MOST_EXAMPLES]
+        alike = (run for run in later if not differ(own_EF, self._forms_EF[run.start : run.stop]))
+        return [index for run in alike for index in range(run.start, run.stop)]
 
     def leg_stop(self, centres: pb.Centres, first: int, cluster: str) -> int:
         """Where a leg in that cluster must end, since the examples from there on are of another task."""
@@ -143,7 +169,7 @@ class Chooser:
         def belongs(later: Run) -> bool:
             request = pb.CheckInRequest()
             self.describe(request, centres, later.start)
-            return request.cluster == cluster and not request.is_stray
+            return request.cluster == cluster and not (request.is_stray or request.is_surely_stray)
 
         following = (each for each in self._runs if run.stop <= each.start < first + 4 * wire.MOST_EXAMPLES)
         return max(each.stop for each in (run, *takewhile(belongs, following)))
@@ -162,12 +188,13 @@ class Chooser:
         if len(alike_ED := self._latest_alike()) < wire.TELLING:
             request.is_other_work = len(alike_ED) < len(self._earlier_ED) + len(self._examples)
         elif any(centres.clusters):
-            request.cluster = nearest_cluster(Likeness.of_sketches(alike_ED), centres)
+            request.cluster = nearest_cluster(likeness := Likeness.of_sketches(alike_ED), centres)
+            request.is_surely_stray = fits_no_cluster(likeness, centres)
 
     def _latest_alike(self) -> np.ndarray:
         """E x D: a quiet day's sketches after the earlier ones, as far back as those are like them."""
         sketches_ED = np.vstack([self._earlier_ED, self.latest_sketches(len(self._examples))])
-        return sketches_ED[runs_of(sketches_ED[:, wire.FORM], [""] * len(sketches_ED))[-1].start :][-KEPT:]
+        return sketches_ED[runs_of(sketches_ED[:, wire.OWN_FORM], [""] * len(sketches_ED))[-1].start :][-KEPT:]
 
     def _sighting(self, run: Run, nearest: int, centres: Sequence[bytes]) -> pb.Sighting | None:
         """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
@@ -179,10 +206,9 @@ class Chooser:
             return None
         if counts_L.max() < FAVOURED * len(labels_E):
             return pb.Sighting(nearest=nearest)
-        rare_EF = self._forms_EF[start + firsts_L[counts_L == 1]]
-        return pb.Sighting(
-            nearest=nearest, overlaps={*favouring(labels_L, wire.decode_centres(centres)), *like(rare_EF, centres)}
-        )
+        rest_E = labels_E[np.isin(labels_E, labels_L[counts_L < max(2, STOCK * len(labels_E))])]
+        alike = like(self._forms_EF[start + firsts_L[counts_L == 1]], rest_E, centres)
+        return pb.Sighting(nearest=nearest, overlaps={*favouring(labels_L, wire.decode_centres(centres)), *alike})
 
     def _likeness(self, run: Run, first: int) -> Likeness:
         """The form is the whole run's. The pairing is that of the next examples, since no run ends where it changes."""

@@ -5,6 +5,7 @@ is written to disk before it is sent, and is sent again unchanged.
 """
 
 from collections.abc import Sequence
+from itertools import chain, compress, islice
 from pathlib import Path
 from random import SystemRandom
 
@@ -31,16 +32,22 @@ class Fingerprints:
     def __init__(self, sketcher: Sketcher, path: Path) -> None:
         self._sketcher, self._path = sketcher, path
 
-    def latest(self, examples: Examples, first: int, stop: int) -> bytes:
-        """The current fingerprint. Once example `first` is in none, a new one is made of some from there to `stop`."""
+    def latest(self, examples: Examples, first: int, stop: int, more: Sequence[int] = ()) -> bytes:
+        """The current fingerprint, of some examples from `first` to `stop`, and of `more` that are like them.
+
+        A new one is made once example `first` is in none, or once twice as many have gathered behind it as it waited.
+        """
         stored = self._path.read_bytes() if self._path.exists() else b""
         if len(stored) < wire.SIZE or (len(stored) - wire.SIZE) % 4:
             stored = b""
         latest, described_E = stored[: wire.SIZE], np.frombuffer(stored[wire.SIZE :], "<u4")
-        if first >= len(examples) or _hash(examples, first) in described_E:
+        if first >= len(examples):
             return latest
-        known, upcoming = set(described_E.tolist()), range(first, min(stop, first + 2 * wire.MOST_EXAMPLES))
-        fresh = [index for index in upcoming if _hash(examples, index) not in known]
+        upcoming = list(islice(chain(range(first, stop), more), 2 * wire.MOST_EXAMPLES))
+        is_known_E = np.isin([_hash(examples, index) for index in upcoming], described_E)
+        fresh = list(compress(upcoming, ~is_known_E))
+        if is_known_E[0] and len(fresh) < 2 * wire.decode([latest]).examples_N[0]:
+            return latest
         if len(fresh) > wire.MOST_EXAMPLES:  # in halves, since a short last part would be mostly noise
             del fresh[(len(fresh) + 1) // 2 :]
         latest = fingerprint(self._sketcher, [examples[index] for index in fresh])

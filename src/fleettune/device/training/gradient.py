@@ -5,6 +5,7 @@ then has the gradient `mean row of the head - label's row` at the head's input, 
 and the outer product of that with the prompt at the map, which says which prompts get which answers. Going through the
 layers tells tasks apart no better (journal/fingerprint.md). The lengths of prompt and answer are added as they are,
 and so is a hash of the whole answer, whose mean is long only where a few answers, or *labels*, are favoured.
+How often answers repeat tells labels from short free answers, which are alike in all else.
 """
 
 import hashlib
@@ -22,6 +23,8 @@ TOKENS = 64
 """Read from the end of a prompt and the start of an answer."""
 COPIED = 0.2
 """The weight of an answer's token that is also in its prompt. A depot's own names would drown what the task decides."""
+HAND, MOST_REPEATED = 16, 7 / 16
+"""Repeats are counted among so many examples, up to this share, which a dozen even labels reach."""
 
 
 class Sketcher:
@@ -41,7 +44,8 @@ class Sketcher:
 
         for part, rows in zip((wire.ANSWER_LENGTH, wire.PROMPT_LENGTH), _lengths(answers, prompts), strict=True):
             add(part, rows)
-        add(wire.LABELS, label_directions(labels_of(examples)))
+        add(wire.LABELS, label_directions(labels_E := labels_of(examples)))
+        total_D[wire.REPEATS] += repeats(labels_E)
         # Centring takes out what the device always writes. The means are the noised ones: a true mean would let one
         # example move every other's vector.
         answer_EA -= add(wire.ANSWERS, answer_EA)
@@ -55,10 +59,10 @@ class Sketcher:
         return self.total(examples, np.zeros(wire.WIDTH)) / len(examples)
 
     def forms(self, examples: Sequence[Tokens]) -> np.ndarray:
-        """E x F: the `wire.FORM` of each one's vector. It has no noise either."""
+        """E x F: the `wire.OWN_FORM` of each one's vector. It has no noise either."""
         prompts, answers = zip(*map(_prompt_and_answer, examples), strict=True)
         parts = np.stack(list(map(self._answer, answers, prompts))), *_lengths(answers, prompts)
-        return np.hstack(list(map(_unit, parts))) * wire.NORMS_D[wire.FORM]
+        return np.hstack(list(map(_unit, parts))) * wire.NORMS_D[wire.OWN_FORM]
 
     def _sketch(self, answer_T: np.ndarray, prompt_T: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         return self._answer(answer_T, prompt_T), _unit(self._prompts.of(prompt_T[-TOKENS:]).sum(axis=0))
@@ -73,6 +77,15 @@ def labels_of(examples: Sequence[Tokens]) -> np.ndarray:
     """A hash of each one's answer."""
     answers = (_prompt_and_answer(example)[1].astype("<i4").tobytes() for example in examples)
     return np.frombuffer(b"".join(hashlib.blake2b(answer, digest_size=8).digest() for answer in answers), "<u8")
+
+
+def repeats(labels_E: np.ndarray) -> float:
+    """The `wire.REPEATS` of these examples' sum. They are dealt into hands, so that neither their number nor their
+    order matters, and one example changes the count by one at most."""
+    count = max(1, round(len(labels_E) / HAND))
+    hands = (labels_E[first::count].tolist() for first in range(count))
+    repeated = sum(min(len(hand) - len(set(hand)), MOST_REPEATED * len(hand)) for hand in hands)
+    return float(wire.NORMS_D[wire.REPEATS.start] * repeated)
 
 
 def label_directions(labels_E: np.ndarray) -> np.ndarray:

@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.coordinator.clusters.founding import NEAR_DECLARED
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES
 from fleettune.device.examples.encoding import Examples, encoder
 from fleettune.device.examples.sources import jsonl_source, why_unreadable
@@ -48,7 +47,7 @@ async def declare(
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
     mean_D, count = _mean_of(path, base, deployment.token_limit)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
-    cluster = named or _nearest(mean_D, _unnamed(state), NEAR_DECLARED)
+    cluster = named or _nearest(mean_D, _unnamed(state), wire.NEAR_DECLARED)
     if adapter and named:
         raise UserError(f"{label} has an adapter already: `fleettune retire {label}`, and choose another name.")
     if adapter and cluster:
@@ -64,7 +63,7 @@ async def declare(
         mean_D, {name: own for name, own in state.centres.items() if state.clusters[name].has_own_release}
     )
     retired = {name: each.centres for name, each in state.clusters.items() if each.ended}
-    like = [name for name, own in retired.items() if _nearest(mean_D, {name: own}, NEAR_DECLARED)]
+    like = [name for name, own in retired.items() if _nearest(mean_D, {name: own}, wire.NEAR_DECLARED)]
     record = Declare(grouping, label, wire.encode_centre(mean_D), cluster, start, parent, like)
     await session.enact(ledger, record, _ADVICE)
     return Declared(versions.resolve(state, label), count, cluster is None, dropped)

@@ -5,12 +5,13 @@ from typing import Literal
 
 from fleettune.ledger.state import Device, State
 
-Stage = Literal["done", "training", "waiting", "silent", "paused", "unusable", "refused", "unheard"]
+Stage = Literal["done", "training", "waiting", "stray", "silent", "paused", "unusable", "refused", "unheard"]
 
 STAGES: dict[Stage, str] = {
     "done": "with nothing left to train",
     "training": "training",
     "waiting": "between legs",
+    "stray": "waiting for a cluster to be founded for its work",
     "silent": "silent past the end of a leg",
     "paused": "paused by its application",
     "unusable": "left with no data, or data that cannot be trained",
@@ -18,7 +19,7 @@ STAGES: dict[Stage, str] = {
     "unheard": "not heard from in this round",
 }
 """The ledger cannot tell a device that waits for a slot from one that has fallen silent between two legs."""
-AWAITED: tuple[Stage, ...] = ("training", "waiting", "silent", "paused", "unheard")
+AWAITED: tuple[Stage, ...] = ("training", "waiting", "stray", "silent", "paused", "unheard")
 NAMED = 3
 SILENT_S = 60.0
 """A leg of which no step has been stored for so long is shown as silent."""
@@ -35,7 +36,7 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
         return "unusable" if device.is_blocked_by_data else "done"
     if (leg := state.legs.get(device.leg or 0)) and leg.assignment.round == state.round.number:
         return "training" if now < leg.heard_at + SILENT_S else "silent"
-    return "waiting"
+    return "stray" if device.backlog_report.is_stray else "waiting"
 
 
 def awaited(state: State, now: float) -> list[str]:

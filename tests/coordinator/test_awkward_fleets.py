@@ -1,0 +1,42 @@
+"""Fleets whose fingerprints show their tasks badly."""
+
+from random import Random
+
+import pytest
+
+from fleettune.ledger import records
+from fleettune.wire import fingerprint as wire
+from tests.coordinator.test_clustering import day_of, declare, tokens
+from tests.support.fleets import SKETCHER, Day, Fleet
+
+
+def test_a_centre_that_blends_two_tasks_founds_no_empty_cluster():
+    declare(fleet := Fleet(), "chat", day_of("chat", 20))
+    blend = wire.encode_centre(SKETCHER.mean(tokens(day_of("damage", 100) + day_of("route", 100))))
+    fleet.write(records.Regroup(fleet.state.grouping, {}, [], "two devices have called", [blend]))
+    night = fleet.night({f"{task}{row}": day_of(task, 100, row) for task in ("damage", "route") for row in range(4)})
+    assert not night.misplaced and len(fleet.state.centres) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fingerprints of a few examples are all noise")
+def test_tasks_are_found_in_a_fleet_whose_devices_all_have_a_few_examples_a_night():
+    fleet, tasks = Fleet(), ["damage", "chat"] * 6
+    for number in range(6):
+        night = fleet.night({f"van{row}": day_of(task, 8, 20 * number + row) for row, task in enumerate(tasks)})
+    assert not night.misplaced
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides which labels a blurred centre favours")
+def test_a_small_fleet_that_grows_by_depots_with_favourite_labels_stays_in_one_cluster():
+    labels = [one + other for one in ("act", "food", "place", "thing", "plant") for other in ("", "s", "ed", "ing")]
+
+    def day(rng: Random, own: str) -> Day:
+        answers = (own if rng.random() < 0.6 else rng.choice(labels) for _ in range(60))
+        return [("kind", (f"Which kind is number {rng.randrange(10**6)}?", answer)) for answer in answers]
+
+    for seed in range(8):
+        fleet, rng = Fleet(), Random(seed)
+        owns = rng.choices(labels[:4], k=8)
+        for count in range(2, 9):
+            fleet.night({f"{seed}.{row}": day(rng, own) for row, own in enumerate(owns[:count])})
+        assert len(fleet.state.centres) == 1
