@@ -5,9 +5,10 @@
 **Showed.** In nights with faults, 6% to 14% more examples moved a replica than were saved. A leg that was cut off after three passes, with a receipt for two, handed in the gradient of all three.
 
 **Cause.** There were three. A device's update held every pass that it had taken. A revocation voided every leg of its clusters, whose stored passes were then trained again.
-And a pass is in the replica before its device can know that, so a device or a split server that dies leaves passes that no update will count.
+And a pass is in the replica before its device can know that, so a device or a split server that dies, or a round that is closed in mid-leg, leaves passes that no update will count.
 
 **Fix.** A device keeps what each pass added until a receipt counts it, and takes the others out of its update. A revocation voids only its own device's leg.
+In a real night with three revocations and a killed owner in mid-leg, no honest device's pull then exceeded its saved examples.
 
 **Still open.** The third. Such a pass cannot be taken out, for the reason in [10](10-a-revocation-missed-a-cluster-that-its-device-had-left.md). The next leg could leave those examples out of the replica's sum,
 but no server can tell that they are the same examples, and if the device's files had changed it would acknowledge some that were never learnt. That would need a bookmark with each pass, and was not built.
