@@ -33,6 +33,16 @@ def test_a_whole_download_that_another_process_clears_away_is_no_error(coordinat
     assert coordinator.fetch() == 6
 
 
+def test_a_download_that_another_process_finishes_first_is_no_error(coordinator, monkeypatch):  # noqa: F811
+    def finish_it_meanwhile(*_):
+        for draft in coordinator.folder.glob("adapters/*.draft"):
+            draft.write_bytes(*coordinator.blobs.values())
+
+    coordinator.release("c1", 5)
+    monkeypatch.setattr(adapter, "require_room", finish_it_meanwhile)
+    assert coordinator.fetch() == 5
+
+
 def test_two_fetches_that_name_the_base_model_do_not_share_a_draft(coordinator, monkeypatch):  # noqa: F811
     coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
     replace_file, other = adapter.replace_file, Thread(target=fetch_adapter, args=(coordinator.folder, "other"))

@@ -158,18 +158,20 @@ class Adapters:
         if is_own and not self._folder.in_use.exists():
             self._folder.prefer(offer.cluster, least_version=0)
 
+    def _size(self, offer: pb.AdapterReply) -> int:
+        return packed_size(self._config, range(self._config.layers), offer.rank, VERSION_CODEC)
+
     def _bytes_to_come(self, offer: pb.AdapterReply, draft: Path) -> int:
         """The disk must have room for them, and for the converted copy beside the draft."""
-        size = packed_size(self._config, range(self._config.layers), offer.rank, VERSION_CODEC)
-        left = max(0, size - _size_of(draft))
-        require_room(draft.parent, left + size)
+        left = max(0, self._size(offer) - _size_of(draft))
+        require_room(draft.parent, left + self._size(offer))
         return left
 
     def _fetch_piece(self, offer: pb.AdapterReply, draft: Path) -> pb.AdapterReply | None:
         """Goes on from where any earlier try stopped. None once the draft is whole."""
-        if not self._bytes_to_come(offer, draft):
+        if not (left := self._bytes_to_come(offer, draft)):
             return None
-        offset = _size_of(draft)
+        offset = self._size(offer) - left  # a second look might find that another process has finished it
         reply = self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, sha256=offer.sha256, offset=offset))
         if reply.version and reply.sha256 == offer.sha256 and not reply.data:
             raise UserError(f"Version {offer.version} is not for the model that this device has.")
