@@ -102,18 +102,18 @@ def publish_only_the_lagging_mean():
     replica.Replica._mixing = lambda *_: 1.0
 
 
-def _begin_again_after_the_second_version():
+def _begin_again_three_times():
     from fleettune.aggregator.owner import Owner
 
     @wraps(Owner, "_publish")
     async def _(sound, owner, *arguments):
-        return await sound(owner, *arguments) and owner._cluster.head.generation != 2
+        return await sound(owner, *arguments) and owner._cluster.head.generation not in (2, 4, 6)
 
 
 def forget_the_lead_and_the_usual_step():
     from fleettune.model.replica import Replica
 
-    _begin_again_after_the_second_version()
+    _begin_again_three_times()
 
     @wraps(Replica, "resume")
     def _(sound, replica, **stride):
