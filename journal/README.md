@@ -15,6 +15,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The audit](audit.md): where its evidence comes from, and how it was made to fail.
 - [Injecting faults](injecting-faults.md): from outside the product, without root.
 - [Bugs](bugs/README.md): one short file for each, mended or open.
+- [The faults that were known](known-faults.md): what became of each, and of the tests that had been loosened.
 - [Faults](faults.md): an independent check of the promises, and what it found.
 
 ## Learning

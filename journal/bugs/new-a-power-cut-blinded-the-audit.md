@@ -4,7 +4,7 @@
 
 **Cause.** Neither kind of file was ever synced.
 
-**Fix.** A device syncs each line of its history. `fleettune up` syncs its servers' logs each second, so that no server waits for its disk. The last second of a log can still be lost, and is then "not checked".
+**Fix.** A device syncs each line of its history. `fleettune up` syncs its split servers' logs each second, so that no server waits for its disk. The last second of a log can still be lost, and is then "not checked".
 
 **Test.** `tests/ops/launch/test_synced_evidence.py`, which watches the calls. No real power was cut.
 

@@ -30,9 +30,10 @@ def test_a_line_of_a_devices_history_is_synced_before_the_device_goes_on(tmp_pat
     assert b'"u7"' in synced["history.jsonl"]
 
 
-async def test_a_machine_syncs_its_servers_logs(tmp_path, synced):
+async def test_a_machine_syncs_its_split_servers_logs(tmp_path, synced):
     (tmp_path / LOG_FILE).write_text("a leg ended")
-    keeping = asyncio.create_task(Machine._keep_logs(Mock(_running={"split-1": (Mock(folder=tmp_path), None)})))
+    supervised = Mock(folder=tmp_path, server=Mock(role="split"))
+    keeping = asyncio.create_task(Machine._keep_logs(Mock(_running={"split-1": (supervised, None)})))
     async with asyncio.timeout(30):
         while not synced:
             await asyncio.sleep(0.05)

@@ -112,12 +112,17 @@ class Machine:
         log.info("All %d servers on %s are up.", len(self._running), self._host)
 
     async def _keep_logs(self) -> NoReturn:
+        """Syncs only what an audit reads, and only if it has changed, since the store may share a slow disk."""
+        sizes: dict[Path, int] = {}
         while True:
             await asyncio.sleep(1)
             for supervised, _ in list(self._running.values()):
                 with suppress(OSError):
-                    for chore in (sync_log, trim_log):
-                        await asyncio.to_thread(chore, supervised.folder / LOG_FILE)
+                    size = (path := supervised.folder / LOG_FILE).stat().st_size
+                    if supervised.server.role == "split" and size != sizes.get(path):
+                        await asyncio.to_thread(sync_log, path)
+                    sizes[path] = size
+                    await asyncio.to_thread(trim_log, path)
 
 
 def prepare(deployment: Deployment, servers: Sequence[Server]) -> None:
