@@ -11,7 +11,7 @@ A number is a bug's, whose file in [the index](bugs/README.md) has its test and 
 | 1 | Examples were saved at no weight | Mended: 1 |
 | 2 | Wrong labels founded a cluster, past the evaluation set | Mended: 27, which also tells of wholly rewritten prompts with no set |
 | 3 | A hold dropped a carried update, uncounted | Mended: 5. It is counted, and not trained again: see row 22 |
-| 4, 5, 29 | A rebase dropped carried updates, and left old adapters and blobs | Mended: 16, and "a rebase called dropped updates merged". An ended cluster still keeps its last versions, which promise R11 needs |
+| 4, 5, 29 | A rebase dropped carried updates, and left old adapters and blobs | Mended: 16, and [a rebase called the updates that it dropped merged](bugs/new-a-rebase-called-dropped-updates-merged.md). An ended cluster still keeps its last versions, which promise R11 needs |
 | 6 | A first version went out unmeasured. Wrong labels pass on a first night, or on two running | Mended: 28 and 29. For the rest see 108. On a first night, with no evaluation set, nothing says what is right, so there is no fix |
 | 7, 8 | Carried updates and small steps left no trace | Mended: 4 and 2 |
 | 9 | An owner took a rollback for its own version | Mended: 7 |
@@ -25,7 +25,7 @@ A number is a bug's, whose file in [the index](bugs/README.md) has its test and 
 | 18, 19, 20 | Full disks stalled a device, and misled | Mended: 55 |
 | 21 | A restore undid rollbacks and retirements. A rollback does not reach clusters founded from what it discards | Mended: 89 and 90. The second has no fix that keeps promise R5, but `rollback` now names them all: [a rollback named only a cluster's children](bugs/new-a-rollback-named-only-a-clusters-children.md) |
 | 22 | A hold sets honest devices' examples aside for good | Open, after two attempts: [a hold sets honest devices' examples aside for good](bugs/new-a-hold-sets-honest-examples-aside.md) |
-| 23 | Passes that were stored and not handed in count twice | See "passes beyond a receipt counted twice" |
+| 23 | Passes that were stored and not handed in count twice | See [passes beyond a receipt counted twice](bugs/new-passes-beyond-a-receipt-counted-twice.md) |
 | 24 | The store stays down when it cannot tell. A resent append lands twice | See 109. Mended: 79, and [a resent command could act twice](bugs/new-a-resent-command-acted-twice.md) |
 | 25 | A lost key stayed valid. Servers are trusted. Text can be rebuilt, and secrets repeated | Mended: 50. For the rest see L2 and L23 |
 | 26 | After a lost disk, held-back lines counted as saved, and new files are unsure | Mended: 104, and [after a lost disk, held-back lines counted as saved, and hid missing ones](bugs/new-held-back-lines-hid-missing-ones.md). See [among hundreds of old files, new ones are unsure after a lost disk](bugs/new-new-files-are-unsure-among-hundreds-of-old-ones.md) |
@@ -73,7 +73,7 @@ Each fault was put back, and both `fleettune audit` and the checks of `tests/pro
 | 2, 3, 4, 9 | A real night | 1h, 1n | `test_broken_systems.py`; 4 for the checker in `test_promises.py` |
 | 5, 10 | The rules | 1l, 1m | `test_old_faults.py` |
 | 6 | A real night | 3f | `test_promises.py`, on a run's records |
-| 7 | A real owner | 1h | Not kept |
+| 7 | A real owner | 1h | `test_old_faults.py` |
 
 Neither saw 5, 9 or 10 at first, and each has a new check. Bug 6 shows only once a version has come between a slow step's beginning and its end: in a night with four slow passes it did not.
 One step that an owner skips, among others in the same version, still shows in no record.

@@ -1,6 +1,7 @@
 """Faults that once passed both the audit and the checker, each put back into the real rules or the real owner."""
 
 import json
+from dataclasses import replace
 
 import msgspec
 import pytest
@@ -8,10 +9,15 @@ import pytest
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import lineage, stints
 from fleettune.ledger import records as r
+from fleettune.ops.transcript.export import judge
+from tests.aggregator.test_owner import Bench
 from tests.ledger.test_set_aside import Fleet
-from tests.promises import lineages
+from tests.promises import lineages, merges
 from tests.promises.record import Record
+from tests.support import states
 from tests.support.scripted import Script
+
+CHECKS = lineages.set_aside_is_counted, lineages.revocations_end_replicas, merges.versions_follow_their_updates
 
 
 def breaches(script: Script, folder) -> list[list[str]]:
@@ -21,7 +27,7 @@ def breaches(script: Script, folder) -> list[list[str]]:
     verdicts = audit_run(script.write(folder, nights=script.state.round.number))
     return [
         [breach.what for verdict in verdicts for breach in verdict.breaches],
-        [*lineages.set_aside_is_counted(record), *lineages.revocations_end_replicas(record)],
+        [breach for check in CHECKS for breach in check(record)],
     ]
 
 
@@ -72,3 +78,26 @@ def test_a_revocation_that_misses_a_cluster_which_its_device_has_left_is_found(t
     monkeypatch.setattr(lineage, "begin", lambda state, name, *a, **k: name == "c1" or begin(state, name, *a, **k))
     for [found] in breaches(revoked_after_a_move(), tmp_path):
         assert "a revoked device had trained" in found
+
+
+@pytest.mark.parametrize("is_mistaken", [False, True])
+async def test_an_owner_that_takes_a_rollback_for_its_own_version_is_found(is_mistaken, tmp_path, monkeypatch):
+    def write(self, record, at=0.0):
+        verdict, written = judge(self.state, self.state.sequence + 1, 0.0, r.Envelope(record, 0, at))
+        script.lines += written
+        return verdict
+
+    script = Script({})
+    script.lines.clear()
+    monkeypatch.setattr(states.Script, "write", write)
+    bench = Bench()
+    untrained, keeper = bench.cluster.head, bench.new_owner()
+    await bench.train(draft := await keeper._load(), 3)
+    snapshot = await draft.stepper.snapshot()
+    bench.script.write(r.Rollback("c1", untrained.number))
+    assert not await keeper._publish(draft, snapshot)
+    draft = replace(draft, parent=draft.parent + 1) if is_mistaken else await keeper._load()
+    await bench.train(draft, 3)
+    assert await keeper._publish(draft, await draft.stepper.snapshot())
+    for found in breaches(script, tmp_path):
+        assert ("is not its parent plus" in str(found)) == is_mistaken
