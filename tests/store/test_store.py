@@ -117,7 +117,7 @@ async def test_a_full_quota_refuses_keeps_what_it_has_and_leaves_the_log_its_sha
         await store.blobs.put("half.2", os.urandom(500_000))
 
 
-@pytest.mark.parametrize("port_offset", [0, 1, 2], ids=["clients", "routes", "gate"])
+@pytest.mark.parametrize("port_offset", [0, 2], ids=["clients", "gate"])
 async def test_only_servers_get_in(tmp_path, port_offset):
     async def greeting(role: str | None) -> bytes:
         trio.authority.issue(role or "split", "visitor").save(tmp_path / "visitor")

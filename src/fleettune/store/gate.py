@@ -35,6 +35,7 @@ from fleettune.store.identity import identity_of, mark_disk, new_stamp, replaced
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer
 from fleettune.store.positions import raft_path, read_holdings, read_positions, stream_path
+from fleettune.store.routes import Routes
 from fleettune.store.server import DATA_FOLDER, StoreNode
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
@@ -67,6 +68,7 @@ class Gate:
         self._node = node
         self._disk = disk
         self._tls = tls_context(node.credentials_folder)
+        self.routes = Routes(node.credentials_folder)
         self._vouched = node.folder / _VOUCHED_FILE
         self._report: Report | None = None
         self._patience_s = _LEAST_PATIENCE_S  # for a peer's answer; it grows, since the peer may only be busy
@@ -124,6 +126,7 @@ class Gate:
     def _read_disk(self) -> Report:
         data = self._node.data_folder
         me = Report(self._node.index, new_stamp(), positions=read_positions(data), holdings=read_holdings(data))
+        me = replace(me, route_certificate=self.routes.certificate)
         if self._node.damage_mark.exists():
             return me
         return replace(me, identity=identity_of(data), replaces=replaced_by(data))
@@ -297,6 +300,7 @@ class Gate:
                 # Apart, since uvloop logs a traceback if a call that does both is cancelled as the peer hangs up.
                 await writer.start_tls(self._tls, server_hostname=STORE_NAME)
                 report = msgspec.json.decode(await reader.readline(), type=Report)
+                self.routes.trust(report.index, report.route_certificate)
                 timeout.reschedule(None)
                 yield report, reader, writer
             finally:

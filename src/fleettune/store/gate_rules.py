@@ -32,6 +32,7 @@ class Report:
     invited: tuple[str, ...] = ()  # while it runs: the spells that were chosen to start with it
     identity: str = ""  # of the store that its disk belongs to; none if it is empty or damaged
     replaces: tuple[str, ...] = ()  # the stores that a restore put that one in place of
+    route_certificate: str = ""
 
     def position(self, group: str) -> Position:
         return self.positions.get(group, NOTHING)

@@ -4,14 +4,19 @@ import asyncio
 import fcntl
 import logging
 import shutil
+import signal
 import socket
+import subprocess
 from typing import IO
 
 from fleettune.errors import UserError
 from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
 from fleettune.store.gate import Gate
+from fleettune.store.link import Link
 from fleettune.store.provision import provision
+from fleettune.store.routes import Routes
 from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
+from fleettune.store.tls import tls_context
 from fleettune.wire.files import replace_file
 
 __all__ = ["StoreNode", "check_place", "run_store_node"]
@@ -19,6 +24,7 @@ __all__ = ["StoreNode", "check_place", "run_store_node"]
 logger = logging.getLogger(__name__)
 
 _LOCK_WAIT_S = 10.0
+_RELOAD_S = 0.5
 _PLACE_FILE = "place"
 
 
@@ -33,18 +39,20 @@ async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None
         async with gate.listening():
             with disk.running():
                 while True:
-                    await _wait_for_room(node)
+                    await _wait_for_room(node, gate.routes)
                     await gate.wait_for_leave_to_start()
                     await _serve(node, gate, lock)
                     gate.fall_silent()
 
 
 async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
-    if _prepare_disk(node):  # again, since the gate may have given the disk an identity
+    gate.routes.changed.clear()
+    if _prepare_disk(node, gate.routes):  # again, since the gate has met its peers, and may have marked the disk
         return
     async with running_server(node, lock) as server, asyncio.TaskGroup() as tasks:
         endings = [tasks.create_task(wait_for_exit(server)), tasks.create_task(gate.wait_for_call_to_stop())]
         chores = [tasks.create_task(provision(node))] if node.index == 0 else []
+        chores.append(tasks.create_task(_follow_peers(node, gate.routes, server)))
         await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
         for task in endings + chores:
             task.cancel()
@@ -52,19 +60,37 @@ async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
             logger.error("%s: the server ended with code %d; see %s", node.name, server.returncode, node.server_log)
 
 
-async def _wait_for_room(node: StoreNode) -> None:
-    if trouble := await asyncio.to_thread(_prepare_disk, node):
+async def _follow_peers(node: StoreNode, routes: Routes, server: subprocess.Popen[bytes]) -> None:
+    """Has the server reload its settings whenever a peer has a new gate."""
+    link = Link(node.local_address, tls_context(node.credentials_folder))
+    try:
+        while not link.is_up:  # the signal would end a server that has only just begun
+            await asyncio.sleep(0.05)
+    finally:
+        await link.close()
+    while await routes.changed.wait():
+        routes.changed.clear()
+        try:
+            await asyncio.to_thread(write_configuration, node, routes)
+            server.send_signal(signal.SIGHUP)
+        except OSError:
+            routes.changed.set()
+        await asyncio.sleep(_RELOAD_S)
+
+
+async def _wait_for_room(node: StoreNode, routes: Routes) -> None:
+    if trouble := await asyncio.to_thread(_prepare_disk, node, routes):
         logger.error("%s: %s", node.name, trouble)
-        while await asyncio.to_thread(_prepare_disk, node):
+        while await asyncio.to_thread(_prepare_disk, node, routes):
             await asyncio.sleep(1)
 
 
-def _prepare_disk(node: StoreNode) -> str | None:
+def _prepare_disk(node: StoreNode, routes: Routes) -> str | None:
     """Writes the server's settings, or says why not. A quota or a failing disk refuses writes with space to spare."""
     if shutil.disk_usage(node.folder).free < LEAST_ROOM:
         return f"the disk is full; free {LEAST_ROOM >> 20} MB under {node.folder}"
     try:
-        write_configuration(node)
+        write_configuration(node, routes)
         replace_file(node.folder / _PLACE_FILE, _place(node).encode())
     except OSError as error:
         return f"the disk takes no writes ({error.strerror}); mend {node.folder}"

@@ -18,6 +18,7 @@ from fleettune.errors import UserError
 from fleettune.orphans import die_with
 from fleettune.store.identity import cluster_name, identity_of
 from fleettune.store.layout import BUS_PREFIX, LARGEST_MESSAGE, LOG_ECHO, READ_PREFIX, Address, streams_of
+from fleettune.store.routes import Routes
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
 DATA_FOLDER = "data"
@@ -75,7 +76,7 @@ class StoreNode:
         return self.folder / "nats.log"
 
 
-def configuration(node: StoreNode) -> dict[str, Any]:
+def configuration(node: StoreNode, route_tls: dict[str, Any]) -> dict[str, Any]:
     credentials = node.credentials_folder.resolve()
     tls = {
         "cert_file": str(credentials / CERTIFICATE_FILE),
@@ -105,7 +106,7 @@ def configuration(node: StoreNode) -> dict[str, Any]:
             "routes": [f"tls://{peer.host}:{peer.route_port}" for peer in node.peers],
             "no_advertise": True,
             "advertise": "127.0.0.1:1",  # nowhere: peers pass this on, and must dial only what they were given
-            "tls": tls,
+            "tls": tls | route_tls,
             "permissions": {"import": local_only, "export": local_only},
             "ping_interval": "2s",
             "ping_max": 3,
@@ -113,8 +114,10 @@ def configuration(node: StoreNode) -> dict[str, Any]:
     }
 
 
-def write_configuration(node: StoreNode) -> None:
-    node.server_settings.write_text(json.dumps(configuration(node), indent=2, ensure_ascii=False))
+def write_configuration(node: StoreNode, routes: Routes | None = None) -> None:
+    """A server that has no gate takes any holder of a server's certificate for a peer."""
+    settings = configuration(node, routes.write(node.folder.resolve()) if routes else {})
+    node.server_settings.write_text(json.dumps(settings, indent=2, ensure_ascii=False))
 
 
 @asynccontextmanager
