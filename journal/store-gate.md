@@ -100,8 +100,7 @@ What I got wrong:
   finishes the fetch later but never serves reads from it. The gate now prefers a pair of whole nodes, and a node that is
   whole but serves nothing restarts itself while both peers run.
 
-What remains: if the leader's disk is lost and no peer's messages reach the snapshot, nothing can be copied safely. The store
-stays down and says so. Mending that would mean splicing Raft logs.
+If no peer's messages reach the snapshot, its Raft log may: [that is replayed](bugs/109-the-start-gate-waits-when-it-cannot-tell.md).
 
 On starved cores the gate's fixed 2 s polls kept a node out for almost three minutes. They now lengthen to 6 s. I have not
 measured that under starvation.

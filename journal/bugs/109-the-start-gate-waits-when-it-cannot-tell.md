@@ -1,13 +1,19 @@
 # 109. The start gate waits when it cannot tell
 
-**Open.**
+**Open** in part: no store node restarts while a peer is down.
 
-**Showed.** No store node restarts while a peer is down. And the store stays down if the leader's disk is lost while one node is fetching messages that the third does not yet know to be committed.
+**Showed.** That, and the store stayed down if the leader's disk was lost while one node was fetching messages that the third did not yet know to be committed.
 
-**Cause.** A node and its one running peer look the same whether its disk is sound, or is an old copy that has forgotten a write which only it and the absent peer held. So any rule that starts the first loses that write in the second. In the other case the messages are only in the third node's Raft log, and NATS has no way to join that to another's.
+**Cause.** In the second case the messages are only in the third node's Raft log. That node cannot win an election, since its log is the older, and the fetching one never stands.
 
-**Fix.** None. The first needs a witness outside the three disks, which `fleettune vouch` is. For the second, [copying a peer's messages](../store-gate.md) mends all but this remainder.
+**Fix.** A snapshot is of committed entries, so a log that reaches its position holds them all. The fetching node's gate copies that log, cuts the copy at the
+snapshot, and has two private servers apply it (`store/replay.py`). It keeps only the message files, so no real node's log, term or vote is touched. With the state forced on real nodes, the store
+was still down after 45 s without this. With it, it starts by itself and every node has every write. If no log reaches the snapshot, the messages are on no disk, and the gate still waits.
 
-**Test.** `tests/store/test_known_limits.py`, as expected failures.
+**No fix.** For the first case. Node A restarts, B runs, and C is down. Either A's disk is sound, or it is an old copy, and A and C acknowledged a write that B never
+got. The disks and messages that A and B can see are the same in both, so any rule that starts A in the first loses that write in the second. Only a witness outside the three disks can
+tell them apart, which `fleettune vouch` is. Having every write wait for all three nodes would do too, but then no node could be down at all.
 
-**Cost.** The store is unavailable until the operator acts.
+**Test.** `tests/store/test_replay.py`, and `test_known_limits.py` for what is open.
+
+**Cost.** A replay needs room for the stream twice, for a while. With a peer down, a node that stops stays down until the operator acts.

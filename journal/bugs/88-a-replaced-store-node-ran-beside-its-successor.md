@@ -6,8 +6,10 @@
 
 **Fix.** It asks them whom they reach at its address, before it starts and every second while it runs.
 
-**Test.** `tests/store/test_identity.py`.
+That left a second or two for one that wakes with its server running, since NATS knows it by its successor's name and certificate. So each gate now makes a key for the routes and
+reports its certificate. A server is pinned to those that its gate last read at its peers' addresses, and reloads when one changes (`store/routes.py`). A stray whose gate never woke was not heard in 45 s of dialling.
 
-**Cost.** Four more TLS handshakes a second for each node, and one more question in the gates' protocol.
+**Test.** `tests/store/test_identity.py` and `test_routes.py`.
 
-**Open.** A stray that wakes in a store which was not restored still runs for a second or two, until it has asked and its server has stopped. Its peers would have to refuse it, and NATS knows it by the same name as its successor. No fix was tried. `test_the_peers_of_a_replaced_node_do_not_hear_it_when_it_wakes`, in `test_known_limits.py`, is expected to fail.
+**Cost.** Four more TLS handshakes a second for each node, and one more question and one more field in the gates' protocol. A server reloads its settings when a peer restarts.
+A node gets no route to a peer that has restarted until its gate can dial that peer's.

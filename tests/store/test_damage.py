@@ -8,6 +8,7 @@ import pytest
 
 from fleettune.store.client import Store
 from fleettune.store.gate import vouch_for_disk
+from fleettune.store.node import StoreNode, check_place
 from fleettune.store.positions import raft_path
 from tests.support.store import running_trio
 from tests.support.store_traffic import read_log
@@ -135,6 +136,14 @@ async def test_two_sound_disks_start_without_one_whose_raft_snapshot_is_damaged(
         trio.start(0, 1, 2)
         await trio.wait_until_level()
         assert [entry.data for entry in await read_log(await trio.connect(only=0))] == [b"kept"]
+
+
+@pytest.mark.parametrize("damaged", [b"", b"node \xb1 of group 1 of 1"])
+def test_a_damaged_note_of_its_place_does_not_keep_a_node_down(tmp_path, damaged):
+    node = StoreNode("store", tmp_path, tmp_path, 0, 0, ("a:1", "b:1", "c:1"), "", 0)
+    node.data_folder.mkdir()
+    (tmp_path / "place").write_bytes(damaged)
+    check_place(node)
 
 
 async def scrub_until(store: Store, findings: list[str]) -> None:

@@ -6,6 +6,7 @@ It elects nobody, and never changes a Raft log that holds anything. The reasonin
 import asyncio
 import logging
 import os
+import shutil
 import socket
 import time
 from collections.abc import AsyncIterator, Sequence
@@ -35,11 +36,12 @@ from fleettune.store.identity import identity_of, mark_disk, new_stamp, replaced
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer
 from fleettune.store.positions import raft_path, read_holdings, read_positions, stream_path
+from fleettune.store.replay import replay
 from fleettune.store.routes import Routes
 from fleettune.store.server import DATA_FOLDER, StoreNode
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
-from fleettune.store.transfer import receive_folder, send_folder
+from fleettune.store.transfer import put_in_place, receive_folder, send_folder
 from fleettune.wire.door import Door
 
 logger = logging.getLogger(__name__)
@@ -251,15 +253,23 @@ class Gate:
 
     async def _copy(self, copy: Copy) -> None:
         source, data_folder = Address.parse(self._node.addresses[copy.source.index]), self._node.data_folder
+        shutil.rmtree(scratch := data_folder / "transfer", ignore_errors=True)
         try:
             for path in copy.paths:
                 async with self._call(source) as (report, reader, writer):
                     if report != copy.source:
                         return
                     writer.write(path.encode() + b"\n")
-                    await receive_folder(reader, data_folder / path, scratch=data_folder / "transfer")
-        except (OSError, ValueError, EOFError) as error:
+                    await receive_folder(reader, scratch / "copied" / path)
+            folders = {path: scratch / "copied" / path for path in copy.paths}
+            if copy.replay:
+                folders = {copy.paths[0]: await replay(self._node, scratch / "copied", copy.replay)}
+            for path, folder in folders.items():
+                await asyncio.to_thread(put_in_place, folder, data_folder / path)
+        except (OSError, ValueError, EOFError, StoreUnavailable) as error:
             logger.error("%s: the copy failed, and will be tried again: %r", self._node.name, error)
+        finally:
+            shutil.rmtree(scratch, ignore_errors=True)
 
     async def _ask_peers(self) -> Sequence[Report | None]:
         return await asyncio.gather(*map(self._ask, self._node.peers))

@@ -51,6 +51,7 @@ class Copy:
     source: Report
     paths: tuple[str, ...]  # in this order
     reason: str
+    replay: str = ""  # a group whose last messages are only in the source's log, which is copied to be replayed
 
 
 @dataclass(frozen=True)
@@ -193,18 +194,24 @@ def _able_to_lead(reports: Sequence[Report], group: str) -> list[Report]:
 def _missing_messages(reports: Sequence[Report]) -> Copy | None:
     """Message files hold only what was committed. If they reach the target's snapshot, its own log has all the rest.
 
-    The target is then as after an ordinary crash, and no Raft log, term or vote has been touched.
+    The target is then as after an ordinary crash, and no Raft log, term or vote has been touched. A snapshot is of
+    committed entries, so a log that reaches it has them all, even if its node has not applied them.
     """
     for group in _groups(reports):
         if _able_to_lead(reports, group):
             continue
         target = min(_newest(reports, group), key=lambda report: report.holdings[group].needed)
-        stream, _, needed = target.holdings[group]
+        stream, _, needed, snapshot = target.holdings[group]
         for source in reports:
             holding = source.holdings.get(group)
             if holding is not None and holding.is_whole and holding.last >= needed:
                 reason = f"node {target.index} has the newest log of {stream}, node {source.index} its older messages"
                 return Copy(target, source, (stream_path(stream),), reason)
+        for source in reports:
+            holding = source.holdings.get(group)
+            if holding is not None and holding.is_whole and source.position(group) >= snapshot > NOTHING:
+                reason = f"node {target.index} has the newest log of {stream}, node {source.index} its older entries"
+                return Copy(target, source, (stream_path(stream), raft_path(group)), reason, group)
     return None
 
 

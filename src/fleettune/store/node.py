@@ -3,6 +3,7 @@
 import asyncio
 import fcntl
 import logging
+import re
 import shutil
 import signal
 import socket
@@ -26,6 +27,7 @@ logger = logging.getLogger(__name__)
 _LOCK_WAIT_S = 10.0
 _RELOAD_S = 0.5
 _PLACE_FILE = "place"
+_PLACE = re.compile(r"node [1-3] of group \d+ of \d+")
 
 
 async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None:
@@ -115,7 +117,8 @@ def check_place(node: StoreNode) -> None:
     """Refuses a disk made for another node: it would vote under the wrong name, begin a second ledger, or lack its
     blobs."""
     path = node.folder / _PLACE_FILE
-    if node.data_folder.exists() and path.exists() and (place := path.read_text()) != _place(node):
+    place = path.read_text(errors="replace") if node.data_folder.exists() and path.exists() else ""
+    if _PLACE.fullmatch(place) and place != _place(node):  # a damaged one would keep the peers from starting too
         raise UserError(
             f"The disk of {node.name} is that of store {place}, and the deployment file makes it {_place(node)}: "
             "put the store's machines back in their old order and number. To change those, see docs/runbook.md."

@@ -27,6 +27,7 @@ class Holding(NamedTuple):
     stream: str
     last: int  # the newest message on this disk
     needed: int  # the newest message of the snapshot: the Raft log holds only later ones
+    snapshot: Position = NOTHING
 
     @property
     def is_whole(self) -> bool:
@@ -44,8 +45,21 @@ def read_holdings(data_folder: Path) -> dict[str, Holding]:
     for group in _groups(data_folder):
         with suppress(OSError, ValueError, LookupError, struct.error):
             stream = json.loads((group / "meta.inf").read_bytes())["metadata"]["stream"]
-            holdings[group.name] = Holding(stream, _last(messages_folder(data_folder, stream)), _needed(group))
+            snapshot = _needed(group), max(_snapshots(group), default=NOTHING)
+            holdings[group.name] = Holding(stream, _last(messages_folder(data_folder, stream)), *snapshot)
     return holdings
+
+
+def cut_log(group: Path, last: int) -> None:
+    """Drops the entries after that one. Only for a scratch copy of a Raft log."""
+    (group / "msgs/index.db").unlink(missing_ok=True)
+    for path in _newest_first(group / "msgs"):
+        block = path.read_bytes()
+        if ends := [end for sequence, _, end in _records(block) if sequence == last]:
+            path.write_bytes(block[: ends[-1]])
+            return
+        path.unlink()
+    raise ValueError(f"the log has no entry {last}")
 
 
 def messages_folder(data_folder: Path, stream: str) -> Path:
@@ -68,8 +82,8 @@ def _groups(data_folder: Path) -> Iterator[Path]:
 
 def _position(group: Path) -> Position:
     positions = list(_snapshots(group))
-    for block in _newest_blocks_first(group / "msgs"):
-        if appends := list(_appends(block)):
+    for path in _newest_first(group / "msgs"):
+        if appends := list(_appends(path.read_bytes())):
             positions.append(appends[-1])
             break
     return max(positions, default=NOTHING)
@@ -78,8 +92,8 @@ def _position(group: Path) -> Position:
 def _last(folder: Path) -> int:
     """A deleted message counts too: its tombstone is how the server remembers where the stream ends."""
     last = 0
-    for block in _newest_blocks_first(folder):
-        sequences = [sequence for sequence, _ in _records(block)]
+    for path in _newest_first(folder):
+        sequences = [sequence for sequence, _, _ in _records(path.read_bytes())]
         last = max([last, *(sequence % _TOMBSTONE for sequence in sequences)])
         if any(not sequence & _TOMBSTONE for sequence in sequences):
             break
@@ -101,27 +115,27 @@ def _snapshots(group: Path) -> dict[Position, Path]:
     return {(int(name[1]), int(name[2])): path for path, name in names.items() if all(map(str.isdecimal, name[1:]))}
 
 
-def _newest_blocks_first(folder: Path) -> Iterator[bytes]:
-    for path in sorted(folder.glob("*.blk"), key=lambda path: int(path.stem), reverse=True):
-        yield path.read_bytes()
+def _newest_first(folder: Path) -> list[Path]:
+    return sorted(folder.glob("*.blk"), key=lambda path: int(path.stem), reverse=True)
 
 
 def _appends(block: bytes) -> Iterator[Position]:
-    for sequence, body in _records(block):
+    for sequence, body, _ in _records(block):
         if len(body) >= _APPEND.size:
             _, term, _, _, previous_index = _APPEND.unpack_from(body)
             if sequence == previous_index + 1:  # not a tombstone
                 yield term, sequence
 
 
-def _records(block: bytes) -> Iterator[tuple[int, bytes]]:
+def _records(block: bytes) -> Iterator[tuple[int, bytes, int]]:
+    """Each with its sequence before it, and where it ends after it."""
     start = 0
     while start + _RECORD.size <= len(block):
         length, sequence, _, subject_length = _RECORD.unpack_from(block, start)
         body, end = start + _RECORD.size + subject_length, start + (length & _LENGTH_BITS)
         if not body < end <= len(block):
             return  # a write that a crash cut short
-        yield sequence, block[body:end]
+        yield sequence, block[body:end], end
         start = end
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import json
 import os
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -20,31 +19,25 @@ async def send_folder(writer: asyncio.StreamWriter, folder: Path, is_still_stopp
         writer.write(b"\n")
 
 
-async def receive_folder(reader: asyncio.StreamReader, folder: Path, scratch: Path) -> None:
-    """Copies a peer's folder. This node's own files are replaced only once all the others are on its disk."""
-    shutil.rmtree(scratch, ignore_errors=True)
-    (incoming := scratch.resolve() / "incoming").mkdir(parents=True)
-    try:
-        while (line := await asyncio.wait_for(reader.readuntil(), _FILE_S)) != b"\n":
-            name, size = json.loads(line)
-            if not (path := (incoming / name).resolve()).is_relative_to(incoming):
-                raise ValueError(f"{name} is outside the folder")
-            data = await asyncio.wait_for(reader.readexactly(size), _FILE_S)
-            await asyncio.to_thread(_write, path, data)
-        for each in (*filter(Path.is_dir, incoming.rglob("*")), incoming):
-            _sync(each)
-        folder.mkdir(parents=True, exist_ok=True)
-        folder.rename(scratch / "replaced")  # after a crash here the node still lacks the files, and copies again
-        incoming.rename(folder)
-        _sync(folder.parent)
-    finally:
-        shutil.rmtree(scratch, ignore_errors=True)
+async def receive_folder(reader: asyncio.StreamReader, folder: Path) -> None:
+    folder.mkdir(parents=True)
+    while (line := await asyncio.wait_for(reader.readuntil(), _FILE_S)) != b"\n":
+        name, size = json.loads(line)
+        if not (path := (folder / name).resolve()).is_relative_to(folder.resolve()):
+            raise ValueError(f"{name} is outside the folder")
+        data = await asyncio.wait_for(reader.readexactly(size), _FILE_S)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        await asyncio.to_thread(path.write_bytes, data)
 
 
-def _write(path: Path, data: bytes) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(data)
-    _sync(path)
+def put_in_place(incoming: Path, folder: Path) -> None:
+    """This node's own files are replaced only once all the others are on its disk."""
+    for each in (*incoming.rglob("*"), incoming):
+        _sync(each)
+    folder.mkdir(parents=True, exist_ok=True)
+    folder.rename(incoming.with_suffix(".replaced"))  # after a crash here the node still lacks them, and copies again
+    incoming.rename(folder)
+    _sync(folder.parent)
 
 
 def _sync(path: Path) -> None:

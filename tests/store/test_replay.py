@@ -1,0 +1,68 @@
+"""The leader's disk is lost while one node fetches messages that the other holds only in its Raft log."""
+
+import asyncio
+import os
+import shutil
+
+from fleettune.store.gate import vouch_for_disk
+from fleettune.store.positions import raft_path, read_holdings, stream_path
+from fleettune.store.replay import replay
+from tests.store.test_gate_stall import BEHIND, FETCHING, LEADER, check_recovery, lose_messages
+from tests.support.store import NODES, running_trio
+
+
+async def test_a_node_can_lead_after_the_leaders_disk_is_lost_during_a_catch_up(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store, entries, blobs, (_, behind, fetching) = await trio.connect(), [], {}, trio.nodes
+
+        async def write() -> None:
+            entries.append(data := os.urandom(50))
+            await store.log.append(data)
+            blobs[await store.blobs.put("half.1", data * 100)] = data * 100
+            if BEHIND in trio.processes:
+                await trio.wait_until_level()
+
+        await trio.make_leader(LEADER)
+        await write()
+        trio.pause(BEHIND)
+        before = trio.copy_disk(BEHIND, tmp_path / "before")
+        trio.resume(BEHIND)
+        await write()
+        trio.kill(BEHIND)
+        for path in map(stream_path, behind.streams):  # as if it never learnt that the last were committed
+            shutil.rmtree(behind.data_folder / path)
+            shutil.copytree(before / "data" / path, behind.data_folder / path)
+        trio.processes[FETCHING].terminate()  # which leaves a snapshot in place of its Raft log
+        await asyncio.to_thread(trio.processes[FETCHING].wait)
+        trio.kill(FETCHING)
+        vouch_for_disk(fetching.folder)
+        trio.start(FETCHING)
+        await write()
+        trio.kill(LEADER, FETCHING)
+        lose_messages(fetching)
+        trio.swap_disk(LEADER, None)
+        held, lacked = read_holdings(behind.data_folder), read_holdings(fetching.data_folder)
+        assert all(held[group].last < each.needed for group, each in lacked.items())
+
+        trio.start(*NODES)
+        await check_recovery(trio, entries, blobs)
+
+
+async def test_a_log_is_replayed_only_as_far_as_it_is_known_to_be_committed(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store, (_, behind, fetching) = await trio.connect(), trio.nodes
+        await trio.make_leader(LEADER)
+        await store.log.append(b"committed")
+        await trio.wait_until_level()
+        trio.processes[FETCHING].terminate()
+        await asyncio.to_thread(trio.processes[FETCHING].wait)
+        await store.log.append(b"may have been abandoned")
+        trio.kill(*NODES)
+
+        lose_messages(behind)
+        [group] = [group for group, each in read_holdings(behind.data_folder).items() if each.stream == "LOG"]
+        for path in stream_path("LOG"), raft_path(group):
+            shutil.copytree(behind.data_folder / path, tmp_path / "scratch/copied" / path)
+        folder = await replay(fetching, tmp_path / "scratch/copied", group)
+        messages = b"".join(path.read_bytes() for path in folder.rglob("*.blk"))
+        assert b"committed" in messages and b"abandoned" not in messages
