@@ -7,7 +7,8 @@ application's own writes failed.
 
 **Fix.** Before each piece of an adapter or of the model, the disk must have room for the rest and 64 MB to spare, or a
 tenth of a smaller disk. If a write of an adapter fails all the same, its draft and any half-made folder are removed.
-Older copies and abandoned drafts go before a download begins.
+Older copies and abandoned drafts go before a download begins. The draft of a part of the model at first stayed after such a failure, as
+under a quota, and is now removed too.
 
 **Test.** `tests/device/test_state_folder.py`.
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.releases import adapter_downloads
-from fleettune.device import adapter, trainer
+from fleettune.device import adapter, download, trainer
 from fleettune.device.adapter import Adapters
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
@@ -92,6 +92,14 @@ def test_a_download_that_fills_the_disk_all_the_same_gives_the_room_back(coordin
     with pytest.raises(OSError, match="No space"):
         coordinator.fetch()
     assert sorted(coordinator.folder.rglob("*")) == before and in_use(coordinator) == 5
+
+
+def test_so_does_a_download_of_the_model(tmp_path, monkeypatch):
+    servers = Mock(catalogue=lambda: Mock(hashes=[b""], sizes=[4], chat={}), fetch=lambda _: Mock(data=b"half"))
+    monkeypatch.setattr(download, "os", Mock(fsync=Mock(side_effect=OSError(errno.EDQUOT, "Quota exceeded"))))
+    with pytest.raises(OSError, match="Quota"):
+        download.Download(servers, tmp_path).complete(0)
+    assert not list(tmp_path.glob("*.draft"))
 
 
 def test_an_abandoned_download_does_not_take_the_room_of_the_next(coordinator, monkeypatch):

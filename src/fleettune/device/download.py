@@ -45,13 +45,17 @@ class Download:
         """Goes on from where any earlier try stopped."""
         draft = self._folder / f"{part_name(index)}.draft"
         log.info("Downloading %s (%.1f MB).", part_name(index), size / 1e6)
-        with draft.open("ab") as file:
-            while (offset := file.tell()) < size:
-                require_room(self._folder, size - offset)
-                if not file.write(self._servers.fetch(pb.FetchRequest(part=index, offset=offset)).data):
-                    raise TryAgain(f"a coordinator's copy of {part_name(index)} is cut short")
-            file.flush()
-            os.fsync(file.fileno())
+        try:
+            with draft.open("ab") as file:
+                while (offset := file.tell()) < size:
+                    require_room(self._folder, size - offset)
+                    if not file.write(self._servers.fetch(pb.FetchRequest(part=index, offset=offset)).data):
+                        raise TryAgain(f"a coordinator's copy of {part_name(index)} is cut short")
+                file.flush()
+                os.fsync(file.fileno())
+        except OSError:
+            draft.unlink(missing_ok=True)  # or it would keep the last of a quota from the application
+            raise
         if sha256_of(draft) != expected:
             draft.unlink()
             raise TryAgain(f"{part_name(index)} did not arrive as the catalogue describes it")
