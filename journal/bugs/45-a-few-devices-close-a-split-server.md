@@ -10,3 +10,11 @@ last leg there took no step. Only a request that moves the leg on counts as life
 **Test.** `tests/split/test_idlers.py`.
 
 **Cost.** None.
+
+**A hole, narrowed.** 21 devices that claimed the most, took tickets and never came kept 40 others from an idle server for the whole of a 100 s trial. A server at which
+nobody arrives is sent one device at a time, and each of them held that place for 10 s in turn. That device is now drawn by lot, and one that did not come last time holds a place
+for 1 s. The others were then all at work after 39 to 45 s, against 8 s with no such devices. The lot alone gave them 11 legs in 100 s. `tests/coordinator/test_decisions.py`.
+After a fault that kept many devices from arriving, a server may be sent a few more than it wants.
+
+**Open.** Each such device still holds one of a server's places for 10 s, once, and again after each time that it does come. A shorter hold for all would overfill servers whose
+devices have slow links; it was not tried. `test_devices_that_take_their_first_tickets_and_never_come_leave_a_place_for_others`.

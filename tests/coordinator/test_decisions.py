@@ -2,6 +2,7 @@
 
 import datetime
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
@@ -109,6 +110,30 @@ def test_a_device_that_takes_ticket_after_ticket_and_never_comes_keeps_nobody_fr
     for now in range(30):
         script.assign("eve", at=now)
         assert vacancies.count(script.state, [server("s0", 8)], now)
+
+
+def test_a_device_that_did_not_come_last_time_holds_a_place_only_for_a_moment():
+    script, vacancies = Script("eve"), Vacancies()
+    busy = [server("s0", 8, 10**6)]
+    script.assign("eve")
+    assert [vacancies.count(script.state, busy, now)["s0"] for now in (2, ARRIVAL_S + 1)] == [7, 8]
+    script.assign("eve", at=20)
+    assert [vacancies.count(script.state, busy, now)["s0"] for now in (20, 22)] == [7, 8]
+
+
+@pytest.mark.xfail(strict=True, reason="at first, nothing tells them from devices that are on their way")
+def test_devices_that_take_their_first_tickets_and_never_come_leave_a_place_for_others():
+    script = Script(*(names := [f"eve-{number}" for number in range(8)]))
+    for name in names:
+        script.assign(name)
+    assert Vacancies().count(script.state, [server("s0", 8)], now=ARRIVAL_S / 2)
+
+
+def test_devices_that_claim_the_most_and_never_come_do_not_each_take_a_turn_at_a_servers_one_place():
+    queue = [Mock(is_honest=place_in_queue >= 21) for place_in_queue in range(61)]
+    drawn = [device for _ in range(100) for device, _ in place(queue, Counter(s0=1), 1, unreached=["s0"])]
+    assert len(drawn) == 100 and any(device.is_honest for device in drawn)
+    assert [device for device, _ in place(queue, Counter(s0=1), 1)] == queue[:1]
 
 
 def test_legs_differ_in_length_leave_no_scraps_and_lengthen_with_the_servers():

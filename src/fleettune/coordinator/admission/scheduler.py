@@ -5,7 +5,7 @@ import random
 import time
 from bisect import insort
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
@@ -26,9 +26,16 @@ TICKET_S = 120.0
 ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 
 
-def place(waiting: Sequence[WaitingDevice], room: Counter[str], servers: int) -> Iterator[tuple[WaitingDevice, str]]:
+def place(
+    waiting: Sequence[WaitingDevice], room: Counter[str], servers: int, unreached: Collection[str] = ()
+) -> Iterator[tuple[WaitingDevice, str]]:
     """Each device, in order, goes to the server with the most room, unless its last leg failed there and there is
-    another."""
+    another.
+
+    Where nobody has been arriving, devices are drawn by lot: those that claim the most may be the ones that never come.
+    """
+    if room and all(name in unreached for name in room):
+        waiting = random.sample(waiting, len(waiting))
     roomiest_last = sorted((free, random.random(), name) for name, free in room.items() if free > 0)
     for device in waiting:
         if not roomiest_last:
@@ -60,7 +67,7 @@ class Scheduler:
                     waiting.answer(pb.CheckInReply(finished="the round has closed") if is_over else ASK_AGAIN)
             servers = {server.name: server for server in self._view.split_servers.serving()}
             room = self.vacancies.count(state, list(servers.values()), now)
-            placements = list(place(self._queue.in_order, room, len(servers)))
+            placements = list(place(self._queue.in_order, room, len(servers), self.vacancies.unreached))
             for waiting, _ in placements:
                 self._queue.leave(waiting)
             resting = asyncio.sleep(max(EVERY_S, 30 * (time.perf_counter() - started)))

@@ -9,6 +9,8 @@ from fleettune.ledger.state import State
 from fleettune.store.presence import Member
 
 ARRIVAL_S = 10.0
+DOUBTFUL_ARRIVAL_S = 1.0
+"""How long a place is kept for a device that did not come last time."""
 
 
 class OnTheWay(NamedTuple):
@@ -26,6 +28,7 @@ class Vacancies:
         self.legs_tonight = 0
         self._on_the_way: dict[str, OnTheWay] = {}
         """The legs that have not arrived, by device, so that taking many tickets holds only one place."""
+        self._never_came: set[str] = set()
         self._round = self._latest_leg = 0
 
     def count(self, state: State, servers: Sequence[Member], now: float) -> Counter[str]:
@@ -34,6 +37,7 @@ class Vacancies:
         for device, each in list(self._on_the_way.items()):
             if each.leg in opened:
                 del self._on_the_way[device]
+                self._never_came.discard(device)
             elif now > each.assigned_at + ARRIVAL_S:
                 self._give_up(device)
         quiet = {server.name for server in servers if not server.opened}
@@ -46,6 +50,7 @@ class Vacancies:
             each.server
             for device, each in self._on_the_way.items()
             if device not in self.unreached.get(each.server, ())
+            and not (device in self._never_came and now > each.assigned_at + DOUBTFUL_ARRIVAL_S)
         )
 
     def _follow(self, state: State) -> None:
@@ -60,4 +65,5 @@ class Vacancies:
             self._on_the_way[leg.assignment.device] = OnTheWay(number, leg.assignment.server, leg.assigned_at)
 
     def _give_up(self, device: str) -> None:
+        self._never_came.add(device)
         self.unreached.setdefault(self._on_the_way.pop(device).server, set()).add(device)
