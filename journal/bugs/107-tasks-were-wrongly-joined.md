@@ -16,7 +16,25 @@ it overlaps. On eight seeds that no rule was chosen on, 8% are misplaced against
 Python and C are 0.16 apart and depots of one task up to 0.14, so no distance parts the first without cutting up the second. Declared from twenty
 examples each, they are told apart. A device that a shared adapter fails [is named](38-a-small-task-was-failed-in-silence.md).
 
-**Test.** `test_labels_and_short_free_answers_of_the_same_form_are_two_tasks`. What is left is shown by
+**Second fix.** The true means of `subject` and `genus` are only 0.14 apart, but in a hand of 16 examples about half of `subject`'s answers repeat, and one in a
+hundred of `genus`'s. The fingerprint now counts that, as part of the form and under the same guarantee, and the rule about centres whose answers repeat is gone. Rare
+answers overlap a centre only if they repeat no more than its do. An overlap takes 30% of the devices and not 20%, and a favourite a cosine of 0.44 and not 0.48.
+On sixteen seeds of `--text` that nothing was chosen on, simulated:
+
+| | Examples in another task's cluster | Tasks without a cluster, of 64 | Tasks cut in two |
+| --- | --- | --- | --- |
+| Before | 7.8% | 10 | 0 |
+| After | 0.8% | 0 | 1 |
+
+On the sixteen that the rules were chosen on, 7.3% became 2.1%, 6 became 1, and one was cut both times. `subject` and `category` share some labels, and can still be joined by them.
+
+**Attempts that failed.** Choosing a centre by its labels too gained too little to keep. Tighter distances (0.13 for near, 0.11 and 0.08 for a cut) parted Python from C in
+seven fleets of eight, where a quarter of the examples had been misplaced. But in eight fleets of three other tasks of real text they made ten clusters too many, against two.
+Looking for twins with five devices a side, and not twelve, found those of six devices in 11 fleets of 16, and cut one task in two in 1 of 32. A task in pieces learns
+little and nothing unites it, so neither was kept.
+
+**Test.** `test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers`. What is left is shown by
 `test_two_small_tasks_of_one_form_each_get_a_cluster`, an expected failure.
 
-**Cost.** A task of free text in which some depots give only stock answers may be taken for two.
+**Cost.** A fingerprint and a centre are two bytes longer, and the form and the labels have 7% more noise. A small labelling task that used to hide in another's
+cluster can now be cut in two. A task of free text in which some depots give only stock answers may be taken for two.
