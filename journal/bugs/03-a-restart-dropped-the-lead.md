@@ -11,6 +11,7 @@ A first fix stored only the lead and the settled correlations. A new owner then 
 
 The case that first showed it compares two separate nights, and that comparison is noisy: the lesson has only 13 to 17 steps, and with no kill at all its loss ended between 0.5 and 2.9 in eight simulated nights.
 From the same state, a restart changed those by -0.05 on average, and by 0.21 at most.
+Twelve real pairs all passed, with a mean of 0.70 with the kill and 0.37 without, and 2.1 and 1.9 at worst. The killed night was the higher in ten. No cause was found for that, and the six whose versions were followed showed no jump at the restart.
 
 **Test.** `tests/aggregator/test_owner.py`: after 70 more steps, a new owner's version is within 0.5% of where the old one's would have gone, and so is its next merge within 5%. The audit and check 1h follow the lead from version to version.
 
