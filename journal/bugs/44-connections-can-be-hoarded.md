@@ -29,3 +29,6 @@ is served first. That costs 17 bytes a handshake, and up to twice the sockets in
 `test_one_who_knows_the_knock_and_is_at_the_devices_own_address_keeps_none_of_them_out`. A knock for each device would bound a thief, but would let an
 eavesdropper follow the device from network to network; it was not built. By reading, a stranger at that address can also still delay joining, which has no
 knock, and use up the 8,192 connections that a proxy allows one address.
+
+On real servers, 5,000 redialling sockets at the devices' address refused none of a device's 92 calls, and the longest took 1.8 s. The coordinator grew from 105 MB to 345 in
+40 s, and to 364 in three minutes; whether that creep ends was not seen.
