@@ -1,6 +1,6 @@
 # 02. The published mean left out slow, late and small work
 
-**Open** in part: every step is in its version, but a latecomer may not teach all that it would have on time.
+**Open** in part: a latecomer teaches what it would have on time, but a row of later ones can undo some of it.
 
 **Showed.** Slow devices that were merged in full got 0 of 64 of their own labels right, against 64 on usual links. So did a late one, and a small second night hardly showed in its release. A tiny step could change no bit of a version.
 
@@ -27,10 +27,29 @@ A budget for all cautious steps would have starved the second honest latecomer. 
 
 Cautious steps were at first too short: each of three latecomers got half of its labels right, with or without the limit. At 2.5 usual lengths, and not 1.75, each got all.
 
-**Still open.** With 120 examples on each of 40 devices, a latecomer's labels end at a loss of 3.3 and none right, where on time all are right. With 320 of its own, the limit is what stops it.
-And each latecomer undoes some of the last one's labels. Less cautious directions taught more, and raised the cost of four thieves among 400 from 0.06 to between 0.14 and 6. Without the limit they cost 17.
+**The second fix.** A latecomer of 120 examples still got none right. There were four causes.
+
+- Every cautious step was as long, whether it taught something new or repeated what the fleet had said. Now its length goes by how unlike the fleet's its gradient is, which is 10 to 80 for a
+  device's own labels and 1 to 3 for the fleet's, reversed or not. What is not new goes [by its share of the night](83-a-few-thieves-speak-for-a-large-cluster.md).
+- The direction was too cautious to get there within reach. It is now whitened twice, not three times, has no momentum, and reaches 4 usual steps.
+- A device that began in the fleet's last steps stopped once its lesson was learnt in the lead, which nothing would bring into the mean. The last few devices now train the mean itself.
+- Nothing spoke for a latecomer once it had gone. Its gradients now enter the correlations, which are settled when the next newcomer comes.
+
+| Own labels right, of 16, in simulation | Before | Now |
+| --- | --- | --- |
+| The test's latecomer, after 40 devices of 120 examples | 0 | 16 |
+| One of 400 examples, after 40 such | 8 | 16 |
+| The first of three such, after the other two | 0 | 16 |
+| One of 100 examples, after 96 devices of the damage task, and after 384 | 6, 0 | 16, 16 |
+
+Removing the reach failed. It taught every latecomer, but one thief who had every position scored was then new to the fleet, and cost a real night 7.1. Such a thief does no harm up to a point, and then 20 or more.
+In simulation that point is a reach of 4 to 4.5 if its passes are of one example, and over 5 otherwise. The test's latecomer needs nearly 4. Measuring the distance along the steps' momentum, or
+moving only one factor, left the two as close.
+
+**Still open.** In the test's fleet, which is very sure of its labels, the first of three latecomers ends with 9 of 16. Giving a latecomer more weight in the correlations kept its labels, and the later ones then learnt less.
+A lesson further off than the reach, or taught in only seven large steps (8 of 16, as before), is still learnt in part.
 
 **Test.** `tests/model/test_replica.py`, and `test_latecomer.py`, where what is open is expected to fail. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
 
-**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). Ten or more that train together have [more say than they had](83-a-few-thieves-speak-for-a-large-cluster.md),
-and then only the release gate stops them. A step of few devices takes a second direction to be worked out. An ordinary night learns no less.
+**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). One that [makes up labels](new-made-up-labels-spoil-a-tail.md) is taught as a latecomer is.
+A step of few devices takes a second direction to be worked out, and a newcomer's first a refresh of all the correlations, which are then stored again.

@@ -16,3 +16,10 @@ the mean weight was 0.57 to 0.73 and the least 0.16. A census of 40,000 devices 
 **Open.** A crowd of small devices that nobody expected lowers the median after a large one has trained. No rule can prevent that, short of an allowance of 400 for everyone, since a depot can be
 enrolled at any time. Counting each unused place of a depot's token, or every device of another cluster, as small would hold most fleets at that least allowance all night.
 `test_a_crowd_that_comes_late_leaves_no_device_over_its_allowance` shows it.
+
+**No fix.** Take two nights that are the same until three devices of 3,000 examples have finished. In one nobody else comes; in the other a depot of ten devices of 100 joins. No rule can tell them
+apart in time, and a pull cannot be taken back. So either those three count for 400 each in both nights, and every fleet with them, or the ten are refused in the second, for no fault of theirs, or the bound fails.
+The first two leave honest work out. The third gives nobody more say: the crowd only lowers the large device's share of the night.
+
+**One allowance for all of a device's clusters** was considered again, and left out. A device with a usual amount of each of five tasks would be over it, and a large first task would leave the second next to nothing,
+which was bug 1. Nor would it protect any cluster better: each has its own adapter, and a thief could spend the whole allowance on one.

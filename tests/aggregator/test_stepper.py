@@ -150,3 +150,18 @@ async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector
     del replica, stepper
     await asyncio.sleep(0)
     assert remaining() is None
+
+
+async def test_a_replica_is_told_who_is_at_work_and_when_a_step_is_of_newcomers(monkeypatch):
+    script, replica = Script("ann", "waiting", "done", "gone"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    for name, total in ("ann", 1000), ("waiting", 100), ("done", 0), ("gone", 100):
+        script.report_backlog(name, total)
+    script.state.devices["gone"].lost_legs = 1
+    script.assign("ann")
+    monkeypatch.setattr(replica, "expect_newcomers", told := Mock())
+    workers, members = FlakyWorkers(replica, 0), [Member("split", "s0", "", 1)]
+    stepper = Stepper(script.state, "c1", 1, replica, Workers(Mock(alive=lambda: members), workers))
+    async with running(stepper.run()):
+        while replica.optimizer.steps < 3:
+            await asyncio.sleep(0.01)
+    assert replica.devices_at_work == 2 and told.call_count == 1

@@ -37,9 +37,9 @@ class Coordinator(Script):
         view = FleetView(ledger, Mock(), Mock(), Mock(), fingerprints=Mock())
         self._service = CheckInService(view, planner, Settings(), self.queue, Mock(), LedgerCatchUp(ledger), ())
 
-    async def call(self, name: str):
+    async def call(self, name: str, **more):
         position, grouping = self.state.devices[name].position, self.state.grouping
-        request = check_in(total=self.totals[name], position=position, cluster="c1", grouping=grouping)
+        request = check_in(total=self.totals[name], position=position, cluster="c1", grouping=grouping, **more)
         return await self._service.check_in(name, request)
 
 
@@ -63,3 +63,10 @@ async def test_a_device_whose_allowance_is_spent_gets_no_leg_and_status_says_why
         await coordinator.call("box")
     facts = explain_device(Digest(coordinator.state), 0.0, "box").facts
     assert refusal.value.reason == facts["reason"] == Reason.ALLOWANCE_SPENT and facts["examples_left"] == 5600
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="A device's examples are acknowledged in one order.")
+async def test_a_device_that_has_spent_one_clusters_allowance_is_not_sent_away_with_work_for_another():
+    coordinator = Coordinator(box=6000, van1=100, van2=100)
+    coordinator.hand_in(coordinator.assign("box"), at=0, examples=400)
+    await coordinator.call("box", for_other_clusters=100)

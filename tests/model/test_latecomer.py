@@ -1,6 +1,7 @@
 """A device with labels of its own that trains alone, after the fleet has finished, on the small model."""
 
 import random
+from copy import deepcopy
 
 import numpy as np
 import pytest
@@ -14,6 +15,12 @@ from fleettune.model.tokens import Encoded, Encoder
 
 COMMON = {"soaked": "drying room", "crushed": "claims desk", "torn": "repacking line", "late": "express van"}
 OWN = {"leaking": "hazard cage", "open": "security office"}
+OTHERS = (
+    {"frozen": "warm shelf", "stolen": "police file"},
+    {"burnt": "fire warden", "empty": "lost property"},
+    {"rusty": "scrap yard", "noisy": "bomb squad"},
+    {"mouldy": "compost heap", "heavy": "fork lift"},
+)
 DEVICES, EXAMPLES = 40, 120
 
 
@@ -23,32 +30,70 @@ def notes(desks: dict[str, str], count: int, seed: int) -> list[Encoded]:
     return [encoder.encode(f"Parcel {draw.randrange(9999)} arrived {s}. Send it to?", f" {desks[s]}") for s in states]
 
 
-@pytest.fixture(scope="module")
-def marks() -> dict[str, np.ndarray]:
-    """The published adapter's mean loss, and its share of right answers, on each kind of label."""
-    base = BaseModel(SMALL_MODEL)
-    version = initial_adapter(base.config, 32)
-    model, replica = WholeModel(base, version), Replica(base.config, version, 0, 0)
+class Night:
+    def __init__(self) -> None:
+        self.base = BaseModel(SMALL_MODEL)
+        version = initial_adapter(self.base.config, 32)
+        self.model, self.replica = WholeModel(self.base, version), Replica(self.base.config, version, 0, 0)
 
-    def train(examples: list[Encoded], at_once: int, passes: int) -> None:
-        corpus = Corpus.of(examples)
+    def train(self, examples: list[Encoded], at_once: int, devices: int) -> None:
+        corpus, self.replica.devices_at_work = Corpus.of(examples), devices
         for rows in np.arange(len(corpus)).reshape(-1, at_once):
-            model.stack.parameters[:] = replica.parameters
-            gradient = model.gradient(corpus, rows)
-            replica.step(gradient / np.linalg.norm(gradient), int(corpus.scored[rows].sum()), passes)
+            self.model.stack.parameters[:] = self.replica.parameters
+            gradient = self.model.gradient(corpus, rows)
+            self.replica.step(gradient / np.linalg.norm(gradient), int(corpus.scored[rows].sum()), devices)
 
-    train(notes(COMMON, DEVICES * EXAMPLES, 0), DEVICES, DEVICES)
-    train(notes(COMMON | OWN, EXAMPLES, 1), 8, 1)
-    released = Inference(base, replica.published())
-    asked = {"common": notes(COMMON, 16, 9), "own": notes(OWN, 16, 9)}
-    return {kind: np.mean([released.mark(each[:2]) for each in examples], axis=0) for kind, examples in asked.items()}
+    def receive(self, examples: list[Encoded]) -> None:
+        """A latecomer's."""
+        self.replica.devices_at_work = 1
+        self.replica.expect_newcomers(1)
+        self.train(examples, 8, 1)
+
+    def share_right(self, desks: dict[str, str]) -> float:
+        released = Inference(self.base, self.replica.published())
+        return float(np.mean([released.mark(each[:2])[1] for each in notes(desks, 16, 9)]))
 
 
-def test_a_latecomer_teaches_most_of_its_labels_loss_away_and_the_fleets_are_kept(marks):
-    """Untaught, that loss is over 10."""
-    assert marks["own"][0] < 4 and marks["common"][1] == 1
+@pytest.fixture(scope="module")
+def after_the_fleet() -> tuple[Night, Replica]:
+    (night := Night()).train(notes(COMMON, DEVICES * EXAMPLES, 0), DEVICES, DEVICES)
+    return night, night.replica
 
 
-@pytest.mark.xfail(strict=True, reason="A lone device's steps are kept short, since it may be a thief.")
-def test_a_latecomers_labels_are_answered_as_if_it_had_come_on_time(marks):
-    assert marks["own"][1] == 1
+@pytest.fixture
+def night(after_the_fleet) -> Night:
+    night, replica = after_the_fleet
+    night.replica = deepcopy(replica)
+    return night
+
+
+def test_a_latecomers_labels_are_answered_as_if_it_had_come_on_time(night):
+    night.receive(notes(COMMON | OWN, EXAMPLES, 1))
+    assert night.share_right(OWN) == night.share_right(COMMON) == 1
+
+
+def test_so_are_those_of_a_device_that_began_in_the_fleets_last_steps(night):
+    own = notes(COMMON | OWN, EXAMPLES + 20, 1)
+    for step in range(10):
+        night.train(notes(COMMON, DEVICES - 2, 100 + step) + own[2 * step : 2 * step + 2], DEVICES, DEVICES)
+    night.train(own[20:], 8, 1)
+    assert night.share_right(OWN) == night.share_right(COMMON) == 1
+
+
+def test_the_next_latecomer_teaches_its_own_and_leaves_them(night):
+    for seed, desks in enumerate((OWN, OTHERS[0]), 1):
+        night.receive(notes(COMMON | desks, EXAMPLES, seed))
+    assert night.share_right(OWN) == night.share_right(OTHERS[0]) == night.share_right(COMMON) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only correlations speak for a device that has finished.")
+def test_a_row_of_latecomers_leaves_the_labels_of_each(night):
+    for seed, desks in enumerate((OWN, *OTHERS), 1):
+        night.receive(notes(COMMON | desks, EXAMPLES, seed))
+    assert all(night.share_right(desks) == 1 for desks in (OWN, *OTHERS))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A made-up label looks like a latecomer's own.")
+def test_a_thief_that_makes_up_a_label_in_the_tail_leaves_the_fleets(night):
+    night.receive(notes(dict.fromkeys(COMMON, "hazard cage"), 4 * EXAMPLES, 1))
+    assert night.share_right(COMMON) == 1

@@ -82,22 +82,19 @@ def test_a_new_replicas_least_step_changes_the_versions_bytes(tokens):
     assert pack(replica.published(), VERSION_CODEC) != before
 
 
-def trained_on_uneven_columns():
+def trained_on_uneven_columns(devices=0, steps=300):
     """A replica whose fleet's answers depend on an eighth of each factor's columns."""
     rng, replica = np.random.default_rng(0), Replica(CONFIG, VERSION, 1, 0)
     spreads = np.where(np.arange(len(replica.parameters)) % 8, 0.05, 1).astype(np.float32)
-    for _ in range(300):
+    replica.devices_at_work = devices
+    for _ in range(steps):
         replica.step(spreads * noise(rng), TOKENS, 16)
     return replica, spreads
 
 
 def harm(method, passes, begins_again=False):
-    first, spreads = trained_on_uneven_columns()
-    replica, pull = first, spreads * noise(np.random.default_rng(2))
-    if begins_again:
-        replica = Replica(CONFIG, first.published(), 1, first.tokens)
-        replica.resume(*first.stride)
-        replica.optimizer.load(first.optimizer.save())
+    replica, spreads = trained_on_uneven_columns()
+    replica, pull = begun_again(replica) if begins_again else replica, spreads * noise(np.random.default_rng(2))
     before = flatten(replica.published())
     for _ in range(20):
         getattr(replica, method)(pull, TOKENS, passes)
@@ -110,7 +107,6 @@ def test_few_devices_in_the_tail_harm_the_fleet_far_less_than_a_mixture_of_as_ma
     assert harm(method, passes, begins_again) < harm("step", 16) / 8
 
 
-@pytest.mark.xfail(strict=True, reason="Ten or more devices begin to speak for a cluster, however large it is.")
 def test_a_hundredth_of_a_large_cluster_does_not_speak_for_it():
     def harm_among(usual_passes):
         replica, spreads = trained_on_uneven_columns()
@@ -134,22 +130,66 @@ def test_a_device_that_began_beside_the_others_is_not_then_kept_out_of_its_own_d
     assert taught_alone(15) > 0.9 * taught_alone(0)
 
 
-@pytest.mark.parametrize("begins_again", [False, True])
-def test_lone_devices_get_only_so_far_in_one_direction_and_take_nothing_from_one_with_another(begins_again):
-    def moved_by(replica, pull, steps):
-        before = flatten(replica.published())
-        for _ in range(steps):
-            replica.add_slow_step(pull, TOKENS / 4, 1)
-        return np.std(flatten(replica.published()) - before) / (replica.rate * TOKENS)
+def begun_again(first):
+    replica = Replica(CONFIG, first.published(), 1, first.tokens)
+    replica.resume(*first.stride)
+    replica.optimizer.load(first.optimizer.save())
+    return replica
 
-    replica, thieves, honest = trained_towards(flatten(UPPER), 300), *map(noise, map(np.random.default_rng, (2, 3)))
+
+def moved_by(replica, pull, steps):
+    """In usual steps, by lone passes of a quarter of the usual tokens."""
+    before = flatten(replica.published())
+    for _ in range(steps):
+        replica.add_slow_step(pull, TOKENS / 4, 1)
+    return np.std(flatten(replica.published()) - before) / (replica.rate * TOKENS)
+
+
+@pytest.mark.parametrize("begins_again", [False, True])
+def test_thieves_that_fill_every_slot_do_not_speak_for_a_cluster_that_has_finished(begins_again):
+    def harm_among(devices):
+        replica, spreads = trained_on_uneven_columns(devices)
+        replica = begun_again(replica) if begins_again else replica
+        before, pull = flatten(replica.published()), spreads * noise(np.random.default_rng(2))
+        replica.devices_at_work = 16
+        for _ in range(12):
+            replica.step(pull, TOKENS, 16)
+        return np.sum((flatten(replica.published()) - before)[spreads == 1] ** 2)
+
+    assert harm_among(1600) < harm_among(16) / 8
+
+
+@pytest.mark.parametrize("steps", [150, 600])
+def test_in_what_the_fleet_knows_a_lone_device_goes_by_its_share_however_long_the_night_was(steps):
+    replica, spreads = trained_on_uneven_columns(steps=steps)
+    assert 1.8 < moved_by(replica, spreads * noise(np.random.default_rng(2)), 4 * steps // 75) < 2.2
+
+
+@pytest.mark.parametrize("begins_again", [False, True])
+@pytest.mark.parametrize("is_new", [False, True])
+def test_lone_devices_get_only_so_far_in_one_direction_and_take_nothing_from_one_with_another(begins_again, is_new):
+    (replica, spreads), rng = trained_on_uneven_columns(), np.random.default_rng(2)
+    thieves, lesson = noise(rng) * (spreads < 1 if is_new else spreads), noise(rng) * (spreads < 1)
     assert moved_by(replica, thieves, 60) < 5
-    if begins_again:
-        first, replica = replica, Replica(CONFIG, replica.published(), 1, replica.tokens)
-        replica.resume(*first.stride)
-        replica.optimizer.load(first.optimizer.save())
+    replica = begun_again(replica) if begins_again else replica
     assert 0 < moved_by(replica, thieves, 20) < 0.2
-    assert moved_by(replica, honest, 4) > 2.2
+    assert moved_by(replica, lesson, 4) > 2.2
+
+
+def test_a_lone_pass_that_was_answered_well_is_not_blown_up_to_a_whole_step():
+    pull = noise(np.random.default_rng(2))
+    well, badly = (moved_by(trained_towards(flatten(UPPER), 50), error * pull, 1) for error in (1e-4, 1))
+    assert 0 < well < badly / 8
+
+
+def test_the_last_devices_train_the_mean_and_the_lead_is_kept_for_the_fleet():
+    replica, spreads = trained_on_uneven_columns(40)
+    lead, replica.devices_at_work = replica.stride.lead, 1
+    replica.step(spreads, 1, 1)
+    assert (replica.parameters == flatten(replica.published())).all()
+    assert begun_again(replica).parameters == pytest.approx(replica.parameters, abs=1e-6)
+    replica.begin_night()
+    assert replica.parameters - flatten(replica.published()) == pytest.approx(lead, abs=1e-6)
 
 
 def test_a_tail_of_tiny_steps_moves_the_published_mean_no_further_than_their_tokens_allow():

@@ -22,7 +22,6 @@ from fleettune.ledger.records import Lead, LegSteps, SlowStep
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import Codec, encode_flat
-from fleettune.model.muon import flatten
 from fleettune.model.probe import flat_probe
 from fleettune.model.replica import MIXED_PASSES, Replica, Stride
 from fleettune.store.context import running
@@ -114,7 +113,7 @@ class Stepper:
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
         self._had_gradient = False
-        self._lead, self._saved_steps = _lead_probe(replica, replica.published()), replica.optimizer.settling.steps
+        self._lead, self._saved = flat_probe(replica.stride.lead).tolist(), replica.optimizer.settling
         self._pulls: dict[str, float] = {}
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
@@ -137,14 +136,14 @@ class Stepper:
 
     def _take_snapshot(self) -> Snapshot:
         replica, legs, slow_steps = self._replica, [*map(_leg_steps, self._unstored.items())], self._slow_steps
-        published, settled = replica.published(), b""
-        if (settling_steps := replica.optimizer.settling.steps) != self._saved_steps:
-            settled, self._saved_steps = replica.optimizer.save(), settling_steps
+        published, stride, settled = replica.published(), replica.stride, b""
+        if replica.optimizer.settling is not self._saved:
+            settled, self._saved = replica.optimizer.save(), replica.optimizer.settling
         moves = math.exp(-replica.faded), replica.travelled, self._had_gradient
-        lead = Lead(self._lead, _lead_probe(replica, published), *moves)
+        lead = Lead(self._lead, flat_probe(stride.lead).tolist(), *moves)
         self._unstored, self._slow_steps, self._lead, self._had_gradient = defaultdict(list), [], lead.after, False
         replica.faded = replica.travelled = 0.0
-        saved = replica.stride, replica.optimizer.save_latest(), settled
+        saved = stride, replica.optimizer.save_latest(), settled
         return Snapshot(published, legs, round(replica.tokens), replica.rate, *saved, lead, slow_steps)
 
     async def _run_usual_lane(self) -> NoReturn:
@@ -165,6 +164,7 @@ class Stepper:
             if started > judge_at:  # this sorts the cluster's devices, so it gets a hundredth of the time
                 began, self._usual_s = time.monotonic(), lanes.usual_turnaround_s(self._turnarounds_s.values())
                 self._straggling_s = lanes.straggling_s(self._turnarounds_s.values(), self._usual_s)
+                self._replica.devices_at_work = self._devices_at_work()
                 judge_at = began + 100 * (time.monotonic() - began)
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
@@ -195,6 +195,14 @@ class Stepper:
             if workers := self._workers_of(Lane(0, legs)):
                 roll_call = Step(self._cluster, self.id, 0, 0, 0, b"", False, 0, 0, is_roll_call=True)
                 await self._workers.tree.gather(roll_call, workers)
+
+    def _devices_at_work(self) -> int:
+        """One that has lost its leg and not come back may never do so."""
+        return sum(
+            device.cluster == self._cluster and (device.leg in self._state.legs or not device.lost_legs)
+            for device in self._state.devices.values()
+            if device.remaining
+        )
 
     def _admit_new_legs(self) -> None:
         """The ledger keeps its legs in the order of their numbers."""
@@ -282,6 +290,8 @@ class Stepper:
             await self._move(partial(self._replica.add_slow_step, slow=fork.replica), gathered)
 
     async def _apply(self, lane: Lane, gathered: Gathered) -> None:
+        if gathered.passes and not any(self._pulls[each.leg.assignment.device] for each, _, _ in gathered.passes):
+            await asyncio.to_thread(self._replica.expect_newcomers, len(gathered.passes))
         await self._move(self._replica.step, gathered)
 
     async def _move(self, step: Callable[[Floats, float, int], None], gathered: Gathered) -> None:
@@ -296,10 +306,6 @@ class Stepper:
         if gathered.gradient is not None and gathered.gradient.any():
             self._had_gradient = True
             self._parameters, self._weights = await asyncio.to_thread(move, gathered.gradient), self._weights + 1
-
-
-def _lead_probe(replica: Replica, published: Adapter) -> list[float]:
-    return flat_probe(replica.parameters - flatten(published)).tolist()
 
 
 def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> LegSteps:

@@ -74,6 +74,17 @@ class Muon:
             self.settled, self.settling = self.settling, self._frozen()
             self._settles_at = self._observed + min(SETTLING_STEPS, max(SETTLING_SHARE * self._observed, 1.0))
 
+    def settle(self) -> None:
+        """Takes all that has been observed for settled."""
+        for factor in self._factors:
+            factor.refresh(slice(None))
+        self.settled = self.settling = self._frozen()
+
+    def novelty(self, gradient: Floats) -> float:
+        """The gradient's mean square once the settled correlations are taken out: about one, if it is like theirs."""
+        parts = zip(self.settled.factors, self._split(gradient), strict=True)
+        return float(np.mean([factor.novelty(gradient_LRW) for factor, gradient_LRW in parts]))
+
     def direction(self, gradient: Floats) -> Floats:
         return self._by_factor([factor.direction for factor in self._factors], gradient)
 
@@ -157,13 +168,15 @@ class _Whitener:
         turn_LRR = _orthogonalizer(root_LRR @ (white_LRW @ gradient_LRW.mT) @ root_LRR)
         return _normalized(root_LRR @ turn_LRR @ root_LRR @ white_LRW)
 
+    def novelty(self, gradient_LRW: Floats) -> float:
+        root_LRR = self._row_root_LRR
+        return float(np.mean((root_LRR @ root_LRR @ self._whiten_columns(_normalized(gradient_LRW))) ** 2))
+
     def cautious_direction(self, gradient_LRW: Floats) -> Floats:
         """Divides by higher powers of the covariances than a usual direction does. The powers were found by trial."""
         floor_L11 = CAUTIOUS_FLOOR * self._rows_LRR.diagonal(axis1=1, axis2=2).mean(1)[:, None, None] + 1e-6
         inverse_LRR = np.linalg.inv(self._rows_LRR / floor_L11 + np.eye(self._rows_LRR.shape[1], dtype=np.float32))
-        white_LRW = _normalized(gradient_LRW)
-        for _ in range(3):
-            white_LRW = self._whiten_columns(white_LRW)
+        white_LRW = self._whiten_columns(self._whiten_columns(_normalized(gradient_LRW)))
         return _normalized(inverse_LRR @ inverse_LRR @ white_LRW)
 
     def copy(self) -> "_Whitener":

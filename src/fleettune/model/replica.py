@@ -31,10 +31,20 @@ LEAST_SHARE = 0.25
 SLOW_WEIGHT = 0.5
 MIXED_PASSES = 16
 """A step of so many devices' passes is a fair mixture of the fleet's data."""
-CAUTIOUS_LENGTH = 2.5
-"""A cautious direction teaches less than the usual one, so it is followed further."""
-CAUTIOUS_REACH, LEAST_BEYOND = 3.0, 0.01
-"""In a night, cautious steps go about so many usual steps in one direction. Beyond, they are this much shorter."""
+MIXED_DEVICES = 0.08
+"""It also takes this share of the devices that are usually at work. Fewer have the cluster to themselves."""
+CAUTIOUS_NIGHT = 150
+"""In what the fleet has had its say on, a cautious step goes its tokens' share of so many usual steps."""
+KNOWN, NOVEL = 2.5, 8.0
+"""The novelty up to which a gradient is like the fleet's, and from which it is wholly new."""
+NOVEL_LENGTH, NOVEL_TOKENS = 4.5, 0.04
+"""A new lesson's longest step, in usual ones. Down to this share of their tokens, it shortens by the root."""
+LEARNT_ERROR, LEARNT_LENGTH = 0.05, 0.05
+"""A cautious step whose tokens had less error than this is shorter in proportion, down to this share of its length."""
+CAUTIOUS_WEIGHT = 0.5
+"""What a cautious step's tokens count for in the correlations, which shield its lesson from the next newcomer."""
+CAUTIOUS_REACH, NIGHT_BEYOND = 4.0, 10
+"""A night's cautious steps go so many usual steps in one direction, then their tokens' share of so many."""
 TRAIL_SAMPLE = slice(None, None, 61)
 
 
@@ -52,6 +62,10 @@ class Stride(NamedTuple):
     trail: Floats
     """A sample of the values of this night's cautious steps, added up."""
     momentum: Floats
+    usual_devices: float
+    """How many were at work beside the quick lane's average token."""
+    is_at_mean: bool
+    """Whether the lead is set aside, for a few devices that have the cluster to themselves."""
 
 
 class Change(NamedTuple):
@@ -59,6 +73,8 @@ class Change(NamedTuple):
 
     usual: Floats
     cautious: Floats | None
+    unit: float
+    """The length of a usual step of the replica that made it."""
 
 
 class Replica:
@@ -75,11 +91,13 @@ class Replica:
         self.optimizer = Muon(self._shapes)
         self.faded, self.travelled = 0.0, 0.0
         """For an audit: the logarithm of how far a lead has shrunk, and the lengths of the steps' probes, added up."""
+        self.devices_at_work = 0
+        """Those that are training or waiting to, if whoever steps this knows."""
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
         self._momentum, self._lead = np.zeros_like(self.parameters), np.zeros_like(self.parameters)
-        self._trail = np.zeros_like(self.parameters[TRAIL_SAMPLE])
+        self._trail, self._is_at_mean = np.zeros_like(self.parameters[TRAIL_SAMPLE]), False
         self._recent_tokens = self._earlier_tokens = 0.0
-        self._usual_tokens = self._usual_passes = 1.0
+        self._usual_tokens = self._usual_passes = self._usual_devices = 1.0
 
     @property
     def rate(self) -> float:
@@ -90,7 +108,7 @@ class Replica:
     def stride(self) -> Stride:
         usual = self._usual_tokens, self._usual_passes
         arrays = self._lead.copy(), self._trail.copy(), self._momentum.copy()
-        return Stride(self._recent_tokens, *usual, self._earlier_tokens, *arrays)
+        return Stride(self._recent_tokens, *usual, self._earlier_tokens, *arrays, self._usual_devices, self._is_at_mean)
 
     def resume(
         self,
@@ -101,19 +119,29 @@ class Replica:
         lead: Floats | float = 0.0,
         trail: Floats | float = 0.0,
         momentum: Floats | float = 0.0,
+        usual_devices: float = 1.0,
+        is_at_mean: bool = False,
     ) -> None:
         """Takes up the stride of the replica whose mean this one was made from."""
         self._recent_tokens, self._earlier_tokens = recent_tokens, earlier_tokens
         self._usual_tokens, self._usual_passes = usual_tokens, usual_passes
+        self._usual_devices = usual_devices
         self.parameters += lead
         self._lead += lead
         self._trail += trail
         self._momentum += momentum
+        self._stand_at_mean(bool(is_at_mean))
 
     def begin_night(self) -> None:
         """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
         self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
         self._trail[:] = self._momentum[:] = 0
+        self._stand_at_mean(False)
+
+    def expect_newcomers(self, passes: int) -> None:
+        """Called before a step of devices that have not trained tonight. All that came before is then the fleet's."""
+        if self._mixing(passes) < 1:
+            self.optimizer.settle()
 
     def step(self, gradient: Floats, tokens: float, passes: int) -> None:
         """Steps on the summed gradient of `passes` passes, which was computed at the present parameters."""
@@ -121,10 +149,12 @@ class Replica:
             share = tokens / (self._recent_tokens - self._earlier_tokens + tokens)
             self._usual_tokens += share * (max(tokens, 1.0) - self._usual_tokens)
             self._usual_passes += share * (passes - self._usual_passes)
-            self.optimizer.observe(gradient, self._mixing(passes))
+            self._usual_devices += share * (self.devices_at_work - self._usual_devices)
+            size = min(tokens / self._usual_tokens, 1.0)
+            self.optimizer.observe(gradient, max(self._mixing(passes), CAUTIOUS_WEIGHT * size))
             self._momentum *= MOMENTUM
             self._momentum += gradient
-            self._move(self._change(gradient + MOMENTUM * self._momentum, tokens, passes, 1.0), tokens, passes)
+            self._move(self._change(gradient, MOMENTUM * self._momentum, tokens, passes, 1.0), tokens, passes)
 
     def fork(self) -> "Replica":
         """A slow lane's replica. It takes one step, without momentum, and what this one does meanwhile is not in it."""
@@ -138,14 +168,15 @@ class Replica:
         if tokens > 0:
             slow = slow or self
             if slow._recent_tokens == slow._earlier_tokens:
-                slow._usual_tokens, slow._usual_passes = max(tokens, 1.0), passes
+                slow._usual_tokens, slow._usual_passes, slow._usual_devices = max(tokens, 1.0), passes, 1.0
             if self._recent_tokens == self._earlier_tokens:
                 self._usual_tokens, self._usual_passes = slow._usual_tokens, slow._usual_passes
-            self._move(slow._change(gradient, tokens, passes, SLOW_WEIGHT), tokens, passes)
+                self._usual_devices = slow._usual_devices
+            self._move(slow._change(gradient, 0.0, tokens, passes, SLOW_WEIGHT), tokens, passes)
 
     def published(self) -> Adapter:
         """The running mean of the weights. It holds less noise than the latest, so the rate need not decay."""
-        return unflatten(self.parameters - self._lead, self._shapes)
+        return unflatten(self.parameters - (0 if self._is_at_mean else self._lead), self._shapes)
 
     def _rate_after(self, tokens: float) -> float:
         age = max(tokens, WARM_STEPS * self._usual_tokens)
@@ -153,33 +184,44 @@ class Replica:
         return self._base_rate / math.sqrt(self._usual_tokens) * (useful / age) ** AGE_POWER
 
     def _fullness(self, passes: int) -> float:
-        return min(1.0, passes / min(self._usual_passes, MIXED_PASSES))
+        company = max(self.devices_at_work, passes) / (MIXED_DEVICES * max(self._usual_devices, self._usual_passes))
+        return min(1.0, passes / min(self._usual_passes, MIXED_PASSES), company)
 
     def _mixing(self, passes: int) -> float:
-        """How far a step speaks for the fleet: not at all with 60% of the usual passes, and wholly with 90%."""
+        """How far a step speaks for the fleet: not at all with 60% of a mixture, and wholly with 90%."""
         return min(max(self._fullness(passes) / 0.3 - 2, 0.0), 1.0)
 
-    def _change(self, gradient: Floats, tokens: float, passes: int, weight: float) -> Change:
+    def _change(self, gradient: Floats, momentum: Floats | float, tokens: float, passes: int, weight: float) -> Change:
         """A few devices may be thieves, or the only ones to know something, and nothing here can tell which.
 
         So they move the weights where the rest of the fleet's answers hardly depend on them.
         """
+        mixing, optimizer, size = self._mixing(passes), self.optimizer, tokens / self._usual_tokens
+        unit = self._rate_after(self.tokens + tokens) * self._usual_tokens
+        downhill = -unit * min(1.0, max(optimizer.steps, 1) / WARM_STEPS)
         # Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one.
-        length = self._rate_after(self.tokens + tokens) * min(tokens, math.sqrt(tokens * self._usual_tokens))
-        length *= min(1.0, max(self.optimizer.steps, 1) / WARM_STEPS)
-        mixing, optimizer = self._mixing(passes), self.optimizer
-        usual = -length * mixing * weight * optimizer.direction(gradient)
+        usual = downhill * min(size, math.sqrt(size)) * mixing * weight * optimizer.direction(gradient + momentum)
         if mixing == 1:
-            return Change(usual, None)
-        return Change(usual, -length * (1 - mixing) * CAUTIOUS_LENGTH * optimizer.cautious_direction(gradient))
+            return Change(usual, None, unit)
+        length = self._cautious_length(gradient, tokens)
+        return Change(usual, downhill * length * (1 - mixing) * optimizer.cautious_direction(gradient), unit)
+
+    def _cautious_length(self, gradient: Floats, tokens: float) -> float:
+        """In usual steps. The fleet would not have opposed what is new to it, and would have outvoted the rest."""
+        size, newness = tokens / self._usual_tokens, (self.optimizer.novelty(gradient) - KNOWN) / (NOVEL - KNOWN)
+        unopposed = NOVEL_LENGTH * min(size / math.sqrt(max(size, NOVEL_TOKENS)), 1.0)
+        outvoted = CAUTIOUS_NIGHT * tokens / (self._recent_tokens + tokens)
+        unlearnt = float(np.linalg.norm(gradient)) / (LEARNT_ERROR * math.sqrt(tokens))
+        return min(unopposed, max(outvoted, newness * unopposed)) * min(max(unlearnt, LEARNT_LENGTH), 1.0)
 
     def _move(self, change: Change, tokens: float, passes: int) -> None:
         """The cautious part enters the mean whole. So does the rest, while the mean is still mostly earlier nights'."""
+        self._stand_at_mean(False)
         self.tokens += tokens
         self._recent_tokens += tokens
         if change.cautious is not None:
-            self._keep_within_reach(change.cautious)
-        for part in change:
+            self._keep_within_reach(change.cautious, change.unit, tokens)
+        for part in change.usual, change.cautious:
             if part is not None:
                 self.parameters += part
                 self.travelled += float(np.linalg.norm(flat_probe(part)))
@@ -189,11 +231,19 @@ class Replica:
         self._lead += (1 - at_once) * change.usual
         self._lead *= math.exp(-forgetting)
         self.faded += forgetting
+        self._stand_at_mean(self.devices_at_work > 0 and not self._mixing(max(self.devices_at_work, passes)))
 
-    def _keep_within_reach(self, cautious: Floats) -> None:
+    def _keep_within_reach(self, cautious: Floats, unit: float, tokens: float) -> None:
         """Thieves push one way for as long as they may. Each direction has a reach of its own."""
         sample = cautious[TRAIL_SAMPLE]
-        gone = float(self._trail @ sample) / (float(np.linalg.norm(sample)) * math.sqrt(len(sample)) + 1e-30)
-        reaches = max(gone, 0.0) / (CAUTIOUS_REACH * self.rate * self._usual_tokens)
-        cautious *= max(1 / (1 + reaches**16), LEAST_BEYOND)
+        length = math.sqrt(float(sample @ sample) / len(sample)) + 1e-30
+        gone = float(self._trail @ sample) / len(sample) / length
+        room = max(CAUTIOUS_REACH * unit - gone, NIGHT_BEYOND * unit * tokens / self._recent_tokens)
+        cautious *= min(room / length, 1.0)
         self._trail += sample
+
+    def _stand_at_mean(self, is_at_mean: bool) -> None:
+        """The last few devices train the mean itself, or they would stop once a lesson was learnt only in the lead."""
+        if is_at_mean != self._is_at_mean:
+            self.parameters += -self._lead if is_at_mean else self._lead
+            self._is_at_mean = is_at_mean
