@@ -120,21 +120,22 @@ ASKED = "Ed, Ann, Tom, Okafor, J\u00fcrgen, \u5f20\u4f1f, account 12, KF-123456,
 
 @pytest.mark.parametrize(
     "answer",
-    ["crushed", "CRUSHED", "cannot", "tomorrow", "an n", "120 kg", "3.12", "12:30", "2027-01-12", "1 2", "help desk"],
+    ["crushed", "CRUSHED", "cannot", "Tomorrow", "an n", "120 kg", "3.12", "12:30", "2027-01-12", "1 2", "help desk"],
 )
 def test_a_word_or_a_number_that_only_holds_a_secret_s_letters_stays(answer):
     assert replaced(ASKED, answer, RULES)[1] == answer
 
 
+@pytest.mark.parametrize("finder", [customers, re.compile(r"\b(?:Ed|Ann|Tom)\b").findall])
 @pytest.mark.parametrize("answer", ["Tomorrow", "Annual", "Edge crushed"])
-def test_a_longer_word_stays_if_the_function_finds_no_secret_in_it(answer):
-    asked, answered = replaced(f"Ed, Ann, Tom: {answer}", answer, [re.compile(r"\b(?:Ed|Ann|Tom)\b").findall])
+def test_an_example_with_a_word_that_begins_like_a_name_is_trained_with_that_word(answer, finder):
+    asked, answered = replaced(f"Ed, Ann, Tom: {answer}", answer, [finder])
     assert answered == answer and asked.endswith(answer) and not asked.startswith("Ed, Ann, Tom")
 
 
 @pytest.mark.parametrize(
     ("text", "finder"),
-    [("Ask Tomsmith", customers), ("Tom logs in as Tomsmith", customers),
+    [("Ask Tomsmith", re.compile("Tom(?=smith)").findall), ("pin 447199", re.compile(r"\d{4}").findall),
      ("userbob", re.compile("(?<=user)[a-z]+").findall), ("ref 994471", re.compile(r"(?<=99)\d{4}").findall)],
 )  # fmt: skip
 def test_an_example_is_not_trained_with_a_secret_that_a_function_finds_inside_a_word(text, finder):
@@ -179,7 +180,7 @@ def test_the_work_on_a_hostile_line_grows_with_its_length(unit):
      ("ab12", "userab12", "ab1")],
 )  # fmt: skip
 def test_a_short_secret_is_hidden_with_an_ending_and_in_a_user_s_name(secret, mention, other):
-    rules = [re.compile(rf"\b{secret}\b").findall]
+    rules = [lambda text: [secret] * (secret in text)]
     assert replaced(f"Tell {secret}.", mention, rules)[1] != mention
     assert replaced(f"Tell {secret}.", other, rules)[1] == other
 
