@@ -29,6 +29,12 @@ may train it once between them, and not once each. Rounds wait for the old name.
 Showing a newcomer all of its depot's bookmarks would have let it test guesses at single examples. Naming a machine by its hardware would shut out
 honest devices, since containers share addresses and images share ids.
 
+**Then: a neighbour's bookmark.** A living neighbour whose last 16 lines a newcomer shared was taken for it, and as many of the newcomer's own lines as lay above them
+were left unsure. Now a device that has saved a leg since the newcomer joined is passed over, for which the ledger notes when a name joined. One that has not cannot be
+told from a lost one. And a thief with the depot's key, who knew 16 lines that newcomers have, could leave a bookmark that crashed them, or whose full filter made all of their
+files unsure. A malformed bookmark is now none, and an inherited filter casts no doubt if it is crowded. The thief can still make unsure the files of which it knows lines. It cannot
+have an unknown line called saved, which takes its sum.
+
 **Open** if those 16 lines are gone or have changed, or the state folder's path has, or the device had fewer, or over half of them were repeats.
 `test_a_newcomer_with_a_few_lines_trains_none_twice` is expected to fail.
 

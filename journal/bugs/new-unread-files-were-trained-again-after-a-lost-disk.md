@@ -1,6 +1,6 @@
 # NN. Files that could not be read on the night after a lost disk were trained again
 
-**Open** in part: a file that was away when the last update was made, and returns after a loss.
+**Open** in part: a few lines that were picked out of a saved file before a loss.
 
 **Showed.** A device that had lost its state folder started before its data disk was mounted, or with one file unreadable. On the
 next night it trained those saved examples again. In generated histories of appends, rotations, unreadable nights and losses, 14%
@@ -12,10 +12,15 @@ trained something twice.
 back. 2.6% of those histories remain. In the two that were looked at, the file was also away when the last update was made, and
 the loss came after that. All were reported as missing.
 
-**No fix.** Not for every such file: any file that a device ever deleted may come back, and a bookmark of fixed size cannot know them
-all. It has the latest six spans. Putting those that are only unreadable in its filter would narrow this, and was not tried.
+**Then: files that were away at the last update, or rewritten since.** The bookmark now has 64 samples: up to eight lines of each of the latest files,
+present or gone. A device keeps those that it has not met, and passes them on in its own bookmarks. A file in which one turns up, on any later night, is
+unsure. Where lines repeat, a sample is a run of four that do not. Of 400 histories with losses and unreadable nights 6 trained something twice, and now
+none does. With arbitrary rewrites too it was 38, and is 5, all reported. Histories with no loss, or with only appends, rotations and deletions, are unchanged.
 
-**Test.** `tests/device/test_unread_after_a_loss.py`. In `test_bookmark.py`,
-`test_a_file_that_was_away_at_the_last_update_before_a_loss_is_not_trained_when_it_returns` is expected to fail.
+**No fix** for the rest. To know any few of n lines takes some bits for each, and a bookmark that grew with a device's lines would make the ledger
+grow with the fleet's data. Taking all new lines for unsure whenever saved ones are missing would stop every device that deletes its saved files.
 
-**Cost.** A field in the inventory's file.
+**Test.** `tests/device/test_unread_after_a_loss.py` and `test_bookmark.py`. In that,
+`test_a_few_lines_that_were_picked_out_of_a_saved_file_before_a_loss_are_not_trained_again` is expected to fail.
+
+**Cost.** Two fields in the inventory's file, and up to 256 bytes of the bookmark. A rewritten file's new lines are unsure with its old ones.

@@ -51,7 +51,6 @@ def test_a_few_untrained_lines_of_a_file_that_two_clones_append_to_are_trained_o
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a bookmark keeps no trace of older files that have left the folder")
 def test_a_file_that_was_away_at_the_last_update_before_a_loss_is_not_trained_when_it_returns():
     machine = Machine(away=range(20))
     machine.night()
@@ -62,7 +61,51 @@ def test_a_file_that_was_away_at_the_last_update_before_a_loss_is_not_trained_wh
     assert machine.night() == []
 
 
-@pytest.mark.xfail(strict=True, reason="a bookmark of 256 bytes cannot tell a year's files from new ones")
+@pytest.mark.parametrize("losses", [1, 2])
+@pytest.mark.parametrize("heading", [[], [10**6]], ids=["no line repeats", "every file has one heading"])
+def test_a_saved_file_that_returns_some_nights_after_a_loss_is_unsure_until_the_operator_says(losses, heading):
+    machine = Machine(away=[*heading, *range(20)])
+    machine.night()
+    away = machine.files.pop("away")
+    for day in range(1, 12):
+        machine.files[f"day{day}"] = [*heading, *range(20 * day, 20 * day + 20)]
+        if day in (8, 10)[:losses]:
+            machine.wipe()
+        assert machine.night()[-20:] == machine.files[f"day{day}"][-20:]
+    machine.files["away"] = away
+    assert (machine.night(), machine.counts["unsure"]) == ([], len(away))
+    machine.inventory.retrain_unsure()
+    assert machine.night() == away
+
+
+@pytest.mark.parametrize("rewritten", [range(99, -1, -3), range(20, 80), [*range(500, 520), *range(1, 99)]])
+def test_a_file_that_was_rewritten_beyond_its_ends_before_a_loss_is_not_trained_again(rewritten):
+    machine = Machine(log=range(100))
+    machine.night()
+    machine.files = {"log": list(rewritten), "new": list(range(200, 220))}
+    machine.wipe()
+    assert (machine.night(), machine.counts["unsure"]) == (list(range(200, 220)), len(rewritten))
+
+
+@pytest.mark.parametrize("kinds", [5, 100, 2000])
+def test_lines_that_honestly_repeat_lost_ones_are_trained(kinds):
+    rng, machine = random.Random(0), Machine()
+    for day in range(30):
+        machine.files = {f"day{day}": rng.choices(range(kinds), k=100)}
+        if day == 5:
+            machine.wipe()
+        assert len(machine.night()) == 100 or day <= 5
+
+
+@pytest.mark.xfail(strict=True, reason="a bookmark has only a few of a file's lines")
+def test_a_few_lines_that_were_picked_out_of_a_saved_file_before_a_loss_are_not_trained_again():
+    machine = Machine(log=range(100))
+    machine.night()
+    machine.files = {"log": [5, 33, 61]}
+    machine.wipe()
+    assert machine.night() == []
+
+
 def test_no_new_file_is_unsure_after_a_loss_however_many_old_ones_there_are():
     machine = Machine(**{f"day{day}": range(3 * day, 3 * day + 3) for day in range(365)})
     machine.night()

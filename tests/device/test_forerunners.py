@@ -5,11 +5,13 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES
 from fleettune.coordinator.forerunners import ForerunnerService
 from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.sources import Source
 from fleettune.device.forerunners import Bookmarks
@@ -53,8 +55,8 @@ def test_each_example_is_trained_once_wherever_the_former_names_stopped(most, li
 
 def test_the_longest_bookmark_still_fits_with_its_label():
     depot = Depot()
-    depot.newcomer(*(run(first, first + 5) for first in range(0, 500, 5)))
-    assert 250 < len(next(iter(depot.state.devices.values())).bookmark) <= MAX_BOOKMARK_BYTES
+    depot.newcomer(*(run(first, first + 5) for first in range(0, 5000, 5)))
+    assert 1400 < len(next(iter(depot.state.devices.values())).bookmark) <= MAX_BOOKMARK_BYTES
 
 
 def test_neighbours_with_lines_in_common_are_not_taken_for_one_another():
@@ -70,6 +72,22 @@ def test_a_neighbour_that_copies_a_tag_does_not_pass_for_the_former_name():
     (name, former), (_, thief) = depot.state.devices.items()
     thief.bookmark = former.bookmark[: 2 * TAG_BYTES] + thief.bookmark[2 * TAG_BYTES :]
     assert depot.newcomer(run(0, 50), run(100, 150)) == run(100, 150) and [*depot.found] == [name]
+
+
+def test_a_neighbour_that_has_trained_since_the_newcomer_joined_is_not_its_former_name():
+    depot = Depot()
+    depot.newcomer(run(0, 30) + run(500, 520))
+    next(iter(depot.state.devices.values())).saved_leg = 1
+    assert depot.newcomer(run(100, 130) + run(500, 520)) == run(100, 130) + run(500, 520) and not depot.found
+
+
+@pytest.mark.parametrize("forged", [Bookmark([], 0, 1, b"\xff" * 32).encrypt(KEY), AESSIV(KEY).encrypt(b"\x09", None)])
+def test_a_thief_who_knows_one_of_a_newcomers_files_does_not_keep_it_from_training_the_others(monkeypatch, forged):
+    depot = Depot()
+    with monkeypatch.context() as patch:
+        patch.setattr(Bookmark, "encrypt", lambda *_: forged)
+        depot.newcomer(run(0, 16))
+    assert depot.newcomer(run(0, 16), run(100, 150))[-50:] == run(100, 150)
 
 
 def test_what_was_only_inherited_is_asked_for_again_after_a_restore(tmp_path):

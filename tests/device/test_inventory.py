@@ -9,6 +9,7 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, precondition, rule
 
+from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.inventory import Inventory
@@ -203,7 +204,7 @@ def test_a_year_of_daily_files_fits_in_a_bookmark_and_survives_a_wipe(kept):
         machine.files.pop(f"day{day - kept}", None)
         if day % 10 == 3 or day > 355:
             machine.night()
-        assert len(machine.ledger.bookmark) <= 256
+        assert len(machine.ledger.bookmark) <= min(440 + 3 * kept, MAX_BOOKMARK_BYTES)
     machine.wipe()
     machine.files["next"] = run(9000, 9010)
     assert (machine.night(), machine.counts["unsure"]) == (run(9000, 9010), 0)

@@ -15,6 +15,7 @@ import numpy as np
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
+from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES
 from fleettune.ledger import records
 from fleettune.model.adapter import unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -144,7 +145,7 @@ class Fuzzer:
         def is_sound(request: pb.HandInRequest) -> bool:
             return (
                 _is_same_seal(request.receipt, good.receipt)
-                and len(request.bookmark) <= 256
+                and len(request.bookmark) <= MAX_BOOKMARK_BYTES
                 and _decodes(unpack, request.factors, CONFIG, range(1), 8, Codec.INT8)
             )
 

@@ -26,7 +26,7 @@ from fleettune.wire.enrollment import depot_of
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
-MAX_BOOKMARK_BYTES = 256
+MAX_BOOKMARK_BYTES = 1536
 MAX_WAITING = 96
 """About two seconds of work. Any more go on to the next aggregator, which is how intake spreads."""
 READERS_A_SLOT = 8

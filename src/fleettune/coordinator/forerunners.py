@@ -1,4 +1,7 @@
-"""Finds, for a depot's newcomer, the bookmarks of the names that it had before it lost its disk."""
+"""Finds, for a depot's newcomer, the bookmarks of the names that it had before it lost its disk.
+
+A device that has saved a leg which began after the newcomer joined is alive, and so another machine.
+"""
 
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.store.follower import Ledger
@@ -15,13 +18,13 @@ class ForerunnerService:
     async def find(self, name: str, request: pb.ForerunnersRequest) -> pb.ForerunnersReply:
         if len(request.proofs) > MOST_PROOFS:
             raise Refused(Reason.MALFORMED, f"a device shows at most {MOST_PROOFS} proofs")
-        if (await self._catch_up.enrolled(name)).position:
+        if (newcomer := await self._catch_up.enrolled(name)).position:
             return pb.ForerunnersReply()
         depot, proofs = depot_of(name), {tag_of(proof): proof for proof in request.proofs}
         bookmarks = {
             other: device.bookmark
             for other, device in self._ledger.state.devices.items()
-            if device.bookmark and depot_of(other) == depot
+            if device.bookmark and depot_of(other) == depot and device.saved_leg <= newcomer.joined
         }
         if not proofs:
             return pb.ForerunnersReply(tags=[each[:TAG_BYTES] for each in bookmarks.values()])

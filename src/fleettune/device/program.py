@@ -270,9 +270,6 @@ class Device:
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
         encoding = encoder(self._base.folder, self._token_limit)
         backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
-        if self._inventory.search_returned_files():
-            del backlog
-            backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
         sketcher, earlier_ED = Sketcher(self._base), self._disk.sketches.before(backlog.examples)
         if len(backlog.examples) < TELLING:  # holding one back must not be what leaves too few
             held = backlog.held_back.some(0, len(backlog.held_back))

@@ -48,7 +48,7 @@ def join(state: State, record: Join) -> str | None:
     if why := why_not_join(state, record, state.time):
         return why
     state.invitations[record.token].used_by[record.key] = record.device
-    replace_key(state, state.devices.setdefault(record.device, Device()), record.key)
+    replace_key(state, state.devices.setdefault(record.device, Device(joined=state.number)), record.key)
     return None
 
 

@@ -273,6 +273,8 @@ class Device(Struct, gc=False):
     """The hashes of the keys that have joined under its name. Each replaces those before it."""
     uses: str | None = None
     """The cluster whose release it was last given as its own: see `serving.py`."""
+    joined: int = 0
+    """The number of the record by which its name first joined."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

@@ -1,10 +1,11 @@
-"""A few hundred bytes from which a device that lost its notes can tell which of its examples are saved.
+"""A short note from which a device that lost its notes can tell which of its examples are saved.
 
 Each update carries one, and the ledger keeps the latest. It is encrypted with a key that no server has, so a server
 cannot test a guess at an example against it. It describes the latest spans of trained lines one by one, and all older
 files together. What it verifies by a sum is saved; what it only finds traces of is unsure.
 """
 
+import hashlib
 import math
 import struct
 from collections.abc import Iterator, Sequence
@@ -15,16 +16,16 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from fleettune.device.examples.lines import Lines, Status, is_settled, joined
+from fleettune.device.examples.lines import ANCHOR_LINES, Lines, Status, is_settled, repeated, run_hashes
 
 SPANS = 6
-ANCHOR_LINES = 4
-"""A span is known by so many lines at each end, or by one on a device none of whose lines repeats."""
-FILTER_BYTES = 96
+FILTER_STEP, FILES_A_STEP, MOST_FILTER_BYTES = 32, 12, 1024
+"""The filter grows by so many bytes for so many files, and then takes one new file in 10,000 for an old one."""
+CROWDED = 0.75
+"""With more of its bits set, the filter lets a tenth of all files through."""
 HELD_BACK_WRAP = 2**16
 
-_HEADER, _SPAN = struct.Struct("<BIIH"), struct.Struct("<5I")
-_MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
+_HEADER, _SPAN = struct.Struct("<BBIIH"), struct.Struct("<5I")
 
 
 class Span(NamedTuple):
@@ -47,12 +48,13 @@ class Bookmark(NamedTuple):
     """A Bloom filter of the first line of each file that has lines older than the spans."""
     held_back: int = 0
     """How many lines the device has ever held back, modulo `HELD_BACK_WRAP`. The spans have them among the saved."""
+    samples: Sequence[int] = ()
+    """See `samples.py`."""
 
     @classmethod
     def of(cls, files: list[Lines], gone: list[Lines], starts: Sequence[int]) -> Self:
         """`starts` are the positions at which the latest nights began."""
-        digests = joined([*files, *gone])["digest"]
-        width = 1 if len(digests) == len(np.unique(digests)) else ANCHOR_LINES
+        width = ANCHOR_LINES if len(repeated([*files, *gone])) else 1
         spans: list[tuple[float, Span, Lines | None]] = [
             (rank, span, file) for file in files for rank, span in _ranked_spans(file, starts, width)
         ]
@@ -61,29 +63,35 @@ class Bookmark(NamedTuple):
         latest = sorted((span for _, span, _ in spans[:SPANS]), key=lambda span: -span.newest)
         older = [(span, file) for _, span, file in spans[SPANS:] if file is not None]
         openings = {int(file["digest"][0]) for _, file in older}
-        bits = np.zeros(8 * min(FILTER_BYTES, 32 * len(openings)), bool)
+        bits = np.zeros(8 * min(MOST_FILTER_BYTES, FILTER_STEP * math.ceil(len(openings) / FILES_A_STEP)), bool)
         for opening in openings:
             bits[_bits_of(opening, len(bits))] = True
         newest, total = max((span.newest for span, _ in older), default=0), sum(span.total for span, _ in older)
         return cls(latest, newest, total % 2**32, np.packbits(bits).tobytes())
 
     def encrypt(self, key: bytes) -> bytes:
-        header = _HEADER.pack(len(self.spans), self.older_newest, self.older_total, self.held_back)
-        return AESSIV(key).encrypt(b"".join([header, *(_SPAN.pack(*s) for s in self.spans), self.older_files]), None)
+        header = _HEADER.pack(len(self.spans), len(self.samples), self.older_newest, self.older_total, self.held_back)
+        parts = header, *(_SPAN.pack(*span) for span in self.spans), np.array(self.samples, "<u4"), self.older_files
+        return AESSIV(key).encrypt(b"".join(map(bytes, parts)), None)
 
     @classmethod
     def decrypt(cls, data: bytes, key: bytes) -> Self | None:
+        """Any device of the depot has the key, so what it encrypted may be no bookmark."""
         try:
             data = AESSIV(key).decrypt(data, None)
-        except (InvalidTag, ValueError):
+            span_count, sample_count, newest, total, held_back = _HEADER.unpack_from(data)
+            end = _HEADER.size + span_count * _SPAN.size
+            spans = [Span(*fields) for fields in _SPAN.iter_unpack(data[_HEADER.size : end])]
+            samples = np.frombuffer(data, "<u4", sample_count, end)
+        except (InvalidTag, ValueError, struct.error):
             return None
-        count, newest, total, held_back = _HEADER.unpack_from(data)
-        end = _HEADER.size + count * _SPAN.size
-        spans = [Span(*fields) for fields in _SPAN.iter_unpack(data[_HEADER.size : end])]
-        return cls(spans, newest, total, data[end:], held_back)
+        return cls(spans, newest, total, data[end + samples.nbytes :], held_back, samples.tolist())
 
-    def find(self, files: list[Lines], since: int) -> None:
-        """Settles those of the new lines that were trained at or after that position."""
+    def find(self, files: list[Lines], since: int, is_own: bool = True) -> None:
+        """Settles those of the new lines that were trained at or after that position.
+
+        One that may not be its own casts no doubt by a crowded filter, with which a thief could stop all training.
+        """
         readings, unverified = [_Reading(file) for file in files], []
         for span in reversed([span for span in self.spans if span.newest >= since]):
             places = [(reading, start) for reading in readings for start in reading.whole(span)]
@@ -98,14 +106,16 @@ class Bookmark(NamedTuple):
         if self.older_files and self.older_newest >= since:
             for span, reading in product([span for span in self.spans if span.newest < since], readings):
                 reading.note_known(span)
-            self._find_older([reading for reading in readings if len(reading.words)])
+            self._find_older([reading for reading in readings if len(reading.words)], is_own)
 
-    def _find_older(self, readings: list["_Reading"]) -> None:
+    def _find_older(self, readings: list["_Reading"], is_own: bool) -> None:
         bits = np.unpackbits(np.frombuffer(self.older_files, np.uint8))
         suspects = [each for each in readings if bits[_bits_of(int(each.file["digest"][0]), len(bits))].all()]
         totals = np.cumsum([each.sums[each.first_in_a_span] for each in suspects], dtype=np.uint32)
         # The filter may also have let some new files through, and those come last.
         verified = np.flatnonzero(totals == self.older_total)
+        if not len(verified) and not is_own and bits.mean() > CROWDED:
+            return
         for each in suspects[: verified[0] + 1] if len(verified) else suspects:
             each.settle(0, each.first_in_a_span, self.older_newest, Status.FOUND if len(verified) else Status.UNSURE)
 
@@ -152,7 +162,7 @@ class _Reading:
         return [
             range(start, start + width)
             for width in {1, min(ANCHOR_LINES, span.length)}
-            for start in np.flatnonzero(_windows(self.words, width) == anchor).tolist()
+            for start in np.flatnonzero(run_hashes(self.words, width) == anchor).tolist()
         ]
 
 
@@ -173,16 +183,10 @@ def _spans(file: Lines, starts: Sequence[int], width: int) -> Iterator[tuple[int
     for start, stop in pairwise([*np.flatnonzero(np.diff(kinds, prepend=-2)), len(kinds)]):
         if kinds[start] >= 0:
             words = lines["digest"][start:stop].astype(np.uint32)
-            head, tail = (int(_windows(end, len(end))[0]) for end in (words[:width], words[-width:]))
+            head, tail = (int(run_hashes(end, len(end))[0]) for end in (words[:width], words[-width:]))
             total = (int(words.sum()) + int(is_unsure[start])) % 2**32  # a wrong sum keeps unsure lines unsure
             yield start, Span(int(lines["position"][start:stop].max()), len(words), total, head, tail)
 
 
-def _windows(words: np.ndarray, width: int) -> np.ndarray:
-    """A hash of each run of so many lines."""
-    count = max(0, len(words) - width + 1)
-    return sum((words[shift : shift + count] * _MIXERS[shift] for shift in range(width)), np.zeros(count, np.uint32))
-
-
 def _bits_of(digest: int, size: int) -> list[int]:
-    return [digest % size, (digest >> 32) % size]
+    return (np.frombuffer(hashlib.sha256(digest.to_bytes(8)).digest(), "<u4") % size).tolist()

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, Self
 
 import numpy as np
 
+from fleettune.device.examples import samples
 from fleettune.device.examples.bookmark import HELD_BACK_WRAP, Bookmark, Span
 from fleettune.device.examples.lines import LINE, Lines, Status, joined
 from fleettune.device.examples.matching import match
@@ -22,6 +23,7 @@ GONE_LINES = 100_000
 folder may be unreadable for a night, and come back."""
 NIGHTS_APART = 4
 """How many of the latest nights have spans of their own in the bookmark: an old disk has the ones before them."""
+MOST_SOUGHT = 4 * samples.MOST
 NO_LINES = -1
 """Stands for an unread source where the folder has no examples at all, as when its disk is not mounted."""
 
@@ -58,6 +60,8 @@ class Inventory:
     """How many lines it has ever held back, as the bookmark counts them."""
     search: Search | None = None
     has_inherited: bool = False
+    sought: list[int] = field(default_factory=list)
+    """Samples of saved files that a bookmark told of, and that this disk has not seen."""
     _unread: list[int] = field(default_factory=list)
 
     def reread(self, files: list[Lines], unread: Sequence[str] = ()) -> int:
@@ -73,6 +77,8 @@ class Inventory:
             self.reported = self.left_out
         self.starts = sorted({*(start for start in self.starts if start < self.position), self.position})
         del self.starts[:-NIGHTS_APART]
+        self._search_returned_files()
+        self._seek(self.position)
         return repeated
 
     def queue(self, file: int, rows: list[int], first: int) -> None:
@@ -101,7 +107,8 @@ class Inventory:
         """The bookmark as it will be once the queue is acknowledged up to there."""
         then = Inventory(self.position, [lines.copy() for lines in self.files], held_back=self.held_back)
         then.advance(position)
-        return Bookmark.of(then.files, self.gone, self.starts)._replace(held_back=then.held_back)
+        taken = samples.taken(then.files, self.gone, self.sought)
+        return Bookmark.of(then.files, self.gone, self.starts)._replace(held_back=then.held_back, samples=taken)
 
     def catch_up(self, position: int, bookmark: Bookmark | None) -> int:
         """Takes the ledger's position, and empties the queue. Returns how many saved examples it cannot account for.
@@ -109,12 +116,13 @@ class Inventory:
         The ledger is ahead of a disk that is empty, old or cloned, and behind one after a backup was restored.
         """
         if not position:  # nothing is saved, so every line is met anew, and copies are found again
-            self.files, self.gone, self.has_inherited = [], [], False
+            self.files, self.gone, self.sought, self.has_inherited = [], [], [], False
         self._unqueue(Status.QUEUED)
         self._undo_holding_back()
         missing = max(0, gap := position - self.position)
         if gap > 0 and bookmark:
             missing = self._find(bookmark, gap)
+            self._seek(position, bookmark.samples if missing else ())
         elif gap > 0:
             self._doubt_the_first(gap, position - 1)
         self.held_back = bookmark.held_back if bookmark else 0
@@ -131,24 +139,15 @@ class Inventory:
         self.position = position
         return missing
 
-    def search_returned_files(self) -> bool:
-        """Call after a reading. True if it emptied the queue, to look for saved examples in sources that are back."""
-        if not self.search or set(self.search.unread) <= set(self._unread):
-            return False
-        bookmark, since, unread = self.search
-        self._unqueue(Status.QUEUED)
-        self._undo_holding_back()
-        bookmark.find(self.files, since)
-        unread = [name for name in self._unread if name in unread or NO_LINES in unread]
-        self.search = Search(bookmark, since, unread) if unread else None
-        return True
-
     def inherit(self, bookmarks: Iterable[Bookmark]) -> None:
         """Settles the lines that were saved under former names. They lie before all of this name's positions."""
         self._unqueue(Status.QUEUED)
         self._undo_holding_back()
+        sought = list[int]()
         for bookmark in bookmarks:
-            self._find(bookmark, saved=1 + max((span.newest for span in bookmark.spans), default=0))
+            self._find(bookmark, 1 + max((span.newest for span in bookmark.spans), default=0), is_own=False)
+            sought += bookmark.samples
+        self._seek(0, sought)
         for lines in self.files:
             lines["position"] = 0
         self.has_inherited = True
@@ -162,24 +161,35 @@ class Inventory:
     def to_bytes(self) -> bytes:
         sizes = [len(lines) for lines in (*self.files, *self.gone)]
         counts = len(self.files), sizes, self.most_lines, len(self.left_out), self.held_back, self.has_inherited
-        heading = json.dumps([self.position, self.starts, *counts, self.search and self.search.as_json()])
+        heading = json.dumps([self.position, self.starts, *counts, self.sought, self.search and self.search.as_json()])
         parts = joined([*self.files, *self.gone]), self.left_out, self.reported
         return heading.encode() + b"\n" + b"".join(part.tobytes() for part in parts)
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         heading, _, body = data.partition(b"\n")
-        position, starts, present, sizes, most_lines, left_out, held_back, has_inherited, search = json.loads(heading)
+        position, starts, present, sizes, most_lines, left_out, held_back, *last, search = json.loads(heading)
         lines = np.frombuffer(body, LINE, sum(sizes)).copy()
         hashes = np.frombuffer(body[lines.nbytes :], np.uint32)
         files = [lines[start:stop] for start, stop in pairwise(np.cumsum([0, *sizes]))]
-        rest = hashes[:left_out], hashes[left_out:], held_back, search and Search.from_json(search), has_inherited
+        rest = hashes[:left_out], hashes[left_out:], held_back, search and Search.from_json(search), *last
         return cls(position, files[:present], files[present:], starts, most_lines, *rest)
 
-    def _find(self, bookmark: Bookmark, saved: int) -> int:
+    def _search_returned_files(self) -> None:
+        if self.search and not set(self.search.unread) <= set(self._unread):
+            bookmark, since, unread = self.search
+            bookmark.find(self.files, since)
+            unread = [name for name in self._unread if name in unread or NO_LINES in unread]
+            self.search = Search(bookmark, since, unread) if unread else None
+
+    def _seek(self, position: int, more: Sequence[int] = ()) -> None:
+        sought = [*dict.fromkeys([*more, *self.sought])]
+        self.sought = samples.doubt_files_with(sought, self.files, self.gone, max(0, position - 1))[:MOST_SOUGHT]
+
+    def _find(self, bookmark: Bookmark, saved: int, is_own: bool = True) -> int:
         """Settles what was saved or held back since this disk's position. Returns how many of those it lacks."""
         were_new = [lines["status"] == Status.NEW for lines in self.files]
-        bookmark.find(self.files, self.position)
+        bookmark.find(self.files, self.position, is_own)
         found = [
             (lines, np.flatnonzero(was_new & (lines["status"] == Status.FOUND)))
             for lines, was_new in zip(self.files, were_new, strict=True)

@@ -33,6 +33,10 @@ LINE = np.dtype([("digest", "<u8"), ("position", "<u4"), ("status", "u1")])
 Lines = np.ndarray
 """One file's lines that parse, in order, as an array of `LINE`."""
 
+ANCHOR_LINES = 4
+"""A place in a file is known by a run of so many lines, or by one on a device none of whose lines repeats."""
+_MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
+
 
 def digest_of(example: Mapping[str, Any]) -> int:
     """Spacing, escapes and the order of keys make no difference."""
@@ -57,6 +61,18 @@ def copies_before(files: list[Lines]) -> list[np.ndarray]:
     copies = np.empty(len(order), np.uint32)
     copies[order] = np.arange(len(order)) - np.searchsorted(digests[order], digests[order])
     return np.split(copies, np.cumsum([len(lines) for lines in files[:-1]], dtype=int))
+
+
+def repeated(files: list[Lines]) -> np.ndarray:
+    """The digests that more than one line has."""
+    digests, copies = np.unique(joined(files)["digest"], return_counts=True)
+    return digests[copies > 1]
+
+
+def run_hashes(words: np.ndarray, width: int) -> np.ndarray:
+    """A hash of each run of so many lines, from their digests' low halves."""
+    count = max(0, len(words) - width + 1)
+    return sum((words[shift : shift + count] * _MIXERS[shift] for shift in range(width)), np.zeros(count, np.uint32))
 
 
 def is_saved(lines: Lines) -> np.ndarray:
