@@ -62,16 +62,16 @@ def test_a_file_that_was_away_at_the_last_update_before_a_loss_is_not_trained_wh
 
 
 @pytest.mark.parametrize("losses", [1, 2])
-@pytest.mark.parametrize("heading", [[], [10**6]], ids=["no line repeats", "every file has one heading"])
-def test_a_saved_file_that_returns_some_nights_after_a_loss_is_unsure_until_the_operator_says(losses, heading):
-    machine = Machine(away=[*heading, *range(20)])
+@pytest.mark.parametrize("repeats", [[], [10**6] * 2], ids=["no line repeats", "some do"])
+def test_a_saved_file_that_returns_some_nights_after_a_loss_is_unsure_until_the_operator_says(losses, repeats):
+    machine = Machine(away=[*range(10), *repeats, *range(10, 20)])
     machine.night()
     away = machine.files.pop("away")
     for day in range(1, 12):
-        machine.files[f"day{day}"] = [*heading, *range(20 * day, 20 * day + 20)]
+        machine.files[f"day{day}"] = list(range(20 * day, 20 * day + 20))
         if day in (8, 10)[:losses]:
             machine.wipe()
-        assert machine.night()[-20:] == machine.files[f"day{day}"][-20:]
+        assert machine.night() == machine.files[f"day{day}"]
     machine.files["away"] = away
     assert (machine.night(), machine.counts["unsure"]) == ([], len(away))
     machine.inventory.retrain_unsure()

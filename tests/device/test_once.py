@@ -139,6 +139,15 @@ def test_bad_lines_are_counted_wherever_they_are_put_until_a_night_has_passed_th
         assert night(inventory, tmp_path) == counts
 
 
+def test_bad_lines_are_counted_though_another_files_were_just_like_them(tmp_path):
+    inventory = Inventory()
+    (tmp_path / "a.jsonl").write_bytes(jsonl(*[b"{"] * 3, *notes(0, 20)))
+    (tmp_path / "b.jsonl").write_bytes(jsonl(*notes(20, 40)))
+    assert night(inventory, tmp_path) == {"usable": 40, "broken": 3}
+    (tmp_path / "b.jsonl").write_bytes(jsonl(*[b"{"] * 3, *notes(20, 40)))
+    assert night(inventory, tmp_path) == {"broken": 3}
+
+
 def test_deep_json_and_a_pipe_are_counted_and_the_rest_is_trained(tmp_path):
     deep = json.dumps({"messages": [USER | {"extra": "HERE"}, ANSWER]}).replace('"HERE"', "[" * 600 + "]" * 600)
     tools = {"messages": [USER, ANSWER], "tools": "[" * 2000 + "]" * 2000}

@@ -6,7 +6,7 @@ import time
 from contextlib import suppress
 from typing import NoReturn
 
-from fleettune.aggregator.intake import Intake
+from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES, Intake
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
 from fleettune.aggregator.stepper import Workers
@@ -44,7 +44,8 @@ async def run(context: Context, settings: Settings) -> None:
     # Updates for each slot: one as matrices, four in the cache or being summed, and nine as they travel.
     slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (10 * update_bytes)))
     # An update is a quarter of that size, except under the exact codec.
-    limits = Limits(update_bytes + 1024, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
+    request_bytes = update_bytes + MAX_BOOKMARK_BYTES + 1024
+    limits = Limits(request_bytes, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     tree = Tree(context.credentials, context.route)
     workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach)

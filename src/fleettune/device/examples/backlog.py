@@ -70,9 +70,16 @@ class Backlog:
         new = inventory.count(Status.NEW)
         self._to_queue = new - how_many(new, hold_back)
         self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []
-        left_out = [
-            self._count_left_out(file, scan, self._queue(file, scan, encoder)) for file, scan in enumerate(scans)
+        skipped = [self._queue(file, scan, encoder) for file, scan in enumerate(scans)]
+        bad = [
+            new_lines([*scan.checksums, *scan.lines["digest"][list(rows)].tolist()])
+            for scan, rows in zip(scans, skipped, strict=True)
         ]
+        left_out = [
+            lines["digest"].astype(np.uint32) + copies for lines, copies in zip(bad, copies_before(bad), strict=False)
+        ]
+        for file, scan in enumerate(scans):
+            self._count_left_out(file, scan, skipped[file], left_out[file])
         inventory.left_out = np.sort(np.concatenate([np.zeros(0, np.uint32), *left_out]))
         self.counts.update(usable=self.total - self.first, unsure=inventory.count(Status.UNSURE))
         self.counts.update(held_back=len(self.held_back), unread=len(sources) - len(scans))
@@ -125,11 +132,10 @@ class Backlog:
         self.total += len(rows)
         return skipped
 
-    def _count_left_out(self, file: int, scan: _Scan, skipped_rows: dict[int, str]) -> np.ndarray:
-        """Counts all but those that lie before a trained line and were counted then. Returns a hash of each."""
+    def _count_left_out(self, file: int, scan: _Scan, skipped_rows: dict[int, str], hashes: np.ndarray) -> None:
+        """Counts all but those that lie before a trained line and were counted then. `hashes` tell even copies apart."""
         lines, broken, skipped = self._inventory.files[file], Findings(), Findings()
-        bad = new_lines([*scan.checksums, *lines["digest"][list(skipped_rows)].tolist()])
-        hashes, reported = bad["digest"].astype(np.uint32) + copies_before([bad])[0], self._inventory.reported
+        reported = self._inventory.reported
         was_counted = reported.searchsorted(hashes, "right") > reported.searchsorted(hashes)
         is_trained = is_settled(lines) & (lines["position"] < self.first)
         passed = 1 + int(np.flatnonzero(is_trained).max(initial=-1))
@@ -142,7 +148,6 @@ class Backlog:
         for words in (*broken.in_words("left out as broken, because"), *skipped.in_words("skipped because")):
             log.warning("%s", words)
         self.counts.update(broken=broken.total(), skipped=skipped.total())
-        return hashes
 
 
 def _scan(source: Source) -> _Scan | None:
