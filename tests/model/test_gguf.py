@@ -174,3 +174,23 @@ def test_a_setting_that_is_not_followed_is_refused_by_name(tmp_path, key):
     path = write_gguf(tmp_path / "odd.gguf", more=lambda writer: writer.add_uint32(f"llama.{key}", 8))
     with pytest.raises(UserError, match=key):
         as_folder(path, tmp_path / "cache")
+
+
+@pytest.mark.parametrize(
+    ("named", "more"),
+    [
+        ("attention.causal", lambda writer: writer.add_causal_attention(False)),
+        ("attn_factor", lambda writer: writer.add_float32("llama.rope.scaling.attn_factor", 0)),
+        ("remove_extra_whitespaces", lambda writer: writer.add_remove_extra_whitespaces(True)),
+        ("overflow", lambda writer: writer.add_tensor("output.weight", np.full((2, 2), 1e5, np.float32))),
+    ],
+)
+def test_a_setting_of_zero_a_normalizer_and_a_weight_beyond_16_bits_are_not_passed_over(tmp_path, named, more):
+    with pytest.raises(UserError, match=named):
+        as_folder(write_gguf(tmp_path / "odd.gguf", more=more), tmp_path / "cache")
+
+
+def test_no_experts_are_no_reason_to_refuse_a_file(tmp_path):
+    assert as_folder(
+        write_gguf(tmp_path / "a.gguf", more=lambda writer: writer.add_expert_count(0)), tmp_path / "cache"
+    )

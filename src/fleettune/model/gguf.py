@@ -43,9 +43,11 @@ _KNOWN = {
 }  # fmt: skip
 _FAMILIES = {"llama": _KNOWN, "gemma3": _KNOWN | {"attention.sliding_window", "rope.freq_base_swa"}}
 """Each architecture's fields that are followed, or change nothing."""
+_OFF_AT_ZERO = {"expert_count", "expert_used_count", "attention.sliding_window", "attention.clamp_kqv"}
+_NORMALIZERS = "tokenizer.ggml.remove_extra_whitespaces", "tokenizer.ggml.precompiled_charsmap"
 _ROPE_FACTORS = "rope_freqs.weight"
 _GEMMA_27B_LAYERS = 62
-_FORMAT = 3
+_FORMAT = 4
 """The conversion's version. It is in a converted folder's name, so that an older one is not reused."""
 
 
@@ -61,12 +63,13 @@ def as_folder(path: Path, cache: Path) -> Path:
             with tempfile.TemporaryDirectory(dir=cache) as scratch:
                 draft = Path(scratch) / "draft"
                 draft.mkdir()
-                _convert(path, draft)
+                with np.errstate(over="raise"):  # of a weight that 16 bits cannot hold
+                    _convert(path, draft)
                 if not folder.exists():  # another process may have been quicker
                     draft.rename(folder)
     except OSError as error:
         raise UserError(f"Cannot convert {path} ({error}): give a model folder or a .gguf file.") from error
-    except (ValueError, KeyError, IndexError, NotImplementedError) as error:
+    except (ValueError, KeyError, IndexError, NotImplementedError, FloatingPointError) as error:
         raise UserError(f"{path} is not a whole, plain GGUF model ({error}): use its Hugging Face folder.") from error
     return folder
 
@@ -84,7 +87,9 @@ def _convert(path: Path, folder: Path) -> None:
         if found not in known:
             raise UserError(f"{path} has the {what} {found!r}: use its Hugging Face folder instead.")
     config, stored = _config(own), {each.name: each for each in reader.tensors}
-    unknown = [name for name in own if fields.get(f"{family}.{name}") and name not in _FAMILIES[family]]
+    known_fields = _FAMILIES[family] | {name for name in _OFF_AT_ZERO if not own.get(name)}
+    unknown = [name for name in own if f"{family}.{name}" in fields and name not in known_fields]
+    unknown += [name for name in _NORMALIZERS if fields.get(name)]
     sizes = ("rope.dimension_count", "attention.value_length")
     if unknown := unknown + [name for name in sizes if own.get(name, config["head_dim"]) != config["head_dim"]]:
         raise UserError(f"{path} has the setting {unknown[0]!r}: use its Hugging Face folder instead.")

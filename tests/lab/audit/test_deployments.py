@@ -90,8 +90,9 @@ def test_a_torn_line_and_a_file_that_cannot_be_read_are_gaps_and_the_rest_is_che
         history.write_bytes(b"".join([*whole[:at], whole[at][:cut], *whole[at + 1 :]]))
         verdicts = audit_run(archive, None, run / "devices")
         assert not any(each.breaches for each in verdicts) and verdicts[3].checked == sound[3].checked
-    sorted(archive.iterdir())[1].write_bytes(b"\x1f\x8b torn")
-    assert not breaches(archive, run) and "cannot be read" in " ".join(audit_run(archive)[0].unchecked)
+    for left in b"\x1f\x8b torn", b"":
+        sorted(archive.iterdir())[1].write_bytes(left)
+        assert not breaches(archive, run) and "cannot be read" in " ".join(audit_run(archive)[0].unchecked)
 
 
 def test_a_restore_is_no_breach_wherever_its_backup_was_taken_and_hides_none_that_follows(tmp_path):

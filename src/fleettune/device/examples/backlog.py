@@ -133,7 +133,7 @@ class Backlog:
         return skipped
 
     def _count_left_out(self, file: int, scan: _Scan, skipped_rows: dict[int, str], hashes: np.ndarray) -> None:
-        """Counts all but those that lie before a trained line and were counted then. `hashes` tell even copies apart."""
+        """Counts all but those that lie before a trained line and were counted then. `hashes` tell copies apart."""
         lines, broken, skipped = self._inventory.files[file], Findings(), Findings()
         reported = self._inventory.reported
         was_counted = reported.searchsorted(hashes, "right") > reported.searchsorted(hashes)

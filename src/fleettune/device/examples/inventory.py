@@ -172,8 +172,8 @@ class Inventory:
         lines = np.frombuffer(body, LINE, sum(sizes)).copy()
         hashes = np.frombuffer(body[lines.nbytes :], np.uint32)
         files = [lines[start:stop] for start, stop in pairwise(np.cumsum([0, *sizes]))]
-        rest = hashes[:left_out], hashes[left_out:], held_back, search and Search.from_json(search), *last
-        return cls(position, files[:present], files[present:], starts, most_lines, *rest)
+        rest = hashes[:left_out], hashes[left_out:], held_back, search and Search.from_json(search)
+        return cls(position, files[:present], files[present:], starts, most_lines, *rest, *last)
 
     def _search_returned_files(self) -> None:
         if self.search and not set(self.search.unread) <= set(self._unread):

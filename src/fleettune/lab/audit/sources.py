@@ -78,8 +78,9 @@ class Sources:
 
 
 def _lines_in(path: Path) -> list[lines.AnyLine] | None:
+    """A file of no bytes has lost them, though gzip reads it as one of no lines."""
     try:
         with gzip.open(path) as file:
-            return [*map(lines.decode, file)]
+            return [*map(lines.decode, file)] if path.stat().st_size else None
     except (OSError, EOFError, zlib.error, msgspec.DecodeError):
         return None
