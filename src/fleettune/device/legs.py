@@ -1,6 +1,5 @@
 """A device's legs: it checks each ticket, trains as far as its limits allow, and hands in the update."""
 
-import random
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -20,6 +19,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
 
+_ENDED = Reason.LEG_VOID, Reason.NO_SLOT, Reason.STALE_STAMP
 StopIn = Callable[[int, str], int]
 """Where a leg must stop that begins at this index of the backlog, in this cluster."""
 
@@ -30,7 +30,8 @@ class Legs:
     ) -> None:
         self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
         self._subscription, self._bookmarks = subscription, bookmarks
-        self._failed_legs = self._void_updates = 0
+        self._failed_legs = self.lost_leg = 0
+        """The latest leg's number, if a server said that it had ended."""
         self.failed_server = ""
         """The split server at which the latest leg failed, if it did."""
         self.least_bytes = 0
@@ -53,6 +54,7 @@ class Legs:
         if isinstance(failure := leg.failure, Refused):
             self._disk.record(night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
         self.failed_server = ticket.server if failure else ""
+        self.lost_leg = ticket.leg if isinstance(failure, Refused) and failure.reason in _ENDED else 0
         if request is None:
             self._disk.record(night, "abandoned", leg=ticket.leg, why=str(failure))
             self._servers.back_off(self._failed_legs)
@@ -63,8 +65,6 @@ class Legs:
         request.bookmark = self._bookmarks.write(self._disk.inventory, position + pending.receipt.examples)
         self._disk.put_pending(pending)
         self.deliver()
-        if self._void_updates > 1:  # clones of one device void each other's legs for as long as they keep in step
-            self._servers.rest(random.uniform(0, 2 ** min(self._void_updates, 4) * max(1.0, sum(leg.step_s))))
 
     def _while_allowed(
         self, config: ModelConfig, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket
@@ -112,7 +112,7 @@ class Legs:
             if refusal.reason == Reason.BYTE_CAP:  # the device's own, so the update waits for the next round's
                 raise
             self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
-            self._void_updates += refusal.reason == Reason.LEG_VOID
+            self.lost_leg = receipt.leg if refusal.reason in _ENDED else 0
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
@@ -121,5 +121,4 @@ class Legs:
             self._disk.held_back.note_leg(pending.night, trained, pending.cluster)
             if self._disk.inventory.is_next(pending.position, receipt.examples):
                 self._disk.advance(pending.position + receipt.examples)
-            self._void_updates = 0
         self._disk.clear_pending()

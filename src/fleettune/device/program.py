@@ -347,6 +347,7 @@ class Device:
             memory_bytes=self._memory_bytes,
             highest_version=self._notes.highest_version,
             avoid=self._legs.failed_server,
+            lost_leg=self._legs.lost_leg,
             layers=self._download.layers,
             measures=self._will_measure,
             backlog=backlog.summary(),

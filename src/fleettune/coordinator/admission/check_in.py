@@ -22,6 +22,8 @@ from fleettune.wire.calls import CHECK_IN_HOLD_S
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
 
 RATE_LIMITED_S = 2 * REPORT_EVERY_S
+CLONE_SILENT_S = 20.0
+"""A clone's leg that has stored no step for so long may be replaced."""
 
 
 class CheckInService:
@@ -81,6 +83,8 @@ class CheckInService:
             return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
         if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
+        if self._is_a_clone_training(device, request):
+            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         if request.fingerprint:
             self._view.fingerprints.note(name, Report.of(request))
         if first := clustering.centres_for(request, state):
@@ -138,6 +142,11 @@ class CheckInService:
         if is_due and not await self._reporter.record(name, request, None):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return clustering.wait_for_founding(state, is_free, now)
+
+    def _is_a_clone_training(self, device: Device, request: pb.CheckInRequest) -> bool:
+        """A new ticket would end its leg, and the two would undo each other's until both were refused."""
+        leg = self._ledger.state.legs.get(device.leg or 0)
+        return bool(leg and 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S)
 
     def _is_too_early_to_place(self, device: Device, request: pb.CheckInRequest, is_waking: bool) -> bool:
         """A new device that cannot choose takes the only cluster, once it is clear that there is only one."""

@@ -1,0 +1,44 @@
+"""Machines with one state folder take turns, however long their legs are."""
+
+import asyncio
+import shutil
+from dataclasses import replace
+from threading import Event
+
+from fleettune.coordinator.admission import check_in
+from fleettune.wire import calls
+from tests.device.test_limits import limited
+from tests.device.test_night import history, night
+from tests.support.servers import running_servers
+
+
+async def test_a_clone_whose_leg_was_ended_by_the_others_waits_until_that_is_saved(tmp_path, monkeypatch):
+    monkeypatch.setattr(check_in, "CLONE_SILENT_S", 300)
+    first_trains, second_trains, first_has_asked_again, answers = Event(), Event(), Event(), []
+
+    def of_the_first(call, reply):
+        if call is calls.BACKWARD:
+            first_trains.set()
+            assert second_trains.wait(300)
+        elif call is calls.CHECK_IN and second_trains.is_set():
+            answers.append(reply)
+            first_has_asked_again.set()
+        return reply
+
+    def of_the_second(call, reply):
+        if call is calls.BACKWARD:
+            second_trains.set()
+            assert first_has_asked_again.wait(300)
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        await night(limited(servers, "a", 20)[0])
+        shutil.copytree(tmp_path / "a", tmp_path / "clone" / "a")
+        first = asyncio.create_task(night(limited(servers, "a", 60, of_the_first)[0]))
+        await asyncio.to_thread(first_trains.wait, 300)
+        await night(limited(elsewhere := replace(servers, folder=tmp_path / "clone"), "a", 60, of_the_second)[0])
+        await first
+        assert answers[0].HasField("call_again_s") and not history(elsewhere, "a", "abandoned")
+        assert servers.ledger.state.devices["a"].position == 60
