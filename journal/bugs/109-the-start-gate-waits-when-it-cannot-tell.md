@@ -10,9 +10,13 @@
 snapshot, and has two private servers apply it (`store/replay.py`). It keeps only the message files, so no real node's log, term or vote is touched. With the state forced on real nodes, the store
 was still down after 45 s without this. With it, it starts by itself and every node has every write. If no log reaches the snapshot, the messages are on no disk, and the gate still waits.
 
+At first a log counted as reaching the snapshot if its last term was later, and was cut by index alone. A deposed leader's log can have another entry there, which
+would have been applied as committed. Now the entry must have the snapshot's term too. And what a killed replay leaves, which can fill the disk, is deleted at the next start.
+
 **No fix.** For the first case. Node A restarts, B runs, and C is down. Either A's disk is sound, or it is an old copy, and A and C acknowledged a write that B never
 got. The disks and messages that A and B can see are the same in both, so any rule that starts A in the first loses that write in the second. Only a witness outside the three disks can
 tell them apart, which `fleettune vouch` is. Having every write wait for all three nodes would do too, but then no node could be down at all.
+This holds for a node that dies without warning. One that stops in good order could leave a word with B and on its own disk, and show it on its return. That would shorten the wait after a planned stop only, and has not been built.
 
 **Test.** `tests/store/test_replay.py`, and `test_known_limits.py` for what is open.
 

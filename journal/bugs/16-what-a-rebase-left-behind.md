@@ -9,8 +9,10 @@ alone, and names begin again, as do the generations by which the sweep tells a d
 **Fix.** The rule refuses while any acknowledged update is in no version. A rebase begins a new era, which `Hello` and
 `Adapter` replies carry. An adapter's `release.json` has its model, its hash and its era, and one from an earlier era is
 deleted unless it is still the release. The command deletes the old blobs, and finishes that if it is run again.
+Nothing said so, though: `up` served after a killed rebase, and once there was a cluster the old blobs could not be deleted. Now a mark
+in the store keeps the servers from starting between the record and the last deletion.
 
-**Test.** `tests/ledger/test_rebasing.py`, `tests/device/test_state_folder.py` and `tests/ops/operator/test_rebase.py`.
+**Test.** `tests/ledger/test_rebasing.py`, `tests/device/test_state_folder.py`, `tests/ops/operator/test_rebase.py` and `test_interruptions.py`.
 
 **Cost.** A rebase may need one more round first. A device has no adapter until the new model's first release. The
 protocol and `release.json` have new fields.

@@ -8,6 +8,8 @@
 
 At first the mark alone let it go on. A server that had started just before the mark could put its own record in the place of one of the backup's, and the second try skipped that one without a word. Now the entries are compared at every try.
 
-**Test.** `tests/ops/operator/test_backups.py` kills it after each write; `test_restoring.py`.
+The mark also came only after the backup's hashes were checked, which can take minutes. After a kill in that time, `up` began an empty deployment. Now an empty store is marked as soon as it is reached.
 
-**Cost.** One more request as a reader starts.
+**Test.** `tests/ops/operator/test_backups.py` kills it after each write; `test_restoring.py` and `test_interruptions.py`.
+
+**Cost.** One more request as a reader starts. An empty store in which a restore has failed, even for a mistyped folder, takes only a restore until its folders are emptied again.

@@ -4,6 +4,8 @@ import asyncio
 import os
 import shutil
 
+import pytest
+
 from fleettune.store.gate import vouch_for_disk
 from fleettune.store.positions import raft_path, read_holdings, stream_path
 from fleettune.store.replay import replay
@@ -66,3 +68,38 @@ async def test_a_log_is_replayed_only_as_far_as_it_is_known_to_be_committed(tmp_
         folder = await replay(fetching, tmp_path / "scratch/copied", group)
         messages = b"".join(path.read_bytes() for path in folder.rglob("*.blk"))
         assert b"committed" in messages and b"abandoned" not in messages
+
+
+async def test_a_log_with_another_leaders_entry_at_the_snapshot_is_not_replayed(tmp_path):
+    """A later term does not prove that a log has what was committed: its leader may have been deposed in turn."""
+    async with running_trio(tmp_path) as trio:
+        store, (_, behind, fetching) = await trio.connect(), trio.nodes
+        await store.log.append(b"abandoned")
+        await trio.wait_until_level()
+        trio.processes[FETCHING].terminate()
+        await asyncio.to_thread(trio.processes[FETCHING].wait)
+        trio.kill(*NODES)
+
+        [(group, held)] = [each for each in read_holdings(fetching.data_folder).items() if each[1].stream == "LOG"]
+        term, index = held.snapshot
+        snapshot = fetching.data_folder / raft_path(group) / f"snapshots/snap.{term}.{index}"
+        for other in set(snapshot.parent.iterdir()) - {snapshot}:
+            other.unlink()
+        snapshot.rename(snapshot.with_name(f"snap.{term - 1}.{index}"))
+        lose_messages(behind)
+        for path in stream_path("LOG"), raft_path(group):
+            shutil.copytree(behind.data_folder / path, tmp_path / "scratch/copied" / path)
+        with pytest.raises(ValueError, match="has no entry"):
+            await replay(fetching, tmp_path / "scratch/copied", group)
+
+
+async def test_what_a_killed_replay_has_left_is_deleted_at_the_next_start(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await trio.wait_until_level()
+        trio.kill(FETCHING)
+        (scratch := trio.nodes[FETCHING].data_folder / "transfer/copied").mkdir(parents=True)
+        trio.start(FETCHING)
+        async with asyncio.timeout(120):
+            while not trio.server(FETCHING):
+                await asyncio.sleep(0.05)
+        assert not scratch.exists()

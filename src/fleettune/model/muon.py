@@ -39,6 +39,12 @@ def unflatten(flat: Floats, like: Adapter) -> Adapter:
     return {key: Factors(*(next(parts).reshape(x.shape) for x in factors)) for key, factors in like.items()}
 
 
+def block_widths(layers: int, widths: list[int]) -> dict[int, int]:
+    """The block for each of the widths that a layer's factors have."""
+    widest = SMALL_BLOCK if layers * sum(widths) > MANY_COLUMNS else BLOCK
+    return {width: max(size for size in range(1, widest + 1) if width % size == 0) for width in widths}
+
+
 class Correlations(NamedTuple):
     """What an optimizer had learnt after so many steps."""
 
@@ -54,9 +60,8 @@ class Muon:
         self._layers = len({layer for layer, _ in adapter})
         shapes = [x.shape for factors in list(adapter.values())[: len(adapter) // self._layers] for x in factors]
         self._rank, self._ends = shapes[0][0], np.cumsum([rank * width for rank, width in shapes])[:-1]
-        is_large = self._layers * sum(width for _, width in shapes) > MANY_COLUMNS
-        widest = SMALL_BLOCK if is_large else BLOCK
-        self._factors = [_Whitener(self._layers, rank, width, widest) for rank, width in shapes]
+        blocks = block_widths(self._layers, [width for _, width in shapes])
+        self._factors = [_Whitener(self._layers, rank, width, blocks[width]) for rank, width in shapes]
         self.steps = 0
         self.settled = self.settling = self._frozen()
         self._observed = self._settles_at = 0.0
@@ -141,9 +146,9 @@ class Muon:
 class _Whitener:
     """One factor of every layer: the covariance of its gradient's rows, and of each block of its columns."""
 
-    def __init__(self, layers: int, rank: int, width: int, widest: int) -> None:
+    def __init__(self, layers: int, rank: int, width: int, block: int) -> None:
         note_progress()
-        self._block = block = max(size for size in range(1, widest + 1) if width % size == 0)
+        self._block = block
         self._rows_LRR, self._row_root_LRR = np.tile(np.eye(rank, dtype=np.float32), (2, layers, 1, 1))
         shape = 2, layers, width // block, 1, 1
         self._columns_LNBB, self._column_root_LNBB = np.tile(np.eye(block, dtype=np.float32), shape)

@@ -25,6 +25,7 @@ _MANIFEST, _LOG, _BLOBS, _UNFINISHED = "manifest.json", "log.bin", "blobs", "unf
 _HEADER = struct.Struct("<QdI")  # sequence, time, length
 _ENTRIES_IN_FLIGHT = 128
 _PRIVATE = 0o600
+_RESERVED = f"{RESTORING}.1"
 
 
 @dataclass(frozen=True)
@@ -126,6 +127,12 @@ def _claimed(folder: Path) -> Iterator[None]:
             (folder / _UNFINISHED).unlink()
 
 
+async def reserve_for_restore(store: Store) -> None:
+    """Marks a store that is empty, so that no server begins a new ledger in it. Checking a backup can take minutes."""
+    if not await store.log.last_sequence() and not await store.blobs.keys():
+        await store.blobs.put(_RESERVED, b"")
+
+
 async def restore(
     store: Store, folder: Path, closing_entry: bytes | None = None, earlier: Iterable[str] = ()
 ) -> Backup:
@@ -137,13 +144,16 @@ async def restore(
     backup = await asyncio.to_thread(verified, folder)
     label, content = f"{RESTORING}.0", json.dumps(asdict(backup)).encode()
     mark, present, keys = await key_of(label, content), await store.log.extent(), await store.blobs.keys()
+    reserved = {await key_of(_RESERVED, b"")}.intersection(keys)
     is_untrimmed = present.first == backup.first_sequence or not present.last
-    has_no_more = is_untrimmed and present.last <= backup.last_sequence and set(keys) <= set(backup.blobs)
+    has_no_more = is_untrimmed and present.last <= backup.last_sequence and set(keys) <= {*backup.blobs, *reserved}
     if not ((mark in keys or has_no_more) and await _agrees_with(store, present, folder)):
         raise UserError(
             "The store already holds another log, or this backup in full: restore into nodes with empty folders."
         )
     await store.blobs.put(label, content)
+    for key in reserved:
+        await store.blobs.delete(key)
     await store.replace([*backup.history, *earlier])
     await store.log.trim(backup.first_sequence - 1)
     for key in backup.blobs:

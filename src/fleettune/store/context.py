@@ -12,12 +12,14 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.records import Terms
+from fleettune.ledger.state import State
 from fleettune.model.base import BaseModel
 from fleettune.model.parts import identity_of
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.follower import Ledger
+from fleettune.store.follower import Ledger, patiently
+from fleettune.store.labels import REBASING, Label
 from fleettune.store.presence import Member
 from fleettune.wire import meters
 from fleettune.wire.identity import Credentials, Signer
@@ -97,9 +99,19 @@ class Context:
             while ledger.state.terms is None:
                 with suppress(StoreUnavailable):
                     await ledger.propose(terms)
+            if await patiently(lambda: is_amid_rebase(self.store, ledger.state)):
+                raise UserError(
+                    "A rebase of this store has not finished: run `fleettune up --only store`, "
+                    "and `fleettune rebase` again."
+                )
             check_terms(terms, ledger.state.terms)
             self.vitals.ledger = ledger
             yield ledger
+
+
+async def is_amid_rebase(store: Store, state: State) -> bool:
+    """Whether the ledger has a new model, and the old one's blobs are not all deleted."""
+    return any(Label.of(key).number < state.answers.rebased_in for key in await store.blobs.chunk_counts(REBASING))
 
 
 def check_terms(own: Terms, cluster: Terms) -> None:

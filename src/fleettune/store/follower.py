@@ -44,10 +44,10 @@ class Ledger:
         The block ends with `OtherRules` at a record that this release cannot judge, and with `Trimmed` if the reader
         falls behind the log's start. A server is then started afresh, from a snapshot.
         """
-        ledger = cls(store, await _patiently(lambda: snapshots.starting_state(store)))
+        ledger = cls(store, await patiently(lambda: snapshots.starting_state(store)))
         async with asyncio.TaskGroup() as tasks:
             follower = tasks.create_task(ledger._follow())
-            await _patiently(ledger._catch_up)
+            await patiently(ledger._catch_up)
             yield ledger
             follower.cancel()
 
@@ -103,7 +103,7 @@ class Ledger:
             self._changed.clear()
 
 
-async def _patiently(attempt: Callable[[], Awaitable[T]]) -> T:
+async def patiently(attempt: Callable[[], Awaitable[T]]) -> T:
     """Waits out an outage, and says why. A store that stays full needs the operator, so that error is raised."""
     while True:
         try:

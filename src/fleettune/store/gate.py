@@ -253,7 +253,7 @@ class Gate:
 
     async def _copy(self, copy: Copy) -> None:
         source, data_folder = Address.parse(self._node.addresses[copy.source.index]), self._node.data_folder
-        shutil.rmtree(scratch := data_folder / "transfer", ignore_errors=True)
+        shutil.rmtree(scratch := self._node.scratch_folder, ignore_errors=True)
         try:
             for path in copy.paths:
                 async with self._call(source) as (report, reader, writer):

@@ -37,6 +37,7 @@ async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None
         await _take(lock, node)
         _check_ports(node)
         check_place(node)
+        await asyncio.to_thread(shutil.rmtree, node.scratch_folder, ignore_errors=True)  # it may have filled the disk
         gate = Gate(node, disk := disk or DiskProbe(node.folder))
         async with gate.listening():
             with disk.running():

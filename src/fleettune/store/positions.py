@@ -50,12 +50,12 @@ def read_holdings(data_folder: Path) -> dict[str, Holding]:
     return holdings
 
 
-def cut_log(group: Path, last: int) -> None:
-    """Drops the entries after that one. Only for a scratch copy of a Raft log."""
+def cut_log(group: Path, last: Position) -> None:
+    """Drops the entries after that one, which the log must have with that term. Only for a scratch copy."""
     (group / "msgs/index.db").unlink(missing_ok=True)
     for path in _newest_first(group / "msgs"):
         block = path.read_bytes()
-        if ends := [end for sequence, _, end in _records(block) if sequence == last]:
+        if ends := [end for position, end in _appends(block) if position == last]:
             path.write_bytes(block[: ends[-1]])
             return
         path.unlink()
@@ -84,7 +84,7 @@ def _position(group: Path) -> Position:
     positions = list(_snapshots(group))
     for path in _newest_first(group / "msgs"):
         if appends := list(_appends(path.read_bytes())):
-            positions.append(appends[-1])
+            positions.append(appends[-1][0])
             break
     return max(positions, default=NOTHING)
 
@@ -119,12 +119,13 @@ def _newest_first(folder: Path) -> list[Path]:
     return sorted(folder.glob("*.blk"), key=lambda path: int(path.stem), reverse=True)
 
 
-def _appends(block: bytes) -> Iterator[Position]:
-    for sequence, body, _ in _records(block):
+def _appends(block: bytes) -> Iterator[tuple[Position, int]]:
+    """Each entry's position, and where it ends."""
+    for sequence, body, end in _records(block):
         if len(body) >= _APPEND.size:
             _, term, _, _, previous_index = _APPEND.unpack_from(body)
             if sequence == previous_index + 1:  # not a tombstone
-                yield term, sequence
+                yield (term, sequence), end
 
 
 def _records(block: bytes) -> Iterator[tuple[int, bytes, int]]:

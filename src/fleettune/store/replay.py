@@ -24,7 +24,7 @@ _ATTEMPT_S, _PATIENCE_S = 2.0, 300.0
 
 async def replay(node: StoreNode, copied: Path, group: str) -> Path:
     """`copied` has a peer's stream and log. Returns the stream's folder, as of this node's snapshot."""
-    stream, _, needed, (_, committed) = read_holdings(node.data_folder)[group]
+    stream, _, needed, committed = read_holdings(node.data_folder)[group]
     addresses = _private_addresses()
     pair = [
         replace(node, folder=copied.with_name(str(index)), index=index, addresses=addresses, listen_host=_HOST)

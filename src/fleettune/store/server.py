@@ -63,6 +63,11 @@ class StoreNode:
         return self.folder / DATA_FOLDER
 
     @property
+    def scratch_folder(self) -> Path:
+        """For what the gate copies from a peer."""
+        return self.data_folder / "transfer"
+
+    @property
     def damage_mark(self) -> Path:
         """Exists once NATS has found a file that it cannot start from. Only NATS can check that file's hash."""
         return self.data_folder / "damaged"

@@ -1,11 +1,19 @@
 """`fleettune plan` names the limit that binds, and each limit follows its own inputs."""
 
 import json
+import re
 
 import pytest
 from click.testing import CliRunner
 
+from fleettune.aggregator import saved_replica
+from fleettune.aggregator.merge import Merge
 from fleettune.cli import main
+from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack
+from fleettune.model.base import SMALL_MODEL
+from fleettune.model.config import ModelConfig
+from fleettune.model.recipe import Recipe
+from fleettune.model.replica import Replica
 
 
 def said(*arguments: object) -> str:
@@ -74,3 +82,17 @@ def test_impossible_inputs_are_refused_with_what_to_do():
     assert "scanner lacks the memory" in said("--model", "1b", "--cut", 8)
     assert "give a --cut below" in said("--cut", 99)
     assert "give --scanners" in said("--scanners", 0, "--tablets", 0, "--boxes", 0)
+
+
+def test_it_counts_a_version_with_all_that_is_stored_beside_it():
+    config, rank, cut = ModelConfig.load(SMALL_MODEL), Recipe.version_rank, Recipe.cut
+    lower = of_layers(version := initial_adapter(config, rank), range(cut))
+    replica, night = Replica(config, version, cut, 0, 1.0), saved_replica.Night("c1", 1)
+    lead = saved_replica.pack(night, 0, replica.stride, replica.optimizer.save_latest(), Merge(config, lower))
+    written = len(pack(version, VERSION_CODEC) + pack(lower, VERSION_CODEC) + lead)
+    kept = written + len(replica.optimizer.save())
+
+    why = plan("--tasks", 1000)["limits"]["store"]["why"]
+    _, a_night, quota = (1e9 * float(each.replace(",", "")) for each in re.findall(r"([\d,.]+) GB", why))
+    assert a_night == pytest.approx(1000 * 32 * written, rel=0.05)
+    assert quota == pytest.approx(1000 * 16 * kept, rel=0.05)

@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 from fleettune.coordinator.admission.planning import LEAST_RANK, LIGHT_ABOVE_KB, SKIPS
 from fleettune.errors import UserError
+from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
-from fleettune.model.footprint import device_bytes, device_flops, server_flops, version_bytes
+from fleettune.model.footprint import device_bytes, device_flops, server_flops, stored_bytes
 from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import DEFAULT_LIMIT
@@ -23,8 +24,8 @@ WINDOW_SHARE = 0.75
 LEG_PASSES = 32
 FEWEST_VERSIONS = 32
 """A cluster's in one night. A store with room for more gets more, up to one a second."""
-STORED_TIMES = 4
-"""A version is stored with its replica's lead and its optimizers' state."""
+KEPT_VERSIONS = KEPT_ROUNDS + 2
+"""A cluster's: one from each kept round, its head and its release."""
 LONG_DAY = math.exp(NormalDist(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD).inv_cdf(0.99))
 """The examples of the device at the 99th percentile, over the mean."""
 
@@ -187,6 +188,8 @@ def _links(kinds: dict[str, DeviceCost], work: Work, site: Site, step_s: float, 
 def _store(kinds: dict[str, DeviceCost], work: Work, site: Site) -> Limit:
     a_leg_each = sum(cost.devices * cost.share_in_window * _update_bytes(work, cost.rank) for cost in kinds.values())
     updates = work.passes / LEG_PASSES * a_leg_each
-    versions = work.clusters * FEWEST_VERSIONS * STORED_TIMES * version_bytes(work.config, Recipe.version_rank)
+    written, shared = stored_bytes(work.config, work.cut, Recipe.version_rank)
+    versions, kept = work.clusters * FEWEST_VERSIONS * written, work.clusters * KEPT_VERSIONS * (written + shared)
     why = f"{updates / 1e9:,.1f} GB of updates, and {versions / 1e9:,.1f} GB for {FEWEST_VERSIONS} versions a cluster"
+    why += f"; it keeps {kept / 1e9:,.1f} GB of versions"
     return Limit((updates + versions) / site.store, why, "add store nodes, and raise --store-mb-s")

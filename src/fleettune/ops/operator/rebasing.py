@@ -6,14 +6,17 @@ from pathlib import Path
 from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ledger.rebasing import rebase
+from fleettune.ledger.recovery import needed_blobs
+from fleettune.ledger.state import State
 from fleettune.model.base import BaseModel, check_whole
 from fleettune.model.parts import identity_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.recovery import back_up, running_servers
 from fleettune.ops.operator.session import enact
 from fleettune.store.client import Store
+from fleettune.store.context import is_amid_rebase
 from fleettune.store.follower import Ledger
-from fleettune.store.labels import RESTORING, SNAPSHOT, Label
+from fleettune.store.labels import REBASING, RESTORING, SNAPSHOT, Label
 
 _ADVICE = "let a round finish on the old model, as with `fleettune open --wait`, and then set `model` in the file"
 
@@ -26,14 +29,19 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
     record = records.Rebase(records.Terms(identity_of(base), recipe.version_rank, recipe.cut))
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
-    if record.terms == ledger.state.terms and not ledger.state.clusters:
-        await _delete_old_blobs(store)  # which an interrupted rebase has left
-        raise UserError("The deployment has this model already, and nothing of another is left: run `fleettune up`.")
+    if record.terms == ledger.state.terms:
+        if not await is_amid_rebase(store, ledger.state):
+            raise UserError(
+                "The deployment has this model already, and nothing of another is left: run `fleettune up`."
+            )
+        await _delete_old_blobs(store, ledger.state)
+        return "The interrupted rebase is finished. To go back, restore the backup that it made."
     if why := rebase(copy(ledger.state), record):
         raise UserError(f"Nothing was done, since {why}: {_ADVICE}.")
     await back_up(store, backup_folder)
+    await store.blobs.put(str(Label(REBASING, ledger.state.number)), b"")
     await enact(ledger, record, _ADVICE)
-    await _delete_old_blobs(store)
+    await _delete_old_blobs(store, ledger.state)
     devices = sum(not device.revoked for device in ledger.state.devices.values())
     return (
         f"The model is changed, and {devices} devices stay enrolled. To go back, restore {backup_folder}.\n"
@@ -42,8 +50,11 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
     )
 
 
-async def _delete_old_blobs(store: Store) -> None:
-    """No sweep can tell them from the new clusters' next versions, since names and generations begin again."""
-    for key in await store.blobs.keys():
-        if Label.of(key).kind not in (RESTORING, SNAPSHOT):
+async def _delete_old_blobs(store: Store, state: State) -> None:
+    """No sweep can tell them from the new clusters' next versions, since names and generations begin again.
+
+    So no server starts until the mark, which goes last, is gone.
+    """
+    for key in sorted(await store.blobs.keys(), key=lambda key: Label.of(key).kind == REBASING):
+        if Label.of(key).kind not in (RESTORING, SNAPSHOT) and key not in needed_blobs(state):
             await store.blobs.delete(key)

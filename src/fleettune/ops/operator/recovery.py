@@ -54,6 +54,7 @@ async def back_up(store: Store, folder: Path) -> Contents:
 
 async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
     """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
+    await backup.reserve_for_restore(store)
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
     state = _replay(folder, taken := backup.verified(folder))

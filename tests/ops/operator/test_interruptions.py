@@ -1,0 +1,73 @@
+"""A restore or a rebase that is killed outside its main work is not served either, and can be finished."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.ledger import records as r
+from fleettune.model.recipe import Recipe
+from fleettune.ops.operator import rebasing, recovery
+from fleettune.store import backup
+from fleettune.store.blobs import Blobs
+from fleettune.store.context import Context
+from fleettune.store.follower import Ledger
+from tests.ops.operator.test_backups import Killed, Night
+from tests.ops.operator.test_rebase import other_model
+from tests.support.store import running_trio
+
+OLD = r.Terms("the old model", Recipe.version_rank, Recipe.cut)
+
+
+def die(*_):
+    raise Killed
+
+
+async def serve(store, terms: r.Terms) -> None:
+    async with Context.following_ledger(SimpleNamespace(store=store, terms=terms, vitals=SimpleNamespace())):
+        pass
+
+
+async def test_a_restore_that_is_killed_while_it_checks_the_backup_is_not_served(tmp_path, monkeypatch):
+    monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
+    deployment, folder = SimpleNamespace(authority=tmp_path), tmp_path / "backup"
+    async with running_trio(tmp_path / "old") as trio:
+        head = await Night(store := await trio.connect()).new_version()
+        await recovery.back_up(store, folder)
+        with pytest.raises(UserError, match="no readable"):
+            await recovery.restore(deployment, store, tmp_path / "mistyped")
+        await serve(store, OLD)
+    async with running_trio(tmp_path / "new") as trio:
+        store = await trio.connect()
+        with monkeypatch.context() as patch, pytest.raises(Killed):
+            patch.setattr(backup, "verified", die)
+            await recovery.restore(deployment, store, folder)
+        with pytest.raises(UserError, match="has not finished"):
+            await serve(store, OLD)
+        await recovery.restore(deployment, store, folder)
+        await serve(store, OLD)
+        assert await store.blobs.keys() == [head]
+
+
+@pytest.mark.parametrize("killed_at", [(rebasing, "enact"), (Blobs, "delete")], ids=["its record", "a deletion"])
+async def test_a_killed_rebase_has_not_begun_or_is_not_served(tmp_path, monkeypatch, killed_at):
+    monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
+    deployment = SimpleNamespace(model=other_model(tmp_path / "other"), recipe=Recipe())
+    async with running_trio(tmp_path) as trio:
+        head = await Night(store := await trio.connect()).new_version()
+        await serve(store, OLD)
+        async with Ledger.following(store) as ledger:
+            monkeypatch.setattr(type(ledger.state), "settled", True)
+            with monkeypatch.context() as patch, pytest.raises(Killed):
+                patch.setattr(*killed_at, die)
+                await rebasing.change_model(deployment, store, ledger, tmp_path / "first")
+            assert head in await store.blobs.keys()
+            if ledger.state.terms == OLD:
+                await serve(store, OLD)
+            else:
+                with pytest.raises(ExceptionGroup) as errors:
+                    await serve(store, ledger.state.terms)
+                assert errors.group_contains(UserError, match="rebase.* has not finished")
+            await rebasing.change_model(deployment, store, ledger, tmp_path / "second")
+            await serve(store, ledger.state.terms)
+            assert ledger.state.terms != OLD and not await store.blobs.keys()
