@@ -6,6 +6,8 @@
 
 **Fix.** The gate connects first, and then asks for the handshake.
 
+A node that was stopped while it answered a peer logged another, with a `CancelledError`: Python 3.11 does so for a handler that is cancelled. It now just ends.
+
 **Test.** `tests/store/test_gate_calls.py` tries the two events at every turn of the event loop.
 
 **Cost.** None.

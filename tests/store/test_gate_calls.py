@@ -38,3 +38,20 @@ def test_a_peer_that_hangs_up_as_the_call_is_given_up_leaves_no_traceback(tmp_pa
         listener.setblocking(False)
         uvloop.run(call_at_every_turn())
     assert not complaints
+
+
+def test_a_node_that_stops_while_it_answers_a_peer_leaves_no_traceback(tmp_path):
+    trio, complaints = Trio(tmp_path, 1 << 30, 0, False, None), []
+    gate, peer = (Gate(node, DiskProbe(tmp_path)) for node in trio.nodes[:2])
+    gate._report = gate._read_disk()
+
+    async def stop_in_mid_answer() -> None:
+        asyncio.get_running_loop().set_exception_handler(lambda _, complaint: complaints.append(complaint["message"]))
+        async with gate.listening(), peer._call(trio.nodes[0].address):
+            for task in (others := asyncio.all_tasks() - {asyncio.current_task()}):
+                task.cancel()  # as at the end of `run`
+            await asyncio.wait(others)
+
+    with trio.claims:
+        uvloop.run(stop_in_mid_answer())
+    assert not complaints

@@ -82,7 +82,8 @@ class Gate:
 
         async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             door.trust(os.fsdecode(writer.get_extra_info("peername") or ""))
-            await self._answer(reader, writer)
+            with suppress(asyncio.CancelledError):  # Python 3.11 logs a traceback for a handler that ends so
+                await self._answer(reader, writer)
 
         (inside := socket.socket(socket.AF_UNIX)).bind(f"\0{door.inside}")
         server = await asyncio.start_unix_server(answer, sock=inside, ssl=tls)
