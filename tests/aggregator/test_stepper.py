@@ -11,6 +11,8 @@ from fleettune.aggregator import lanes
 from fleettune.aggregator.stepper import Stepper, Workers
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.codec import encode_flat
+from fleettune.model.muon import flatten
+from fleettune.model.probe import flat_probe
 from fleettune.model.replica import Replica
 from fleettune.store.context import running
 from fleettune.store.presence import Member
@@ -165,3 +167,19 @@ async def test_a_replica_is_told_who_is_at_work_and_when_a_step_is_of_newcomers(
         while replica.optimizer.steps < 3:
             await asyncio.sleep(0.01)
     assert replica.devices_at_work == 2 and told.call_count == 1
+
+
+@pytest.mark.parametrize("devices_left", [40, 1])
+async def test_the_recorded_lead_is_all_that_a_version_leaves_out_whatever_the_replica_says(devices_left, monkeypatch):
+    replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    gradient = np.random.default_rng(0).standard_normal(len(replica.parameters), np.float32)
+    stepper = Stepper(Script("ann").state, "c1", 1, replica, Workers(Mock(), Mock()))
+    replica.devices_at_work = 40
+    replica.step(gradient, 400, 40)
+    stale, replica.devices_at_work = replica.published(), devices_left
+    replica.step(gradient, 10, 1)
+    sound = (await stepper.snapshot()).lead.after
+    assert sound == pytest.approx(flat_probe(replica.stride.lead), abs=1e-5)
+    left_out = flat_probe(flatten(replica.published()) - flatten(stale))
+    monkeypatch.setattr(replica, "published", lambda: stale)
+    assert (await stepper.snapshot()).lead.after == pytest.approx(sound + left_out, abs=1e-5)

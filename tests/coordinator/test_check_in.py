@@ -65,8 +65,8 @@ async def test_a_device_whose_allowance_is_spent_gets_no_leg_and_status_says_why
     assert refusal.value.reason == facts["reason"] == Reason.ALLOWANCE_SPENT and facts["examples_left"] == 5600
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="A device's examples are acknowledged in one order.")
 async def test_a_device_that_has_spent_one_clusters_allowance_is_not_sent_away_with_work_for_another():
     coordinator = Coordinator(box=6000, van1=100, van2=100)
     coordinator.hand_in(coordinator.assign("box"), at=0, examples=400)
-    await coordinator.call("box", for_other_clusters=100)
+    assert (await coordinator.call("box", for_other_clusters=100, can_put_off=True)).put_off
+    assert not coordinator.state.devices["box"].done

@@ -22,6 +22,7 @@ from fleettune.ledger.records import Lead, LegSteps, SlowStep
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import Codec, encode_flat
+from fleettune.model.muon import flatten
 from fleettune.model.probe import flat_probe
 from fleettune.model.replica import MIXED_PASSES, Replica, Stride
 from fleettune.store.context import running
@@ -113,7 +114,7 @@ class Stepper:
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
         self._had_gradient = False
-        self._lead, self._saved = flat_probe(replica.stride.lead).tolist(), replica.optimizer.settling
+        self._lead, self._saved = _lead_probe(replica, replica.published()), replica.optimizer.settling
         self._pulls: dict[str, float] = {}
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
@@ -140,7 +141,7 @@ class Stepper:
         if replica.optimizer.settling is not self._saved:
             settled, self._saved = replica.optimizer.save(), replica.optimizer.settling
         moves = math.exp(-replica.faded), replica.travelled, self._had_gradient
-        lead = Lead(self._lead, flat_probe(stride.lead).tolist(), *moves)
+        lead = Lead(self._lead, _lead_probe(replica, published), *moves)
         self._unstored, self._slow_steps, self._lead, self._had_gradient = defaultdict(list), [], lead.after, False
         replica.faded = replica.travelled = 0.0
         saved = stride, replica.optimizer.save_latest(), settled
@@ -306,6 +307,12 @@ class Stepper:
         if gathered.gradient is not None and gathered.gradient.any():
             self._had_gradient = True
             self._parameters, self._weights = await asyncio.to_thread(move, gathered.gradient), self._weights + 1
+
+
+def _lead_probe(replica: Replica, published: Adapter) -> list[float]:
+    """From the weights themselves, so that an audit sees all that a version leaves out, whatever the replica says."""
+    stride = replica.stride
+    return flat_probe(replica.parameters - flatten(published) + stride.is_at_mean * stride.lead).tolist()
 
 
 def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> LegSteps:

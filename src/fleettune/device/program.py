@@ -2,6 +2,7 @@
 
 import logging
 import time
+from array import array
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -269,7 +270,7 @@ class Device:
 
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
         encoding = encoder(self._base.folder, self._token_limit)
-        backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others)
+        backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others, self._put_off)
         sketcher, earlier_ED = Sketcher(self._base), self._disk.sketches.before(backlog.examples)
         if len(backlog.examples) < TELLING:  # holding one back must not be what leaves too few
             held = backlog.held_back.some(0, len(backlog.held_back))
@@ -281,6 +282,7 @@ class Device:
         """Returns why there is no more to do."""
         self._disk.train_in(hello.era, hello.former_era)
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
+        self._put_off = array("Q")
         self._notes.began = self._night, self._inventory.position - self._saved
         backlog, fingerprints = self._read_as_heir(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
@@ -315,13 +317,22 @@ class Device:
                 waits = 0 if reply.others_are_coming else self._chooser.has_waited(first)
                 # One whose night ends with its waits gives a busy coordinator longer.
                 self._servers.rest(reply.stray_wait_s * (max(1, waits / 2) if request.is_surely_stray else 1))
+            elif reply.HasField("put_off"):
+                self._put_off_examples_for(request.cluster, backlog)
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._legs.run(self._night, self._base, reply, backlog, self._leg_stop, time.monotonic() - started)
-            if reply.WhichOneof("answer") in ("position", "token_limit") or backlog.is_spent:
+            if reply.WhichOneof("answer") in ("position", "token_limit", "put_off") or backlog.is_spent:
                 del backlog, self._chooser  # two at once may not fit
                 backlog = self._read_as_heir()
+
+    def _put_off_examples_for(self, cluster: str, backlog: Backlog) -> None:
+        """Examples are acknowledged in one order, so those of a spent cluster would keep all others waiting."""
+        indices = self._chooser.for_cluster(self._centres, self._inventory.position - backlog.first, cluster)
+        self._put_off.extend(backlog.examples.digests[index] for index in indices)
+        self._disk.held_back.put_off(self._night, backlog.first + indices)
+        self._disk.record(self._night, "put_off", cluster=cluster, examples=len(indices))
 
     def _leg_stop(self, first: int, cluster: str) -> int:
         return self._chooser.leg_stop(self._centres, first, cluster)
@@ -358,6 +369,7 @@ class Device:
             more = self._chooser.more_like(first) if request.is_surely_stray else []
             request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop, more)
             request.for_other_clusters = self._chooser.for_other_clusters(self._centres, first, request.cluster)
+            request.can_put_off = backlog.may_have_other_work(request.for_other_clusters)
         return request
 
     def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:

@@ -115,6 +115,8 @@ class CheckInService:
             await self._check_allowance(device, cluster, backlog.total - backlog.position)
             waiting = self._waiting(name, device, cluster, request)
         except Refused as refusal:
+            if refusal.reason == Reason.ALLOWANCE_SPENT and request.can_put_off:
+                return pb.CheckInReply(put_off=True)
             if device.excuse != refusal.reason and not await self._reporter.record(name, request, None, refusal.reason):
                 return pb.CheckInReply(call_again_s=RATE_LIMITED_S)  # or the round would wait for it all night
             raise

@@ -53,8 +53,12 @@ class Backlog:
         hold_back: int = 0,
         replacer: Replacer | None = None,
         also_hold: Collection[int] = (),
+        put_off: Sequence[int] = (),
     ) -> None:
-        """Sets aside up to `hold_back` of the newest examples, and those at the places `also_hold` among the usable."""
+        """Sets aside up to `hold_back` of the newest examples, and those at the places `also_hold` among the usable.
+
+        Examples whose digests are in `put_off` are queued after all others.
+        """
         self._inventory, self._also_hold = inventory, also_hold
         self.first = self.total = inventory.position
         """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
@@ -70,7 +74,10 @@ class Backlog:
         new = inventory.count(Status.NEW)
         self._to_queue = new - how_many(new, hold_back)
         self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []
-        skipped = [self._queue(file, scan, encoder) for file, scan in enumerate(scans)]
+        last = [np.isin(lines["digest"], np.array(put_off, np.uint64)) for lines in inventory.files]
+        skipped = [self._queue(file, scan, encoder, ~last[file]) for file, scan in enumerate(scans)]
+        self.put_off_from = self.total
+        skipped = [skipped[file] | self._queue(file, scan, encoder, last[file]) for file, scan in enumerate(scans)]
         bad = [
             new_lines([*scan.checksums, *scan.lines["digest"][list(rows)].tolist()])
             for scan, rows in zip(scans, skipped, strict=True)
@@ -89,6 +96,11 @@ class Backlog:
         """Whether the examples in memory are all trained, while more are queued on disk."""
         return self.first + len(self.examples) <= self._inventory.position < self.total
 
+    def may_have_other_work(self, known: int) -> bool:
+        """Whether putting off its next examples could bring others forward. So many in memory are known to be such."""
+        is_all_in_memory = self.first + len(self.examples) == self.total
+        return self._inventory.position < self.put_off_from and bool(known or not is_all_in_memory)
+
     def summary(self) -> pb.Backlog:
         return pb.Backlog(
             position=self._inventory.position,
@@ -105,10 +117,10 @@ class Backlog:
             for name, lines in zip(self._names, self._inventory.files, strict=True)
         }
 
-    def _queue(self, file: int, scan: _Scan, encoder: Encoder) -> dict[int, str]:
+    def _queue(self, file: int, scan: _Scan, encoder: Encoder, is_due: np.ndarray) -> dict[int, str]:
         """Returns why each skipped row is skipped."""
         lines, rows, skipped = self._inventory.files[file], list[int](), dict[int, str]()
-        for row, example in _new_examples(scan.source, lines):
+        for row, example in _new_examples(scan.source, lines, is_due):
             self._to_queue -= 1
             try:
                 if self._replacer:
@@ -166,9 +178,9 @@ def _scan(source: Source) -> _Scan | None:
     return _Scan(source, new_lines(digests), broken, reasons, checksums)
 
 
-def _new_examples(source: Source, lines: Lines) -> Iterator[tuple[int, Example]]:
+def _new_examples(source: Source, lines: Lines, is_due: np.ndarray) -> Iterator[tuple[int, Example]]:
     """A source's new examples. If it has changed since its scan, the rest is left for the next reading."""
-    is_new = lines["status"] == Status.NEW
+    is_new = is_due & (lines["status"] == Status.NEW)
     if not is_new.any():
         return
     try:

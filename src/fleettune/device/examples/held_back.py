@@ -93,9 +93,17 @@ class HeldBack:
 
     def note_leg(self, tonight: int, positions: range, cluster: str) -> None:
         def is_touched(night: Night) -> bool:
-            return night.number == tonight and night.run[0] < positions.stop and positions.start < night.run[1]
+            return night.number == tonight and max(night.run[0], positions.start) < min(night.run[1], positions.stop)
 
         self._change(lambda nights: [replace(each, cluster=cluster) if is_touched(each) else each for each in nights])
+
+    def put_off(self, tonight: int, positions: np.ndarray) -> None:
+        """The examples at these positions leave their runs, and those behind them move up."""
+
+        def moved(night: Night) -> Night:
+            return replace(night, run=(night.run - positions.searchsorted(night.run)).tolist())
+
+        self._change(lambda nights: [moved(each) if each.number == tonight else each for each in nights])
 
     def drop(self, worthless: Collection[tuple[int, str]]) -> None:
         """Those of these nights and clusters, and all but each cluster's latest few nights."""

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Sequence
-from itertools import takewhile
+from itertools import chain, takewhile
 
 import numpy as np
 
@@ -176,13 +176,21 @@ class Chooser:
 
     def for_other_clusters(self, centres: pb.Centres, first: int, cluster: str) -> int:
         """How many later examples will not draw on its allowance in that cluster."""
+        return sum(run.stop - run.start for run in self._runs_for_others(centres, first, cluster))
+
+    def for_cluster(self, centres: pb.Centres, first: int, cluster: str) -> np.ndarray:
+        """The examples from that one on that will."""
+        others = [range(run.start, run.stop) for run in self._runs_for_others(centres, first, cluster)]
+        return np.setdiff1d(np.arange(first, len(self._examples)), [*chain(*others)])
+
+    def _runs_for_others(self, centres: pb.Centres, first: int, cluster: str) -> list[Run]:
         if centres != self._chosen_among:
             self._chosen_among, self._chosen = centres, {}
         later = [run for run in self._runs if run.start > first]
         for run in (run for run in later if run not in self._chosen):
             self.describe(request := pb.CheckInRequest(), centres, run.start)
             self._chosen[run] = request.cluster
-        return sum(run.stop - run.start for run in later if self._chosen[run] not in ("", cluster))
+        return [run for run in later if self._chosen[run] not in ("", cluster)]
 
     def _describe_few(self, request: pb.CheckInRequest, centres: pb.Centres) -> None:
         if len(alike_ED := self._latest_alike()) < wire.TELLING:
