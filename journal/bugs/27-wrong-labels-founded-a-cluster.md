@@ -38,4 +38,4 @@ Their devices report just what those of a true new task would, so no rule can ha
 adapter [keeps it](92-a-spoilt-night-took-a-device-to-another-task.md) until its second night there. That replaces the cluster's own wait, above, for devices that have
 lost their examples or are outnumbered. `test_wrong_labels_whose_prompts_are_wholly_rewritten_reach_no_device_on_their_first_night` shows it.
 
-It costs a really new task one night on devices that did another before, unless it is declared or the operator runs `fleettune release`. New devices have it at once, and so do `export` and `adapters/<cluster>`.
+That first cost every new task a night, which is [a bug of its own](new-a-new-task-came-a-night-late.md). Now only one whose answers are like the old task's waits.

@@ -23,3 +23,6 @@ with this one. `fleettune release` overrules it, and so does a rollback for a de
 
 That costs a field in `Review` and in `Cluster`. A device whose own labels are wrong for a night may get that night's release a night late. Such devices still
 train in the wrong cluster until their task is declared, which is [107](107-tasks-were-wrongly-joined.md), and can keep its nights from being released.
+
+**A hole in that fix.** A device that was early with a true change of the answers was withheld, and kept the old answers after the change unless it trained and measured again.
+A change now clears the list of those that had an adapter, and each is judged afresh: `tests/coordinator/test_stranding.py`.

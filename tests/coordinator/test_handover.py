@@ -213,3 +213,13 @@ def test_a_stand_in_goes_only_to_devices_that_have_it_and_is_withdrawn_if_the_ba
     assert fleet.review().outcome == "unmeasured"
     fleet.work("other"), fleet.review()
     assert told(fleet) == "c1" and not fleet.cluster.released.number and not fleet.breaches(tmp_path)
+
+
+def test_answers_that_another_cluster_knows_do_not_pass_an_evaluation_set_if_the_prompts_are_not_new():
+    fleet = two_tasks("other")
+    fleet.propose(r.EvaluationSet("c1", "set"))
+    for _ in range(3):
+        fleet.work("other", off=["d1"])
+        for name in fleet.cluster.measuring.awaited[:]:
+            fleet.measure(name, is_new=name == "d0", is_new_work=False)
+        assert fleet.review().outcome == "released" and told(fleet) == "c1"

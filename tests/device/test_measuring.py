@@ -62,14 +62,14 @@ def test_another_days_serial_numbers_make_no_other_work():
     assert not measuring.asks_otherwise(*([(np.array(each.ids), each.answer) for each in day] for day in days))
 
 
-def report_on_a_new_cluster(tonight, reformat, tmp_path, monkeypatch) -> pb.MeasureRequest:
+def report_on_a_new_cluster(tonight, reformat, tmp_path, monkeypatch, respell=str) -> pb.MeasureRequest:
     """Of a device that did `damage` in c1 on its first night, and something in c2 on its second."""
     monkeypatch.setattr(measuring, "losses_under", lambda *given, known: [[0.1] * count for count in given[-1]])
     monkeypatch.setattr(measuring, "measuring_bytes", Mock())
     disk, encoder = Mock(held_back=HeldBack(tmp_path / "held")), Encoder(SMALL_MODEL)
-    for night, task, form in (1, "damage", str), (2, tonight, reformat):
+    for night, task, form, spell in (1, "damage", str, str), (2, tonight, reformat, respell):
         pairs = kestrel.load(task, 0, 1).examples(Random(night), 0, 8)
-        disk.held_back.add(night, 0, [encoder.encode(form(prompt), answer)[:2] for prompt, answer in pairs])
+        disk.held_back.add(night, 0, [encoder.encode(form(prompt), spell(answer))[:2] for prompt, answer in pairs])
         disk.held_back.note_leg(night, range(1), f"c{night}")
     ticket = pb.Sealed(body=pb.EvaluationTicket(versions=[pb.FixedVersion(number=5)] * 3).SerializeToString())
     counted = [pb.HeldBack(night=night, cluster=f"c{night}") for night in (1, 2)]
@@ -94,10 +94,21 @@ def test_the_same_prompts_in_another_form_are_not_new_work(tonight, reformat, is
     assert report.is_new_work == is_new_work
 
 
+@pytest.mark.parametrize(("tonight", "is_new"), [("damage", False), ("damage-twin", False), ("booking", True)])
+def test_only_another_tasks_answers_are_new(tonight, is_new, tmp_path, monkeypatch):
+    report = report_on_a_new_cluster(
+        tonight, partial(codecs.encode, encoding="rot13"), tmp_path, monkeypatch, str.upper
+    )
+    assert report.is_new_work and report.has_new_answers == is_new
+
+
 def test_wrong_labels_whose_prompts_are_wholly_rewritten_reach_no_device_on_their_first_night(tmp_path, monkeypatch):
     report = report_on_a_new_cluster("damage", partial(codecs.encode, encoding="rot13"), tmp_path, monkeypatch)
     fleet = Fleet()
     fleet.night("right")
     fleet.home = fleet.found("c1")
-    fleet.night("other" if report.is_new_work else "wrong")
+    fleet.work("other" if report.is_new_work else "wrong")
+    for name in fleet.kinds:
+        fleet.measure(name, has_new_answers=report.has_new_answers)
+    fleet.review()
     assert {told(fleet, name) for name in fleet.kinds} == {"c1"}

@@ -74,9 +74,12 @@ def retire(state: State, record: Retire) -> str | None:
     cluster.ended = True
     if record.nearest:
         state.clusters[record.nearest].centres = state.clusters[record.nearest].centres + cluster.centres
+    was_spoilt = any(each.may_be_spoilt for each in cluster.reviews if each.is_release)
     for name, device in state.devices.items():
         if device.cluster == record.cluster:
-            device.cluster = former_cluster(state, name)
-            device.uses = device.cluster or device.uses
+            keeps_it = device.uses == record.cluster and not was_spoilt  # what it had before is another task's
+            device.cluster = None if keeps_it else former_cluster(state, name)
+            if device.uses in (None, record.cluster):
+                device.uses = device.cluster or device.uses
     state.grouping += 1
     return None

@@ -346,6 +346,7 @@ class Measurement(Record, frozen=True):
     candidate_swapped_losses: list[float] = []
     is_new_work: bool = False
     """Whether it has examples of other clusters, and is now asked other things than in any of them."""
+    has_new_answers: bool = False
 
 
 class Reviewed(Record, frozen=True):

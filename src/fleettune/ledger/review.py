@@ -58,6 +58,8 @@ class Review(msgspec.Struct, frozen=True):
     """The rules move these to `Cluster.withheld`."""
     is_base_better: bool = False
     """Whether the base model does tonight's work better than the version in use, which is then no stand-in."""
+    may_be_spoilt: bool = False
+    """Whether its devices came from another cluster, and have not plainly taken up another task."""
 
     @property
     def is_release(self) -> bool:

@@ -21,8 +21,17 @@ def is_drawn(secret: int, device: str, among: Collection[str]) -> bool:
     return lot * len(among) < PANEL_SIZE
 
 
-def may_be_asked(secret: int, device: str, cluster: Cluster) -> bool:
-    return is_drawn(secret, device, cluster.served) or is_drawn(secret, device, cluster.unreviewed)
+def may_be_asked(state: State, device: str, name: str) -> bool:
+    cluster, secret = state.clusters[name], state.round.secret
+    is_in_panel = is_drawn(secret, device, cluster.served) or is_drawn(secret, device, cluster.unreviewed)
+    return is_in_panel or (device in cluster.unreviewed and _awaits_release(state, device, name))
+
+
+def _awaits_release(state: State, device: str, name: str) -> bool:
+    """Whether it takes its own measurement to get that cluster's. Among thousands it would seldom be drawn."""
+    cluster = state.clusters[name]
+    is_guest = state.devices[device].uses not in (None, name) and device not in cluster.served
+    return cluster.has_own_release and (is_guest or device in cluster.withheld or device in cluster.waiting)
 
 
 def in_use(state: State, cluster: Cluster) -> Version:
@@ -65,11 +74,13 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
     here = [*filter(is_here, drawn)]
     witnesses = here if len(here) > 1 or len(drawn) < 3 or not cluster.served else drawn  # never one for many
     newcomers = [each for each in trainers if each not in among and is_drawn(secret, each, trainers)]
+    awaiting = {each for each in trainers if _awaits_release(state, each, name)}
+    newcomers += [each for each in trainers if is_drawn(secret, each, awaiting)]
     # If most devices were done at the close, the silent rest are not waited for. Those that have moved to another
     # cluster are compared with the whole fleet, since they may be all that it had.
     asked = [
         each
-        for each in (*witnesses, *newcomers)
+        for each in dict.fromkeys((*witnesses, *newcomers))
         if measures(each)
         and not (device := state.devices[each]).revoked
         and device.excuse in (None, Reason.ALLOWANCE_SPENT)

@@ -268,6 +268,7 @@ class MeasureRequest(_message.Message):
     CANDIDATE_LOSSES_FIELD_NUMBER: _builtins.int
     CANDIDATE_SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     IS_NEW_WORK_FIELD_NUMBER: _builtins.int
+    HAS_NEW_ANSWERS_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
     cluster: _builtins.str
@@ -276,6 +277,8 @@ class MeasureRequest(_message.Message):
     """as in a CheckInRequest"""
     is_new_work: _builtins.bool
     """it has earlier nights' examples, and this cluster's prompts are unlike them all"""
+    has_new_answers: _builtins.bool
+    """and so are its answers"""
     @_builtins.property
     def nights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     @_builtins.property
@@ -320,10 +323,11 @@ class MeasureRequest(_message.Message):
         candidate_losses: _abc.Iterable[_builtins.float] | None = ...,
         candidate_swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
         is_new_work: _builtins.bool = ...,
+        has_new_answers: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "era", b"era"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "candidate_losses", b"candidate_losses", "candidate_swapped_losses", b"candidate_swapped_losses", "cluster", b"cluster", "era", b"era", "held", b"held", "is_new_work", b"is_new_work", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "candidate_losses", b"candidate_losses", "candidate_swapped_losses", b"candidate_swapped_losses", "cluster", b"cluster", "era", b"era", "has_new_answers", b"has_new_answers", "held", b"held", "is_new_work", b"is_new_work", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015

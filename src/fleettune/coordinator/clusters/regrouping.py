@@ -39,7 +39,8 @@ class Regrouper:
         if state.round.number != self._night:
             self._night, self._foundings = state.round.number, Counter()
         members = Counter(each.cluster for each in state.devices.values() if each.cluster and not each.revoked)
-        for name in state.centres.keys() - members.keys():
+        in_use = {each.uses for each in state.devices.values() if not each.revoked}
+        for name in state.centres.keys() - members.keys() - in_use:
             if not (cluster := state.clusters[name]).label and self._night - cluster.used_in > EMPTY_ROUNDS:
                 return Retire(name, f"it has had no devices for {EMPTY_ROUNDS} rounds")
         fleet_size, fingerprints = max(len(reports), members.total()), [each.fingerprint for each in reports.values()]

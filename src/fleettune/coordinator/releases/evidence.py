@@ -30,8 +30,11 @@ class Sample(NamedTuple):
 class Evidence:
     """A group of examples is empty unless half of the devices that were heard have some of it."""
 
-    def __init__(self, measuring: Measuring, night: int, fresh: Collection[int]) -> None:
-        """`fresh` are the nights whose work is in question. All other examples are of released nights."""
+    def __init__(self, measuring: Measuring, night: int, fresh: Collection[int], apart: Collection[str] = ()) -> None:
+        """`fresh` are the nights whose work is in question. All other examples are of released nights.
+
+        Guests, and the devices that are kept `apart` from the release, speak only for themselves unless drawn.
+        """
         self.reports = [report for _, report in measuring.reports if measuring.has_quorum and report.nights]
         witnesses = set(measuring.witnesses)
         heard = [each for each in self.reports if each.device in witnesses or not witnesses]
@@ -44,7 +47,8 @@ class Evidence:
         earlier = {each for report in self.reports for each in report.nights} - set(fresh)
         self.earlier, self.unreleased = self._group(heard, earlier), self._group(heard, fresh)
         self.tonight = self._group(heard, [night])
-        own = [each for each in self.reports if each.device in witnesses or each.device not in measuring.guests]
+        voteless = {*measuring.guests, *apart} - witnesses
+        own = [each for each in self.reports if each.device not in voteless]
         self.trainers = self._group(own, [night])
         """Tonight's examples again, with those of newcomers, who can speak against a version and not for it."""
         self.losses = _losses(own, heard, night, earlier)

@@ -33,10 +33,14 @@ class Handover:
         has_release = is_gated and (self._is_released or cluster.has_own_release)
         measured = [each for each in self._reports.values() if has_release and len(self._served(each))]
         self._usual = float(np.median([self._served(each).mean() for each in measured] or 0))
-        self.withheld = dict(cluster.withheld) if is_gated else {}
+        stale = cluster.served if outcome == "changed" else ()  # what they keep gives the old answers
+        self.withheld = {each: kept for each, kept in cluster.withheld.items() if is_gated and each not in stale}
         self.failed = sorted(each.device for each in measured if self._judge(each))
-        movers = {*cluster.waiting, *(self._measuring.guests if self._is_released else ())} - self.withheld.keys()
-        self.strays = sorted(each for each in movers if not self._may_move(each, is_gated))
+        self._is_linked = evidence.is_linked([(each.new_E, each.swapped_E) for each in evidence.tonight])
+        told = [report for each in self._measuring.guests if (report := self._telling(each))]
+        self.is_new_task = self._is_linked and 2 * sum(each.has_new_answers for each in told) > len(told)
+        guests = self._measuring.guests.keys() - self.withheld.keys() if self._is_released else ()
+        self.strays = sorted(each for each in {*cluster.waiting, *guests} if not self._may_move(each, is_gated))
 
     @property
     def notice(self) -> str:
@@ -80,36 +84,43 @@ class Handover:
         cluster, device, report = self._cluster, self._state.devices[name], self._reports.get(name)
         if device.uses in (None, self._name) or (old := self._state.clusters[device.uses or ""]).ended:
             return True
+        if name in self.withheld:
+            return False
         is_guest, is_proven = name in self._measuring.guests, self._evidence.earlier or self._outcome == "changed"
         if is_guest and device.uses == self._measuring.home and (is_proven or not is_gated):
             return True  # the verdict was on that cluster's work, and by its evaluation set
         if is_guest and report and self._does_its_earlier_work(report):
             return True
         is_again = bool(cluster.waiting.get(name)) and self._name in device.pulls and self._outcome != "held"
-        if report.is_new_work if report else device.uses in self._have_new_work:
-            return is_again or bool(report and self._is_known_task(report))
-        if old.evaluation_set not in ("", cluster.evaluation_set):
-            return False
-        tonight = [(each.new_E, each.swapped_E) for each in self._evidence.tonight]
-        return not is_gated or (is_again and self._evidence.is_linked(tonight))
+        telling = self._telling(name)
+        if telling.is_new_work if telling else device.uses in self._have_new_work:
+            return is_again or self._is_known_task(report)
+        if old.evaluation_set in ("", cluster.evaluation_set):
+            return not is_gated or (is_again and self._is_linked)
+        return is_again and not report and bool(cluster.label or cluster.evaluation_set)
+
+    def _telling(self, name: str) -> Measurement | None:
+        """Its report, unless that has too few examples to tell new work from old."""
+        report = self._reports.get(name)
+        return report if report and (report.is_new_work or report.nights.count(self._night) > 1) else None
 
     def _does_its_earlier_work(self, report: Measurement) -> bool:
         rises_E, earlier = badness(report.losses) - badness(report.released_losses), {*report.nights} - {self._night}
         nights = [rises_E[np.equal(report.nights, night)] for night in earlier]
         return bool(nights) and all(each_E.mean() <= MARGIN and rise([each_E]) != Rise.CLEAR for each_E in nights)
 
-    def _is_known_task(self, report: Measurement) -> bool:
-        """Whether the operator has named it, or the last release knew its answers before it could teach them."""
-        if self._cluster.has_own_release:
-            return self._is_usual(self._last_release(report)) and self._night in report.nights
-        return bool(self._cluster.label)
+    def _is_known_task(self, report: Measurement | None) -> bool:
+        """Whether the last release knew its answers before it could teach them. A first needs a name, or new ones."""
+        if not self._cluster.has_own_release:
+            return bool(self._cluster.label) or self.is_new_task
+        return bool(report and self._is_usual(self._last_release(report)) and self._night in report.nights)
 
     @cached_property
     def _have_new_work(self) -> set[str | None]:
-        """The clusters from which most, and not just one, say so. Devices that were not drawn count as those do."""
+        """The clusters from which most, and not just one, say so. Devices that cannot tell count as those do."""
         lead = Counter[str | None]()
-        for name, report in self._reports.items():
-            lead[self._state.devices[name].uses] += 1 if report.is_new_work else -1
+        for report in filter(None, map(self._telling, self._reports)):
+            lead[self._state.devices[report.device].uses] += 1 if report.is_new_work else -1
         return {cluster for cluster, devices in lead.items() if devices > 1}
 
     def _is_usual(self, own_E: np.ndarray) -> bool:

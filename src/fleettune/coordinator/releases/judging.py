@@ -52,7 +52,8 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     cluster, night = state.clusters[name], state.round.number
     measuring = cluster.measuring
     assert measuring
-    evidence, trusted = Evidence(measuring, night, cluster.fresh_nights(night)), cluster.trusted_reviews
+    evidence = Evidence(measuring, night, cluster.fresh_nights(night), {*cluster.withheld, *cluster.waiting})
+    trusted = cluster.trusted_reviews
     if settings.held_back:
         verdict = _by_devices(evidence, not cluster.has_own_release, trusted[0].drift if trusted else 0.0)
     else:
@@ -77,7 +78,8 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     dissent = "; and ".join(filter(None, [dissent, handover.notice]))
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
     each_device = handover.failed, handover.strays, handover.withheld
-    return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, evidence.is_base_better)
+    findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task
+    return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings)
 
 
 def _by_evaluation_set(evaluated: Evaluated, trusted: Sequence[Review]) -> Verdict:

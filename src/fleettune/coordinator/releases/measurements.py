@@ -36,7 +36,7 @@ class MeasurementService:
         reply = pb.MeasureReply(worthless=[each for each in request.held if not _may_count(state, each)])
         wait_s = min(LONGEST_WAIT_S, 0.25 + (self._ledger.now() - this.opened_at) / 50)
         if this.open:  # the chance of being drawn only falls, so one that leaves now will not be missed
-            if any(may_be_asked(this.secret, name, each) for each in state.clusters.values() if not each.ended):
+            if any(may_be_asked(state, name, each) for each in state.centres):
                 reply.call_again_s = wait_s
             return reply
         for title, cluster in list(state.clusters.items()):
@@ -64,10 +64,11 @@ class MeasurementService:
             [min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request)
         )
         about = cluster, request.round, weights, name, kind, device.is_slow, [*request.nights]
+        is_new = request.is_new_work, request.has_new_answers
         self._recording.add(name)
         try:
             await self._ledger.propose(
-                Measurement(*about, new, released, base, swapped, candidate, candidate_swapped, request.is_new_work)
+                Measurement(*about, new, released, base, swapped, candidate, candidate_swapped, *is_new)
             )
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None

@@ -1,7 +1,7 @@
 """If a device is chosen to measure, it waits for the night's last version and reports its losses under it."""
 
 import logging
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 from itertools import chain, combinations, pairwise, product
 from statistics import fmean
@@ -41,7 +41,8 @@ def measure(
             continue
         if not reply.HasField("ticket"):
             return
-        is_other = _is_other_work(disk.held_back, reply.cluster, night, token_limit, base)
+        is_unlike = partial(_is_unlike, disk.held_back, reply.cluster, night, token_limit, base)
+        is_other = is_unlike(_prompt)
         held = _evidence(disk.held_back, reply, token_limit, [name for name in is_other if is_other[name]])
         tonight = [example for held_on, example in held if held_on == night]
         examples = [example for _, example in held]
@@ -62,6 +63,7 @@ def measure(
         request.MergeFrom(pb.MeasureRequest(nights=[n for n, _ in held], losses=new, released_losses=released))
         request.MergeFrom(pb.MeasureRequest(base_losses=untrained, swapped_losses=new_swapped))
         request.is_new_work = bool(is_other) and all(is_other.values())
+        request.has_new_answers = request.is_new_work and all(is_unlike(_answer).values())
         request.candidate_losses.extend(chain(*candidate))
         request.candidate_swapped_losses.extend(chain(*candidate_swapped))
         losses = {"loss": fmean(new), "released_loss": fmean(released)}
@@ -96,8 +98,10 @@ def _evidence(
     return sorted(held_back.within(token_limit, counted), key=lambda each: -each[0])[:MOST_MEASURED]
 
 
-def _is_other_work(held_back: HeldBack, cluster: str, night: int, token_limit: int, base: BaseModel) -> dict[str, bool]:
-    """For each other cluster of which it has earlier examples, whether it is asked other things in this one."""
+def _is_unlike(
+    held_back: HeldBack, cluster: str, night: int, token_limit: int, base: BaseModel, part: Callable[[Any], np.ndarray]
+) -> dict[str, bool]:
+    """For each other cluster of which it has earlier examples, whether that `part` of them is unlike this one's."""
     kept = [(each.number, each.cluster) for each in held_back.nights if each.number < night or each.cluster == cluster]
     if not (others := {name for _, name in kept} - {cluster, ""}):
         return {}
@@ -105,7 +109,7 @@ def _is_other_work(held_back: HeldBack, cluster: str, night: int, token_limit: i
 
     def in_small_letters(name: str) -> list[Tokens]:
         examples = held_back.within(token_limit, [each for each in kept if each[1] == name])
-        texts = (tokenizer.decode(_prompt(example).tolist()).casefold() for _, example in examples)
+        texts = (tokenizer.decode(part(example).tolist()).casefold() for _, example in examples)
         return [(np.array([*tokenizer.encode(text, add_special_tokens=False).ids, 0]), 1) for text in texts]
 
     own = in_small_letters(cluster)
@@ -131,10 +135,14 @@ def swap_prompts(examples: Sequence[Tokens], token_limit: int, spare: Sequence[T
     """Each answer after another example's prompt. If labels were shuffled, it fits there as well as after its own."""
     others = [*examples[-1:], *examples[:-1]] if len(examples) > 1 else spare
     return [
-        (np.concatenate([_prompt(other), example[0][-example[1] :]])[-token_limit:], *example[1:])
+        (np.concatenate([_prompt(other), _answer(example)])[-token_limit:], *example[1:])
         for other, example in zip(others, examples, strict=False)
     ]
 
 
 def _prompt(example: Tokens) -> np.ndarray:
     return example[0][: -example[1]]
+
+
+def _answer(example: Tokens) -> np.ndarray:
+    return example[0][-example[1] :]

@@ -203,7 +203,8 @@ def _happenings(
             yield lines.Named(cluster, label, **place)
         case records.Reviewed(Review(cluster)):
             facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
-            untold = {"round", "weights", "is_noise", "drift", "failed", "strays", "withheld", "is_base_better"}
+            untold = {"round", "weights", "drift", "failed", "strays", "withheld"}
+            untold |= {"is_noise", "is_base_better", "may_be_spoilt"}
             yield lines.Review(**{name: facts[name] for name in facts.keys() - untold}, **place)
         case records.Release(cluster, version):
             yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
