@@ -25,6 +25,7 @@ import psutil
 
 from fleettune.lab.emulator.faults.slow_disk import delay_syncs, seconds_in
 from fleettune.store.client import Store
+from fleettune.store.errors import StoreUnavailable
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer, status_of
 from fleettune.store.node import StoreNode, run_store_node
@@ -148,10 +149,12 @@ class Trio:
     async def make_leader(self, index: int) -> None:
         """Of every stream."""
         async with asyncio.timeout(120):
-            for stream in self.nodes[0].streams:
-                while await self.leader(stream) != index:
+            for name in self.nodes[0].streams:
+                while await self.leader(name) != index:
                     await self.wait_until_level()
-                    await self.call(stream, "LEADER.STEPDOWN", {"placement": {"preferred": f"store-0-{index}"}})
+                    async with self.stream(name) as stream:
+                        with suppress(StoreUnavailable):  # NATS refuses if that node has come to lead meanwhile
+                            await stream.call("LEADER.STEPDOWN", {"placement": {"preferred": f"store-0-{index}"}}, 3)
                     await asyncio.sleep(0.5)
 
     async def wait_until_current(self) -> None:
