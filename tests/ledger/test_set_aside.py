@@ -133,3 +133,16 @@ def test_a_rebase_counts_every_saved_example_and_none_is_called_merged(saw_it_me
     assert explain_update(digest, fleet.now, leg.update_id).facts["outcome"] == "set aside"
     assert line.set_aside == 120
     assert fleet.fate(fleet.night(5)[0]) == "merged"
+
+
+@pytest.mark.parametrize("command", ["hold", "rollback"])
+def test_a_leg_that_outlives_a_revocation_is_counted_with_the_night_that_has_its_passes(command):
+    fleet = Fleet()
+    fleet.open()
+    fleet.report_backlog("ann", 20, "c1"), fleet.report_backlog("bob", 20, "c1")
+    leg, _ = fleet.assign("ann", "c1"), fleet.assign("bob", "c1")
+    fleet.propose(r.Revoke("bob"))
+    assert not fleet.hand_in(leg, fleet.train(leg, 20)).reason
+    fleet.publish("c1"), fleet.close()
+    fleet.judge("held") if command == "hold" else fleet.propose(r.Rollback("c1", fleet.good.number))
+    assert fleet.cluster.set_aside == fleet.reported() == 20 and fleet.fate(leg) == "set aside"

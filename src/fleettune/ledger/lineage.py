@@ -60,7 +60,7 @@ def begin(
     for number in [number for number, saved in cluster.pending.items() if is_muted(saved)]:
         del cluster.pending[number]
         state.answers.muted[number] = why
-    set_aside = stints.begin(state, cluster, start.weights, why)
+    set_aside = 0 if only else stints.begin(state, cluster, start.weights, why)  # no leg may span two stints
     # A new generation, even with the same weights, makes the owner throw away the sums that it has begun.
     cluster.head = replace(start, number=state.number, generation=cluster.head.generation + 1, lineage=state.number)
     cluster.lineage_why = why

@@ -1,7 +1,7 @@
 """Which acknowledged examples are behind a cluster's head, and which were set aside when it went back.
 
-A stint ends at each round's opening and at each new lineage, so every version that a cluster can go back to is the last
-of a stint. An update belongs to the stint that holds its passes, however late it is handed in.
+A stint ends at each round's opening and whenever all legs are ended, so every version that a cluster can go back to is
+the last of a stint. An update belongs to the stint that holds its passes, however late it is handed in.
 """
 
 from collections.abc import Iterator
