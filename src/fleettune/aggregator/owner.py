@@ -107,8 +107,8 @@ class Owner:
     async def _publish_from_head(self) -> None:
         """Publishes version after version, until the head is one that it did not make, or the round opens or closes."""
         await self._ledger.propose(records.Tick())  # so that this replica's number is above every earlier one's
-        state, cluster = self._ledger.state, self._cluster
-        began_in, draft = (state.round.number, state.round.open, cluster.ended, self._term), await self._load()
+        state, cluster, night = self._ledger.state, self._cluster, self._ledger.state.round.number
+        began_in, draft = (night, state.round.open, cluster.ended, self._term), await self._load()
 
         def is_current() -> bool:
             is_same_round = (state.round.number, state.round.open, cluster.ended, cluster.term) == began_in
@@ -128,6 +128,8 @@ class Owner:
                     del snapshot  # several copies of the weights, which an idle owner would keep all night
                     return_freed_memory()
                 await asyncio.sleep(0.05)
+        if is_training and state.round.merging_in > night:
+            await draft.stepper.end_legs(night)
 
     async def _load(self) -> Draft:
         """Always from the store, so that an owner which has just started knows all that one which stayed up does."""

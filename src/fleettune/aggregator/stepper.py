@@ -10,7 +10,8 @@ import math
 import time
 import zlib
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from statistics import median_low
@@ -130,6 +131,13 @@ class Stepper:
         async with running(self._run_usual_lane(), *map(self._run_slow_lane, self._lanes[1:]), self._call_rolls()):
             await asyncio.Future()
 
+    async def end_legs(self, night: int) -> None:
+        """Once that round has closed, lets its legs have receipts for all their passes that are stored."""
+        legs = [each for lane in self._lanes for each in lane.legs.values() if each.leg.assignment.round == night]
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ROLL_CALL_S):
+                await self._call_roll(legs, is_last=True)
+
     async def snapshot(self) -> Snapshot:
         """The weights to publish, with exactly the passes that have moved them since the last snapshot."""
         async with self._fixed:
@@ -192,10 +200,13 @@ class Stepper:
             await asyncio.sleep(ROLL_CALL_S)
             self._admit_new_legs()
             slow = [lane for lane in self._lanes if time.monotonic() > lane.called_at + ROLL_CALL_S]
-            legs = {number: each for lane in slow for number, each in lane.legs.items() if number in self._state.legs}
-            if workers := self._workers_of(Lane(0, legs)):
-                roll_call = Step(self._cluster, self.id, 0, 0, 0, b"", False, 0, 0, is_roll_call=True)
-                await self._workers.tree.gather(roll_call, workers)
+            await self._call_roll(each for lane in slow for each in lane.legs.values())
+
+    async def _call_roll(self, legs: Iterable[SteppingLeg], is_last: bool = False) -> None:
+        going_on = {each.leg.number: each for each in legs if each.leg.number in self._state.legs}
+        if workers := self._workers_of(Lane(0, going_on)):
+            roll_call = Step(self._cluster, self.id, 0, 0, 0, b"", False, 0, 0, is_roll_call=True, is_last=is_last)
+            await self._workers.tree.gather(roll_call, workers)
 
     def _devices_at_work(self) -> int:
         """One that has lost its leg and not come back may never do so."""

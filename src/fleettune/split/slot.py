@@ -29,6 +29,7 @@ SILENT_S, CROSSING_S = 30.0, 10.0
 """How long a leg may stand still, if its tensors cross a slow link in no more than the second."""
 MOST_TRIES = 16
 """The most times in a row that steps take a leg's pass and get no gradient for it. A real device gives up sooner."""
+_ROUND_IS_OVER = "the round has closed, so the leg may only close"
 
 
 @dataclass(eq=False)
@@ -68,7 +69,7 @@ class Slot:
         """A receipt for each number of steps so far."""
         self.turnarounds_s = deque(turnarounds_s, maxlen=8)
         self._in_flight: Exchange | None = None
-        self._was_late = self._is_slow = False
+        self._was_late = self._is_slow = self._is_over = False
         self._request: Message | None = None
         self._reply: asyncio.Task[Any] | None = None
 
@@ -121,6 +122,8 @@ class Slot:
     def check_forward(self, request: pb.ForwardRequest, token_limit: int) -> Pass:
         ticket = self.ticket
         check_stamp(request.stamp, self.stamp)
+        if self._is_over:
+            raise Refused(Reason.OVER_TICKET, _ROUND_IS_OVER)
         if self._in_flight and not self._was_late:
             raise Refused(Reason.STALE_STAMP, f"step {self.steps} has gone forward with other activations")
         if self.steps and self._is_slow and ticket.codec == Codec.INT8:
@@ -164,7 +167,7 @@ class Slot:
         """Waits until every step that the replica took in is stored, or until no more word of the leg will come."""
         self.is_closing = True
         self.stirred.set()
-        while not self.is_unlisted(time.monotonic()):
+        while not (self._is_over or self.is_unlisted(time.monotonic())):
             self._listed.clear()
             await self._listed.wait()
             if self._progress.stored >= self._progress.counted:
@@ -173,7 +176,7 @@ class Slot:
 
     def hear(self, step: Step, progress: LegProgress, stirred: asyncio.Event) -> bool:
         """A step has named this leg. False if a later one has already: a paused worker can pass an old step on."""
-        if (step.replica, step.number) < self._latest_step:
+        if self._is_over or (step.replica, step.number) < self._latest_step:
             return False
         self._latest_step = step.replica, step.number
         self._progress, self.stirred, self._is_slow = progress, stirred, step.lane > 0
@@ -181,11 +184,14 @@ class Slot:
         self._listed.set()
         return True
 
-    def hear_roll_call(self, stored: int) -> None:
+    def hear_roll_call(self, stored: int, is_last: bool = False) -> None:
         self._listed_until = time.monotonic() + UNLISTED_S
-        if self.is_closing and stored >= self.steps:
+        if is_last or (self.is_closing and stored >= self.steps):
             self._progress = LegProgress(self.ticket.leg, stored, stored)
             self._listed.set()
+        if is_last:
+            self._is_over = True
+            self._refuse_waiting(Reason.OVER_TICKET, _ROUND_IS_OVER)
 
     def take_waiting(self) -> Exchange | None:
         """Takes the pass that waits. If the replica lacks earlier ones, sends the device back to the first instead."""
@@ -244,10 +250,14 @@ class Slot:
 
     def end(self) -> None:
         """Answers the calls that are waiting for a step."""
-        if exchange := self.waiting:
-            exchange.prediction.set_exception(Refused(Reason.NO_SLOT, "this leg has ended"))
-        self.waiting, self._listed_until = None, 0.0
+        self._refuse_waiting(Reason.NO_SLOT, "this leg has ended")
+        self._listed_until = 0.0
         self._listed.set()
+
+    def _refuse_waiting(self, reason: Reason, why: str) -> None:
+        if exchange := self.waiting:
+            exchange.prediction.set_exception(Refused(reason, why))
+        self.waiting = None
 
     def _answered(self, asked: Message | None, before: asyncio.Task[Any] | None, reply: asyncio.Task[Any]) -> None:
         """A request that fails leaves the slot as it was. After a late gradient the same activations are new again."""

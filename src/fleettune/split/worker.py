@@ -63,7 +63,7 @@ class Worker:
         if step.is_roll_call:
             for each in step.workers[0].legs:
                 if slot := self._pool.by_leg.get(each.leg):
-                    slot.hear_roll_call(each.stored)
+                    slot.hear_roll_call(each.stored, step.is_last)
             return add_up(await self._tree.gather(step, step.workers[1:]), None, step.exact)[0]
         (own, gradient), below = await asyncio.gather(self._own_part(step), self._tree.gather(step, step.workers[1:]))
         return with_gradient(*add_up([own, *below], gradient, step.exact), step.exact)

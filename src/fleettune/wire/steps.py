@@ -49,6 +49,8 @@ class Step(Struct):
     """The one that is called, and then those to which it passes the step on."""
     is_roll_call: bool = False
     """It asks for no work. It only says that these legs go on, while a step is long in ending here or elsewhere."""
+    is_last: bool = False
+    """Of a roll call: the round has closed, so no more of these legs' passes will be stored."""
 
 
 class CountedPass(Struct, array_like=True, gc=False):
