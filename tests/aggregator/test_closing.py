@@ -30,6 +30,7 @@ async def test_a_leg_that_its_rounds_close_cuts_off_hands_in_every_pass_that_is_
         training = asyncio.ensure_future(asyncio.to_thread(leg.run, batches()))
         await rig.until(lambda: any(each.stored_steps == 3 for each in state.legs.values()))
         await rig.ledger.propose(records.CloseRound(night, "by hand"))
+        await asyncio.sleep(1)  # a step that was still open would bring the receipt by itself
         is_closed.set()
         assert (await given.hand_in(await training)).carried
         await rig.until(lambda: state.devices["ann"].position)

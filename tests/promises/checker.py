@@ -22,6 +22,7 @@ CHECKS = (
     merges.sums_add_up,
     merges.updates_have_their_share,
     merges.versions_follow_their_updates,
+    merges.steps_follow_their_sums,
     merges.steps_enter_their_versions,
     merges.replicas_know_the_usual_step,
     merges.updates_move_their_versions,

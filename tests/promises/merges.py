@@ -2,7 +2,6 @@
 
 from base64 import b64decode
 from collections import defaultdict
-from statistics import fmean
 
 import numpy as np
 from numpy.linalg import norm
@@ -14,6 +13,7 @@ ROUNDING = 1e-4  # of all that a merge summed
 MOST_EXAMPLES = 1024
 LEAST_WEIGHT = 0.01
 PROBE_NOISE = 3.0  # how many times a probe may misjudge its update's size
+COSINE_NOISE = 0.75  # six standard deviations of a cosine between two probes
 
 
 def sums_add_up(record: Record) -> Breaches:
@@ -47,12 +47,12 @@ def updates_have_their_share(record: Record) -> Breaches:
 
 
 def versions_follow_their_updates(record: Record) -> Breaches:
-    """1h. The optimizer turns a sum and mixes it with earlier ones, so only on the whole must steps follow sums."""
+    """1h."""
     changes = {line["update"]: _probe(line) for line in record.replica_updates()}
     yield from (
         f"{update} names steps, and does not move its replica" for update in changes if not changes[update].any()
     )
-    probes, cosines = {}, defaultdict(list)
+    probes = {}
     for line in record.lines("version"):
         cluster, parent = line["cluster"], probes.get(tuple(line["origin"] or ()), 0.0)
         probes[cluster, line["version"]] = np.array(line["imported"], float) if line["imported"] else parent
@@ -64,12 +64,28 @@ def versions_follow_their_updates(record: Record) -> Breaches:
             yield f"version {line['version']} is not its parent plus its updates"
         if not total.any() and norm(step) > ROUNDING * norm(version):
             yield f"version {line['version']} takes a step that no update explains"
-        if total.any():
-            cosines[cluster].append(step @ total / max(norm(step) * norm(total), 1e-300))
         probes[cluster, line["version"]] = version
-    for cluster, each in cosines.items():
-        if not fmean(each) > 0:
-            yield f"{cluster} does not move the way that its updates point"
+
+
+def steps_follow_their_sums(record: Record) -> Breaches:
+    """1h. Each step goes along its sum and the earlier ones' momentum together, and on the whole along its own sum.
+
+    Those figures are exact, and the owner's word. Probes are noisy: they may seem to say otherwise only as chance can.
+    """
+    cosines = defaultdict(list)
+    for line in _merges(record):
+        total, step, along = (np.array(line["arithmetic"][name], float) for name in ("sum", "step", "along"))
+        if total.any():
+            if not along.sum() > 0:
+                yield f"version {line['version']} does not move the way that its updates point"
+            sizes = max(norm(step) * norm(total), 1e-300)
+            both = min(max(along[0] * len(total) / sizes, -1), 1), step @ total / sizes
+            for whose in line["cluster"], "the deployment":
+                cosines[whose].append(both)
+    for whose, each in cosines.items():
+        stated, probed = np.mean(each, axis=0)
+        if not (stated > 0 and probed > min(0, stated - COSINE_NOISE / np.sqrt(len(each)))):
+            yield f"{whose} does not move the way that its updates point"
 
 
 def steps_enter_their_versions(record: Record) -> Breaches:

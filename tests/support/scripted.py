@@ -123,7 +123,8 @@ class Script:
         total = sum((np.frombuffer(saved.update.probe, "<f4") / len(waiting) for saved in waiting), np.zeros(64))
         upper = np.frombuffer(replica.probe, "<f4") if replica else 0
         version = self._merged[blob] = self._merged[cluster.head.weights] + total / 2 + upper
-        sums = r.Arithmetic(total.tolist(), (total / 2).tolist(), version.tolist(), 1e-4, 1e-5, 1e-5, 0.01)
+        along = float(total @ total / 2 / 64), 0.0
+        sums = r.Arithmetic(total.tolist(), (total / 2).tolist(), version.tolist(), 1e-4, 1e-5, 1e-5, 0.01, along)
         self.propose(r.Publish(name, cluster.term, cluster.head.generation, blob, 32, weights, sums, replica))
 
     def fault(self, role: str, action: str, node: str, for_s: float | None = 5) -> None:

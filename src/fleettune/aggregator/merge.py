@@ -44,6 +44,8 @@ class Arithmetic:
     state_tolerance: float
     distance: float
     """The root mean square of the step, in the factors and before rounding."""
+    along: tuple[float, float]
+    """The step's inner products, to first order, with the sum and with the momentum of earlier sums. No probe's."""
 
 
 @dataclass(frozen=True)
@@ -82,13 +84,13 @@ class Merge:
         """Steps on what was stacked since the last call. `rate` is the replica's."""
         self._recompress()
         parent_probe = probe(self.version)
-        distance = self._step(rate) if self._stacked_tokens else 0.0
+        moved = self._step(rate) if self._stacked_tokens else (0.0, (0.0, 0.0))
         packed = pack(unflatten(self._parameters, self.version), VERSION_CODEC)
         layers, rank = range(max(self.version)[0] + 1), len(self.version[0, "q"].a_RI)
         self.version = unpack(packed, self._config, layers, rank, VERSION_CODEC)
         version_probe, rounding = probe(self.version), ROUNDING * math.sqrt(SIZE)
         tolerances = rounding * self._summed_size, rounding * _size(self.version)
-        arithmetic = Arithmetic(self._sum_probe, version_probe - parent_probe, version_probe, *tolerances, distance)
+        arithmetic = Arithmetic(self._sum_probe, version_probe - parent_probe, version_probe, *tolerances, *moved)
         self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
         return Merged(packed, arithmetic)
 
@@ -115,7 +117,7 @@ class Merge:
             self._sum_probe += probe({key: Factors(a_KI, b_KO)})
         self._stack.clear()
 
-    def _step(self, rate: float) -> float:
+    def _step(self, rate: float) -> tuple[float, tuple[float, float]]:
         """Its length goes by the updates' own tokens, so it matters little when, or how often, this is called."""
         tokens, self._stacked_tokens = self._stacked_tokens, 0.0
         self._stepped_tokens += tokens
@@ -124,8 +126,9 @@ class Merge:
         self._momentum += self._gradient
         step = min(SPEED * rate * tokens, LONGEST_STEP) * self._optimizer.direction(self._momentum)
         self._parameters -= step
+        own, whole = (float(np.sum(step * each, dtype=np.float64)) for each in (self._gradient, self._momentum))
         self._gradient[:] = 0
-        return float(np.sqrt(np.mean(np.square(step, dtype=np.float64))))
+        return float(np.sqrt(np.mean(np.square(step, dtype=np.float64)))), (own, whole - own)
 
 
 def _scaled(factors: Factors, scale: float) -> Factors:

@@ -233,7 +233,7 @@ class Owner:
         change, sums = (draft.upper_probe - before).astype("<f4").tobytes(), merged.arithmetic
         whole, tolerances = sums.version + draft.upper_probe, (float(sums.sum_tolerance), float(sums.state_tolerance))
         probes = sums.sum.tolist(), sums.step.tolist(), whole.tolist()
-        arithmetic = records.Arithmetic(*probes, *tolerances, snapshot.rate, sums.distance)
+        arithmetic = records.Arithmetic(*probes, *tolerances, snapshot.rate, sums.distance, sums.along)
         steps = snapshot.legs, snapshot.tokens, change, snapshot.lead, snapshot.slow_steps
         usual, draft.usual_passes = draft.usual_passes, float(snapshot.stride.usual_passes)
         replica = records.ReplicaUpdate(draft.stepper.id, *steps, (usual, draft.usual_passes))

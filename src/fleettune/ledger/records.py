@@ -286,6 +286,7 @@ class Arithmetic(msgspec.Struct, frozen=True, array_like=True):
     rate: float = 0.0
     distance: float = 0.0
     """How far the step moved each value below the cut."""
+    along: tuple[float, float] = 0.0, 0.0
 
 
 class Publish(Record, frozen=True):

@@ -15,9 +15,10 @@ from tests.ledger.test_set_aside import Fleet
 from tests.promises import lineages, merges
 from tests.promises.record import Record
 from tests.support import states
-from tests.support.scripted import Script
+from tests.support.scripted import NO_LEAD, Script
 
 CHECKS = lineages.set_aside_is_counted, lineages.revocations_end_replicas, merges.versions_follow_their_updates
+CHECKS += (merges.steps_follow_their_sums,)
 
 
 def breaches(script: Script, folder) -> list[list[str]]:
@@ -78,6 +79,21 @@ def test_a_revocation_that_misses_a_cluster_which_its_device_has_left_is_found(t
     monkeypatch.setattr(lineage, "begin", lambda state, name, *a, **k: name == "c1" or begin(state, name, *a, **k))
     for [found] in breaches(revoked_after_a_move(), tmp_path):
         assert "a revoked device had trained" in found
+
+
+@pytest.mark.parametrize("devices", [1, 2])
+def test_a_night_whose_sums_are_all_lost_is_found_and_one_devices_zeros_are_not(devices, tmp_path):
+    fleet = Fleet()
+    fleet.open()
+    for name in list(fleet.kinds)[:devices]:
+        fleet.report_backlog(name, 8, "c1")
+        leg = fleet.assign(name, "c1")
+        steps = [r.LegSteps(leg.number, name, 8, (0,), 8)]
+        nothing = msgspec.structs.replace(NO_LEAD, had_gradient=False)
+        fleet._publish("c1", [], r.ReplicaUpdate(fleet.state.number, steps, 0, bytes(256), nothing))
+        fleet.propose(r.Update(leg.number, "device-half", r.Work(1, 8, 400, 40, 1.0), 1.0, b"\x3f" * 256))
+    fleet.publish("c1"), fleet.close()
+    assert ("no gradient reached c1 in round 2" in str(breaches(fleet, tmp_path)[0])) == (devices > 1)
 
 
 @pytest.mark.parametrize("is_mistaken", [False, True])

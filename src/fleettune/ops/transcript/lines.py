@@ -166,6 +166,7 @@ class Arithmetic(msgspec.Struct):
     state_tolerance: float | None
     rate: float | None = 0.0
     distance: float | None = 0.0
+    along: tuple[float | None, float | None] = 0.0, 0.0
 
 
 Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "release"]

@@ -45,6 +45,7 @@ def check_run(evidence: Evidence) -> Findings:
                 yield Breach(f"{_name(line)} has new weights but no updates", [line])
         probes[line.cluster, line.version] = after
     yield from _check_moved(evidence)
+    yield from _check_sums_arrive(evidence)
     yield from _check_exports(evidence, probes)
 
 
@@ -92,7 +93,7 @@ def _check_moved(evidence: Evidence) -> Findings:
     """An optimizer's step cannot be redone on probes, and one may be lost in rounding. But not all of them can be."""
     changes: dict[str, list[bool]] = defaultdict(list)
     for update in evidence.replica_updates.values():
-        if not update.lead or update.lead.had_gradient:
+        if _had_gradient(update):
             changes[f"the server half of {update.cluster}"].append(bool(np.frombuffer(update.probe, "<f4").any()))
     for line in evidence.ledger.of(lines.Version):
         if line.arithmetic and any(line.arithmetic.sum):
@@ -100,6 +101,25 @@ def _check_moved(evidence: Evidence) -> Findings:
     for half, moved in changes.items():
         if not any(moved):
             yield Breach(f"{half} is the same after all its {len(moved)} merges", [])
+
+
+def _check_sums_arrive(evidence: Evidence) -> Findings:
+    """A device's update comes of the same gradients as its passes. One device may lie, but not all of a night's."""
+    taught = {(each.cluster, each.night) for each in evidence.replica_updates.values() if _had_gradient(each)}
+    unheard: dict[tuple[str, int], dict[str, lines.Update]] = defaultdict(dict)
+    for saved in evidence.updates.values():
+        for update, _ in evidence.stored_steps.get(saved.leg, [])[:1]:
+            if (update.cluster, update.night) not in taught and np.frombuffer(saved.probe, "<f4").any():
+                unheard[update.cluster, update.night][saved.device] = saved
+    for (cluster, night), updates in unheard.items():
+        if len(updates) > 1 and evidence.has_whole_night(night):
+            yield Breach(
+                f"no gradient reached {cluster} in round {night}, though its devices had some", [*updates.values()]
+            )
+
+
+def _had_gradient(update: lines.ReplicaUpdate) -> bool:
+    return not update.lead or update.lead.had_gradient
 
 
 def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, np.ndarray]) -> Findings:
