@@ -228,3 +228,20 @@ async def test_a_backlog_of_updates_holds_up_neither_versions_nor_intake(monkeyp
     async with bench.intake.admit("ann", HAND_IN):
         await stacking
     assert draft.weights and clock.now < 2
+
+
+async def test_a_new_owner_knows_the_correlations_of_a_lesson_that_has_just_begun():
+    """Its gradients are large where earlier ones had next to nothing, and the roots have yet to be refreshed."""
+    bench, moves = Bench(), []
+    earlier = await (keeper := bench.new_owner())._load()
+    size = len(earlier.replica.parameters)
+    old, new = (bench.random.standard_normal((2, size), np.float32) for _ in range(2))
+    for lesson, steps in (old, 300), (new, 3):
+        bench.gradient = lambda _, lesson=lesson: bench.random.standard_normal(2, np.float32) @ lesson
+        await bench.train(earlier, steps)
+        assert await keeper._publish(earlier, await earlier.stepper.snapshot())
+    gradient = bench.random.standard_normal(size, np.float32)
+    for replica in earlier.replica, (await bench.new_owner()._load()).replica:
+        replica.optimizer.settle()
+        moves.append(replica.optimizer.direction(gradient))
+    assert np.std(moves[1] - moves[0]) < 0.01 * np.std(moves[0])

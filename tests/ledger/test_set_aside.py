@@ -4,6 +4,7 @@ import pytest
 
 from fleettune.ledger import records as r
 from fleettune.ledger.review import Review
+from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Leg
 from fleettune.ops.console.figures import Nights, Profile, night_figures
 from fleettune.ops.status.digest import Digest
@@ -146,3 +147,13 @@ def test_a_leg_that_outlives_a_revocation_is_counted_with_the_night_that_has_its
     fleet.publish("c1"), fleet.close()
     fleet.judge("held") if command == "hold" else fleet.propose(r.Rollback("c1", fleet.good.number))
     assert fleet.cluster.set_aside == fleet.reported() == 20 and fleet.fate(leg) == "set aside"
+
+
+def test_status_does_not_call_an_update_merged_once_its_nights_hold_is_forgotten():
+    """A device's last answer is kept for longer than what became of its night."""
+    fleet = Fleet()
+    leg, _ = fleet.night(20)
+    fleet.judge("held")
+    for _ in range(KEPT_ROUNDS + 2):
+        fleet.open(), fleet.close()
+        assert fleet.fate(leg) in ("set aside", "saved")

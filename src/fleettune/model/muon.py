@@ -197,16 +197,15 @@ class _Whitener:
         return [rows, encode(self._triangle(self._column_root_LNBB), Codec.HALF)]
 
     def save_latest(self) -> list[bytes]:
-        """With the columns' covariance. Whitened by the saved root it is near the identity, and survives 8 bits."""
+        """With the columns' covariance, whitened by the saved root. After a new lesson, 8 bits would not hold it."""
         rows, root = self.save()
-        root_LNBB = self._symmetric(root, Codec.HALF)
-        change_LNBB = root_LNBB @ self._columns_LNBB @ root_LNBB - np.eye(self._block, dtype=np.float32)
-        return [rows, root, encode(self._triangle(change_LNBB), Codec.INT8)]
+        root_LNBB = self._symmetric(root)
+        return [rows, root, encode(self._triangle(root_LNBB @ self._columns_LNBB @ root_LNBB), Codec.HALF)]
 
-    def load(self, rows: bytes, root: bytes, change: bytes = b"") -> None:
+    def load(self, rows: bytes, root: bytes, white: bytes = b"") -> None:
         self._rows_LRR, self._row_root_LRR = decode(rows, (2, *self._rows_LRR.shape), Codec.EXACT)
-        self._column_root_LNBB = self._symmetric(root, Codec.HALF)
-        white_LNBB = np.eye(self._block, dtype=np.float32) + (self._symmetric(change, Codec.INT8) if change else 0)
+        self._column_root_LNBB = self._symmetric(root)
+        white_LNBB = self._symmetric(white) if white else np.eye(self._block, dtype=np.float32)
         inverse_LNBB = np.linalg.inv(self._column_root_LNBB)
         self._columns_LNBB = inverse_LNBB @ white_LNBB @ inverse_LNBB
 
@@ -214,10 +213,10 @@ class _Whitener:
         rows, columns = np.triu_indices(self._block)
         return symmetric_LNBB.reshape(*symmetric_LNBB.shape[:2], -1).take(rows * self._block + columns, axis=2)
 
-    def _symmetric(self, triangle: bytes, codec: Codec) -> Floats:
+    def _symmetric(self, triangle: bytes) -> Floats:
         (rows, columns), places_BB = np.triu_indices(self._block), np.empty((self._block, self._block), np.intp)
         places_BB[rows, columns] = places_BB[columns, rows] = np.arange(len(rows))
-        return decode(triangle, (*self._column_root_LNBB.shape[:2], len(rows)), codec).take(places_BB, axis=2)
+        return decode(triangle, (*self._column_root_LNBB.shape[:2], len(rows)), Codec.HALF).take(places_BB, axis=2)
 
     def _whiten_columns(self, x_LRW: Floats) -> Floats:
         white_LRW = np.empty(x_LRW.shape, np.float32)

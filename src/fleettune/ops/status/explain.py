@@ -6,6 +6,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.answers import ANSWER_ROUNDS
+from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Leg, State
 from fleettune.ops.status.data_health import device_in_words
 from fleettune.ops.status.digest import Digest
@@ -86,6 +87,9 @@ def explain_update(digest: Digest, now: float, name: str) -> Explanation:
         why, rest = "the base model was changed", "Its examples are trained again if their device still has them."
         sentence = f"{name} was saved {how}, and then set aside, since {why}."
         return fate("set aside", sentence, rest, why=why, carried=answer.carried)
+    if answer.round <= state.round.number - KEPT_ROUNDS:
+        rest = f"That is over {KEPT_ROUNDS} rounds ago, so only an archive can tell whether its night was set aside."
+        return fate("saved", f"{name} was saved {how}.", rest, carried=answer.carried)
     if why := _why_set_aside(digest, number):
         sentence = f"{name} was saved {how}, and then set aside, since {why}. Its examples are not trained again."
         return fate("set aside", sentence, why=why, carried=answer.carried)
