@@ -78,8 +78,10 @@ Each fault was put back, and both `fleettune audit` and the checks of `tests/pro
 Neither saw 5, 9 or 10 at first, and each has a new check. Bug 6 shows only once a version has come between a slow step's beginning and its end: in a night with four slow passes it did not.
 One step that an owner skips, among others in the same version, still shows in no record.
 
-What saw bugs 1 and 2 by chance is now exact: a floor on each leg's weight, and on each step's share of its version. That a cluster's steps follow its sums is still judged by
-the mean cosine of 64-value probes. In 22 merges that was 0.07 to 0.59, so a cluster with a single merge might fail it by chance, and no merge can be held to it alone.
+What saw bugs 1 and 2 by chance is now exact: a floor on each leg's weight, and on each step's share of its version. That a cluster's steps follow its sums was judged by
+the mean cosine of 64-value probes. In 22 merges that was 0.07 to 0.59, and a lone small merge failed it by chance. Each merge now records its step's exact inner products, with its sum and with the earlier momentum.
+Together they must be positive in every merge, and the first on the whole. The probes' mean must still be positive, in each cluster and over all, unless it is within six standard deviations of those figures.
+So only an owner that misstates them, in a run of a very few merges, can pass where it would have failed. `tests/promises/test_directions.py` has both sides.
 
 ## Tests that had been loosened
 

@@ -11,6 +11,9 @@ Putting the device's position back was rejected: its application has been told t
 Random orders of holds, rollbacks, releases, revocations and restores found the counts exact, and one half truth. A carried update's passes can be released, and the night that merges it held.
 `status --update` then named a version that had been set aside, and did not say so. Now it does.
 
+Once other devices' legs outlived a revocation, such a leg was counted with the stint before it. If no version had been published by then, a hold or a rollback dropped its examples, counted none, and `status` called them merged.
+A revocation now begins no stint.
+
 **Test.** `tests/ledger/test_set_aside.py` and `test_going_back.py`.
 
 **Cost.** A few small entries in the state for each cluster. A version's line in the transcript has one more field.

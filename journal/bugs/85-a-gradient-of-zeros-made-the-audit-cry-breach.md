@@ -7,6 +7,8 @@
 **Fix.** A version's record says whether any of its steps had a gradient. The owner notes that from the workers' sum, before the replica sees it, so a replica that drops a step is still caught. The audit lists the others as not checked.
 Refusing such a pass would not do, since two devices' gradients can cancel.
 
-**Test.** `tests/lab/audit/test_false_alarms.py`.
+That excused split servers which lose every sum, too. So it is a breach again if no gradient reached a cluster in a whole round, while two or more devices' saved updates had some.
 
-**Cost.** `Lead` has one more field. A split server that lost every sum would now show as not checked, and not as a breach.
+**Test.** `tests/lab/audit/test_false_alarms.py` and `test_old_faults.py`.
+
+**Cost.** `Lead` has one more field. Sums that are lost in only some versions of a round, or from only one device, now show as not checked, and not as a breach.
