@@ -138,3 +138,13 @@ def test_a_quiet_day_moves_no_device_to_its_tasks_twin():
 def test_two_small_tasks_of_one_form_each_get_a_cluster():
     night = Fleet().night(days(devices=12, examples=200, tasks={"damage": 1, "damage-twin": 1}))
     assert night.largest("damage") != night.largest("damage-twin")
+
+
+def test_one_devices_fingerprint_does_not_withdraw_a_proposal_before_its_own_devices_have_called():
+    fleet = Fleet()
+    fleet.night({f"d{row}": day_of("damage", 200, row) for row in range(4)})
+    centre = wire.encode_centre(-wire.decode_centres(fleet.state.centres["c1"])[0])
+    fleet.write(records.Regroup(fleet.state.grouping, {}, [], "a new task has appeared", [centre]))
+    fleet.reports = {"d0": Report(fleet.reports["d0"].fingerprint)}
+    fleet.regroup()
+    assert len(fleet.state.proposed) == 1

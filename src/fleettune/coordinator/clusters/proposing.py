@@ -97,8 +97,9 @@ def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list
             for group in groups:
                 if _is_apart(group, centres) and len(own := _without_strangers(group, centres)) >= fewest:
                     centres.append(_Centre.of(own))
-    # A blend that has lost its devices to its parts would be a bridge between them.
-    centres = [each for each, own in _members(centres, fleet) if each.cluster or len(own)] if len(fleet) else centres
+    used = [each for each, own in _members(centres, fleet) if each.cluster or len(own)]
+    if not all(each.cluster for each in used):  # a blend that has lost its devices to its parts would bridge them
+        centres = used
     for centre, members in _members(centres, fleet):
         if len(centres) < room:
             centres += _part_twins(centre, members, fewest)
