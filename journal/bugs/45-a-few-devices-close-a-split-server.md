@@ -16,5 +16,11 @@ nobody arrives is sent one device at a time, and each of them held that place fo
 for 1 s. The others were then all at work after 39 to 45 s, against 8 s with no such devices. The lot alone gave them 11 legs in 100 s. `tests/coordinator/test_decisions.py`.
 After a fault that kept many devices from arriving, a server may be sent a few more than it wants.
 
-**Open.** Each such device still holds one of a server's places for 10 s, once, and again after each time that it does come. A shorter hold for all would overfill servers whose
-devices have slow links; it was not tried. `test_devices_that_take_their_first_tickets_and_never_come_leave_a_place_for_others`.
+**Then, for devices that never come.** Each still held a place for the 10 s after which it has failed to arrive. A place is now kept for 3 s, and the failure is judged at 10 as
+before. Beside 21 of them, all 40 others had a ticket within 10 to 18 s and had saved a leg within 14 to 22, against 17 with none (three runs, on crowded cores). The cost: a server whose
+devices take over 3 s to arrive, or cannot reach it, is sent up to about three times the legs that it wants, for 10 s. `test_devices_that_take_their_first_tickets_and_never_come_leave_a_place_for_others`.
+
+**Open** for devices that open a leg and send nothing. Each counts as queued for 15 s, once, so 21 of them kept 40 others waiting for 32 s. With seven of each kind, the third
+holding back its gradients, the first step came after 36 s, since they had set the cluster's usual turnaround. Sending devices that gave up their last leg to the back of the queue, half the
+time, was built and changed neither figure: at their first leg they have given up nothing. A wide model's honest device needs those 15 s for its first pass.
+`test_devices_that_open_their_first_legs_and_send_nothing_leave_a_place_for_others`.

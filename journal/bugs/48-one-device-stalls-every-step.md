@@ -26,5 +26,17 @@ Twelve devices that take 0.5 s kept this share of their passes beside one dawdle
 alike did in one run on overloaded cores. A device that has recovered takes up to seven passes to show it. Without a dawdler the rate was unchanged; closing the
 window at once for the last eighth had cost 12%.
 
+**That rule called honest devices slow, and was mended.** One comparison was enough, and there is one at every step. So a device now gets a strike for each pass after which it
+is well behind, loses one for each other, and is slow at five. In a simulation of 60 devices that are alike, these shares were called slow at some time in 100 passes:
+
+| Spread of a turnaround's logarithm | Without the rule | At one comparison | At five strikes |
+| --- | --- | --- | --- |
+| 0.25 | 0 | 0.17 | 0 |
+| 0.4 | 0.02 | 0.65 | 0.02 |
+| 0.6 | 0.56 | 0.90 | 0.27 |
+
+A dawdler now has five steps before it is moved, and the worst pattern of up to ten answers makes steps 2.2 times as long, where it was 2.0. The table above that was measured
+before this. `test_a_device_that_dawdles_is_called_slow_and_those_whose_times_only_vary_are_not`.
+
 **Open** for a device that hides late answers among instant ones, and where under eight devices share a lane or, for the window, a server. Judging by the second worst of
 eight would catch the first, but would call any link slow that has two hiccups. `test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace`.

@@ -11,4 +11,4 @@
 **Cost.** None.
 
 Fourteen deployments with settings at their edges were later run with the real commands, and none crashed. A proxy's port of 99999 was accepted, and is now refused.
-`recipe.version_rank = 1024` took over 7 GB of an aggregator even with the small model, and had saved nothing in four minutes.
+`recipe.version_rank = 1024` took over 7 GB of an aggregator even with the small model, and had saved nothing in four minutes. The most is now 256.

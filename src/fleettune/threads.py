@@ -54,17 +54,15 @@ class _Job:
     """Since it last used the processor."""
     spent_s: float = 0.0
     """Of the processor's time, since it last noted progress."""
+    quiet_s: float = 0.0
     longest_quiet_s: float = 0.0
 
-    @property
-    def quiet_s(self) -> float:
-        return max(self.idle_s, self.spent_s)
-
-    def look(self, since_s: float, spins: bool) -> None:
+    def look(self, since_s: float, spins: bool, piece_s: float) -> None:
         pieces, used_s = progress.pieces[self.thread], time.clock_gettime(self.clock)
         self.idle_s = self.idle_s + since_s if spins or used_s == self.used_s else 0.0
         self.spent_s = self.spent_s + used_s - self.used_s if pieces == self.pieces else 0.0
         self.pieces, self.used_s = pieces, used_s
+        self.quiet_s = max(self.idle_s, self.spent_s - piece_s)
         self.longest_quiet_s = max(self.longest_quiet_s, self.quiet_s)
 
 
@@ -86,19 +84,20 @@ class WatchedThreads(ThreadPoolExecutor):
 
         return super().submit(watched)
 
-    async def fail_if_stuck(self) -> NoReturn:
+    async def fail_if_stuck(self, piece_s: float = 0.0) -> NoReturn:
         """For a server to run as a duty. Its heartbeats would otherwise go on, and no other would take its work."""
         while True:
             await asyncio.sleep(1)
-            if self.stuck_s(since_s=1):
+            if self.stuck_s(since_s=1, piece_s=piece_s):
                 raise RuntimeError("a thread has stopped in the middle of a job")
 
-    def stuck_s(self, since_s: float, spins: bool = False) -> float:
+    def stuck_s(self, since_s: float, spins: bool = False, piece_s: float = 0.0) -> float:
         """How long a job has been stuck, or 0. Call it every `since_s`: a process that was paused then blames no job.
 
-        A thread that waits for a GPU `spins`, so its use of the processor shows nothing.
+        A thread that waits for a GPU `spins`, so its use of the processor shows nothing. `piece_s` is the
+        processor's time that sound work may take between two notes of progress.
         """
         for job in (jobs := self._jobs.copy()):
-            job.look(since_s, spins)
+            job.look(since_s, spins, piece_s)
         patience_s = max(STUCK_S, 2 * max(self._outlasted_s.copy()))
         return max(0.0, max((job.quiet_s for job in jobs), default=0.0) - patience_s)

@@ -1,6 +1,7 @@
 """A replica steps on exactly the passes that it then names, and its workers compute at its present weights."""
 
 import asyncio
+import random
 import weakref
 from unittest.mock import Mock
 
@@ -8,14 +9,16 @@ import numpy as np
 import pytest
 
 from fleettune.aggregator import lanes
-from fleettune.aggregator.stepper import Stepper, Workers
+from fleettune.aggregator.stepper import Gathered, Stepper, Workers
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.codec import encode_flat
 from fleettune.model.muon import flatten
 from fleettune.model.probe import flat_probe
 from fleettune.model.replica import Replica
+from fleettune.split.slot import Slot
 from fleettune.store.context import running
 from fleettune.store.presence import Member
+from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.steps import CountedPass, Step, Sum, Worker
 from tests.support.light import CONFIG
 from tests.support.states import Script
@@ -183,3 +186,26 @@ async def test_the_recorded_lead_is_all_that_a_version_leaves_out_whatever_the_r
     left_out = flat_probe(flatten(replica.published()) - flatten(stale))
     monkeypatch.setattr(replica, "published", lambda: stale)
     assert (await stepper.snapshot()).lead.after == pytest.approx(sound + left_out, abs=1e-5)
+
+
+@pytest.mark.parametrize("dawdlers", [0, 1])
+async def test_a_device_that_dawdles_is_called_slow_and_those_whose_times_only_vary_are_not(dawdlers):
+    script, dice = Script(*(names := [f"d{number}" for number in range(24)])), random.Random(0)
+    slots = {script.assign(name).number: Slot(pb.Ticket()) for name in names}
+    dawdling, called_slow = {*[*slots][:dawdlers]}, set()
+
+    async def gather(step, workers):
+        for leg in (legs := [each.leg for each in workers[0].legs]):
+            slots[leg].turnarounds_s.append(2.2 if leg in dawdling else dice.lognormvariate(0, 0.3))
+        return [Sum(b"", [CountedPass(leg, 1) for leg in legs], {leg: slots[leg].turnaround_s for leg in legs}, 1)]
+
+    workers = Workers(Mock(alive=lambda: [Member("split", "s0", "", 1)]), Mock(gather=gather))
+    stepper = Stepper(script.state, "c1", 1, Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0), workers)
+    stepper._admit_new_legs()
+    for _ in range(100):
+        await stepper._gather(lane := stepper._lanes[0], Gathered())
+        stepper._usual_s = lanes.usual_turnaround_s(stepper._turnarounds_s.values())
+        stepper._straggling_s = lanes.straggling_s(stepper._turnarounds_s.values(), stepper._usual_s)
+        stepper._sort_again(lane)
+        called_slow |= slots.keys() - lane.legs.keys()
+    assert called_slow == dawdling

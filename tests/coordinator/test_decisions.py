@@ -121,7 +121,6 @@ def test_a_device_that_did_not_come_last_time_holds_a_place_only_for_a_moment():
     assert [vacancies.count(script.state, busy, now)["s0"] for now in (20, 22)] == [7, 8]
 
 
-@pytest.mark.xfail(strict=True, reason="at first, nothing tells them from devices that are on their way")
 def test_devices_that_take_their_first_tickets_and_never_come_leave_a_place_for_others():
     script = Script(*(names := [f"eve-{number}" for number in range(8)]))
     for name in names:

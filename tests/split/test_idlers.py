@@ -13,6 +13,7 @@ from fleettune.ledger import records
 from fleettune.ledger.state import Device, State
 from fleettune.model.codec import Codec
 from fleettune.split import slot
+from fleettune.split.demand import FIRST_LEGS, legs_wanted
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -73,6 +74,13 @@ async def test_a_device_that_opens_leg_after_leg_and_sends_nothing_holds_nobody_
     pool, (first,) = pool_of(1, 600)
     second = pool.admit(pb.Ticket(device=first.ticket.device, leg=9, codec=Codec.INT8))
     assert not second.is_queued(second.opened_at)
+
+
+@pytest.mark.xfail(strict=True, reason="at first, nothing tells them from devices at work on their first pass")
+async def test_devices_that_open_their_first_legs_and_send_nothing_leave_a_place_for_others():
+    _, slots = pool_of(FIRST_LEGS, 600)
+    queued = sum(each.is_queued(each.opened_at + 5) for each in slots)
+    assert legs_wanted(0.0, len(slots), queued, free_slots=100)
 
 
 @pytest.mark.parametrize("devices", [1, 5])

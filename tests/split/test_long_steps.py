@@ -89,6 +89,27 @@ async def test_a_cluster_goes_on_without_a_worker_whose_thread_is_stuck(tmp_path
         await servers.until(lambda: not any(each.member.is_stuck for each in splits))
 
 
+async def test_a_worker_is_not_stuck_in_the_attention_of_a_very_long_example(tmp_path, monkeypatch):
+    """That is one piece of arithmetic, which grows with the square of the length: 23 s for 16,384 tokens at 1B."""
+    forward, attended = ServerHalf.forward, []
+
+    def attend_at_length(*arguments):
+        until = time.thread_time() + 2 * threads.STUCK_S
+        while time.thread_time() < until and not attended:
+            hashlib.sha256(bytes(1 << 20))
+        attended.append(servers.contexts["split"].vitals.member.is_stuck)
+        return forward(*arguments)
+
+    monkeypatch.setattr(threads, "STUCK_S", 2.0)
+    async with running_servers(tmp_path) as servers:
+        servers.token_limit = 16_384
+        await servers.start_all()
+        monkeypatch.setattr(ServerHalf, "forward", attend_at_length)
+        async with training(servers, ["anna"], 2):
+            await servers.until(lambda: servers.ledger.state.devices["anna"].position == 2)
+    assert "abandoned" not in (tmp_path / "anna" / "history.jsonl").read_text() and not any(attended)
+
+
 @pytest.mark.parametrize("fault", ["out of reach", "full"])
 async def test_an_owner_that_cannot_store_versions_lets_its_devices_go(tmp_path, monkeypatch, short_memory, fault):
     async def write_version(*_):

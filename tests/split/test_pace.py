@@ -32,13 +32,14 @@ OPEN = pytest.mark.xfail(strict=True, reason="a device is judged by its mean, an
     ],
 )
 async def test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace(turnarounds_s, others, passes_a_leg):
-    pool, waited_s = SlotPool(CONFIG, Recipe(), Settings(), 768), []
+    pool, waited_s, strikes = SlotPool(CONFIG, Recipe(), Settings(), 768), [], 0
     for number, turnaround_s in enumerate(turnarounds_s * 10):
         slot = pool.admit(pb.Ticket(leg=1 + number // passes_a_leg))
         straggling_s = lanes.straggling_s([slot.turnaround_s, *[USUAL_S] * others], USUAL_S)
-        is_quick = lanes.lane_for(slot.turnaround_s, USUAL_S, straggling_s) == 0
+        is_quick = lanes.lane_for(slot.turnaround_s, USUAL_S, strikes) == 0
         waited_s.append(max(USUAL_S, min(turnaround_s, lanes.patience_s(0, USUAL_S))) if is_quick else USUAL_S)
         slot.note_gradient(Exchange(None, predicted_at=time.monotonic() - turnaround_s))
+        strikes = lanes.strikes_after(strikes, slot.turnaround_s > straggling_s)
     assert sum(waited_s) < 1.5 * USUAL_S * len(waited_s)
 
 

@@ -29,6 +29,7 @@ class Servers:
     ledger: Ledger
     base: BaseModel
     recipe: Recipe = field(default_factory=Recipe)
+    token_limit: int = 192
     contexts: dict[str, Context] = field(default_factory=dict)
     tasks: dict[str, asyncio.Task] = field(default_factory=dict)
 
@@ -40,9 +41,8 @@ class Servers:
         port = reserve_ports(self.trio.claims)
         address, peer = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}" if role == "split" else ""
         credentials = self.trio.authority.issue(role, name)
-        context = Context(
-            credentials, self.seal, address, address, self.store, self.base, self.recipe, 192, asyncio.Event()
-        )
+        model = self.base, self.recipe, self.token_limit
+        context = Context(credentials, self.seal, address, address, self.store, *model, asyncio.Event())
         context = replace(context, peer_address=peer, peer_listen=peer)
         run = import_module(f"fleettune.{role}.server").run
         self.contexts[name] = context

@@ -18,6 +18,8 @@ otherwise make it wait for as long as they liked."""
 MOST_WINDOW_S, MOST_PATIENCE_S = 60.0, 600.0
 SLOW_TIMES = 3
 STRAGGLING_TIMES = 1.3
+MOST_STRIKES = 5
+"""Among devices that are alike, one is often well behind the rest for a pass or three."""
 LANE_TIMES = 8
 """How much longer each lane waits than the one before."""
 LAST_LANE = 3
@@ -40,9 +42,14 @@ def straggling_s(turnarounds_s: Collection[float], usual_s: float) -> float:
     return max(STRAGGLING_TIMES * pace_s, SLOW_TIMES * LEAST_TURNAROUND_S)
 
 
-def lane_for(turnaround_s: float, usual_s: float, straggles_above_s: float = math.inf) -> int:
+def strikes_after(strikes: int, has_straggled: bool) -> int:
+    """After one more pass. A quick one takes away only one, or it would hide several late ones."""
+    return min(strikes + 1, MOST_STRIKES) if has_straggled else max(strikes - 1, 0)
+
+
+def lane_for(turnaround_s: float, usual_s: float, strikes: int = 0) -> int:
     lane = math.ceil(math.log(max(turnaround_s / (SLOW_TIMES * usual_s), 1.0), LANE_TIMES))
-    return min(max(lane, int(turnaround_s > straggles_above_s)), LAST_LANE)
+    return min(max(lane, int(strikes == MOST_STRIKES)), LAST_LANE)
 
 
 def patience_s(lane: int, usual_s: float) -> float:

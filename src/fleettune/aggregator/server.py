@@ -64,7 +64,7 @@ async def run(context: Context, settings: Settings) -> None:
             serving(
                 context.listen, context.credentials, handlers, limits, reach.admit, may_be_proxied=context.is_proxied
             ),
-            running(reach.watch(), updates_thread.fail_if_stuck()),
+            running(reach.watch(), updates_thread.fail_if_stuck(context.longest_piece_s)),
             running(
                 announce(context.store, describe),
                 _own_clusters(context, ledger, peers, cache, intake, workers),

@@ -9,7 +9,7 @@ import itertools
 import math
 import time
 import zlib
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -120,7 +120,7 @@ class Stepper:
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
         self._usual_s, self._overheads_s = lanes.LEAST_TURNAROUND_S, deque([0.0], maxlen=9)
-        self._straggling_s = math.inf
+        self._straggling_s, self._strikes = math.inf, Counter[str]()
 
     @property
     def has_unstored_steps(self) -> bool:
@@ -240,7 +240,8 @@ class Stepper:
         pull = self._pulls.setdefault(assignment.device, device.pulls.get(self._cluster, 0.0))
         if overdraws(assignment, pull, each.examples):
             return
-        lane = lanes.lane_for(self._turnarounds_s.get(assignment.device, 0.0), self._usual_s, self._straggling_s)
+        turnaround_s = self._turnarounds_s.get(assignment.device, 0.0)
+        lane = lanes.lane_for(turnaround_s, self._usual_s, self._strikes[assignment.device])
         self._lanes[lane].legs[each.leg.number], each.is_slow = each, lane > 0
 
     async def _gather(self, lane: Lane, gathered: Gathered) -> float:
@@ -266,6 +267,8 @@ class Stepper:
         for counted in total.passes:
             legs[counted.leg].counted += 1
             gathered.passes.append((legs[counted.leg], counted, step.number))
+            device, turnaround_s = legs[counted.leg].leg.assignment.device, total.turnarounds_s.get(counted.leg, 0.0)
+            self._strikes[device] = lanes.strikes_after(self._strikes[device], turnaround_s > self._straggling_s)
         self._turnarounds_s |= {legs[number].leg.assignment.device: s for number, s in total.turnarounds_s.items()}
         if not total.passes:
             await asyncio.sleep(IDLE_S)

@@ -12,6 +12,7 @@ from fleettune.model.muon import block_widths
 from fleettune.model.weights import TILE, is_kept
 
 _FLOAT = 4
+_SLOWEST_FLOPS, _SLOWEST_VALUES_PER_S = 1e10, 1e7
 _USUAL_RANK = 32  # a graph also keeps each product with a first factor
 
 
@@ -83,6 +84,15 @@ def server_flops(config: ModelConfig, cut: int, rank: int, answer_share: float) 
     everywhere = (config.layers - cut - 1) * _flops(config, rank, PROJECTIONS) + _flops(config, rank, ("k", "v"))
     at_answers = _flops(config, rank, ("q", "o", "gate", "up", "down")) + 4 * config.vocab * config.width
     return everywhere + answer_share * at_answers
+
+
+def longest_piece_s(config: ModelConfig, rank: int, positions: int, token_limit: int) -> float:
+    """The most that a slow core takes between two notes of progress.
+
+    That is a layer's attention, its widest product, or some sweeps over a whole adapter.
+    """
+    flops = positions * max(5 * token_limit * config.heads * config.head_dim, 2 * config.width * config.mlp_width)
+    return max(flops / _SLOWEST_FLOPS, config.layers * rank * _direction(config) / _SLOWEST_VALUES_PER_S)
 
 
 def _flops(config: ModelConfig, rank: int, projections: tuple[str, ...]) -> int:

@@ -68,9 +68,9 @@ class ComputeThread:
                 raise
             raise Stuck("this server has stopped computing") from None
 
-    async def watch(self, is_on_a_gpu: bool) -> NoReturn:
+    async def watch(self, is_on_a_gpu: bool, piece_s: float = 0.0) -> NoReturn:
         """Fails if the thread stays stuck, so that the server is started afresh."""
-        while (stuck_s := self._thread.stuck_s(LOOK_EVERY_S, spins=is_on_a_gpu)) < RESTART_AFTER_S:
+        while (stuck_s := self._thread.stuck_s(LOOK_EVERY_S, is_on_a_gpu, piece_s)) < RESTART_AFTER_S:
             self.is_stuck = stuck_s > 0
             while self.is_stuck and self._waits:
                 self._waits.pop().reschedule(0)

@@ -185,7 +185,7 @@ class SplitServer:
         )
 
     async def watch_thread(self, is_on_a_gpu: bool) -> NoReturn:
-        await self._thread.watch(is_on_a_gpu)
+        await self._thread.watch(is_on_a_gpu, self._context.longest_piece_s)
 
     async def tidy(self) -> NoReturn:
         while True:

@@ -14,6 +14,7 @@ from fleettune.errors import UserError
 from fleettune.ledger.records import Terms
 from fleettune.ledger.state import State
 from fleettune.model.base import BaseModel
+from fleettune.model.footprint import longest_piece_s
 from fleettune.model.parts import identity_of
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store
@@ -24,6 +25,7 @@ from fleettune.store.presence import Member
 from fleettune.wire import meters
 from fleettune.wire.identity import Credentials, Signer
 from fleettune.wire.seal import Seal
+from fleettune.wire.tensors import max_positions
 
 
 class Joining(NamedTuple):
@@ -73,6 +75,11 @@ class Context:
     @property
     def is_proxied(self) -> bool:
         return "@" in self.address
+
+    @property
+    def longest_piece_s(self) -> float:
+        positions = max_positions(self.recipe.batch, self.token_limit)
+        return longest_piece_s(self.base.config, self.recipe.version_rank, positions, self.token_limit)
 
     def route(self, peer_address: str) -> str:
         """The address to dial for a peer: its own, unless a relay stands in between."""

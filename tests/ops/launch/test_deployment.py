@@ -39,6 +39,7 @@ def test_a_written_file_explains_its_settings_and_reads_back_the_same(tmp_path):
         (['coordinator.opens_at="22:00+02:00"'], {}, "a local time with no offset"),
         (["coordinator.idle_call_s=1e300"], {}, "make it at most 86400"),
         (["recipe.rate=0"], {}, "recipe.rate is 0.0: make it greater than 0"),
+        (["recipe.version_rank=1024"], {}, "make it at most 256"),
         (["store.max_gb=1e-9"], {}, "make it at least 0.01"),
         (["proxy=fleet.example.com:99999"], {}, "write a name and a port"),
         (["coordinator.codec=int3"], {}, "'int8'"),

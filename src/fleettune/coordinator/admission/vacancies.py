@@ -9,8 +9,9 @@ from fleettune.ledger.state import State
 from fleettune.store.presence import Member
 
 ARRIVAL_S = 10.0
-DOUBTFUL_ARRIVAL_S = 1.0
-"""How long a place is kept for a device that did not come last time."""
+"""A device that has not come by now has failed to."""
+KEPT_S, DOUBTFUL_KEPT_S = 3.0, 1.0
+"""How long a place is kept for a device, and for one that did not come last time."""
 
 
 class OnTheWay(NamedTuple):
@@ -50,7 +51,7 @@ class Vacancies:
             each.server
             for device, each in self._on_the_way.items()
             if device not in self.unreached.get(each.server, ())
-            and not (device in self._never_came and now > each.assigned_at + DOUBTFUL_ARRIVAL_S)
+            and now <= each.assigned_at + (DOUBTFUL_KEPT_S if device in self._never_came else KEPT_S)
         )
 
     def _follow(self, state: State) -> None:

@@ -44,7 +44,7 @@ _RANGES: dict[str, tuple[float, float]] = {
     "coordinator.idle_call_s": (0.01, 86_400),
     "coordinator.download_mb_s": (0.001, 10**9),
     "coordinator.measure_s": (0, 86_400),
-    "recipe.version_rank": (0, 1024),
+    "recipe.version_rank": (0, 256),
     "recipe.batch": (0, 1024),
     "recipe.rate": (0, 1000),
     "store.max_gb": (0.01, 10**6),

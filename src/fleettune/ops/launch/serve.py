@@ -106,7 +106,7 @@ async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, moni
         duties = _coordinators_duties(context, deployment) if server.role == "coordinator" else []
         if server.role == "aggregator":
             asyncio.get_running_loop().set_default_executor(threads := WatchedThreads())
-            duties.append(threads.fail_if_stuck())
+            duties.append(threads.fail_if_stuck(context.longest_piece_s))
         async with running(context.store.keep_checking_identity(), *duties):
             await role.run(context, getattr(deployment, server.role))
     finally:
