@@ -27,7 +27,7 @@ Three devices with 25 examples a night of a new task, among ten others, got thei
 
 **Test.** `test_a_lone_device_keeps_its_examples_and_says_why_until_its_task_is_declared`, and those beside it.
 
-**Cost.** Examples are trained in order, so a refused device's later ones wait too, until the task is founded or declared. A fleet of one device must
+**Cost.** Those examples wait until the task is founded or declared, and at first [all later ones did too](new-a-few-odd-lines-stopped-a-device.md). A fleet of one device must
 declare its second task. Such a device may call every five seconds for as long as the round is open, and a round whose last device it is closes 20 seconds later.
 Under 32 odd examples amid others, a run with one answer, and a device that a blurred centre could explain still train in the nearest. A `BacklogReport` has
 one more field, and there is one more reason for a refusal.

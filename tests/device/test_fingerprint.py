@@ -52,6 +52,18 @@ def test_no_example_moves_a_fingerprint_by_more_than_the_guarantee_allows(count)
     assert 0.6 * wire.MU < max(moves) <= wire.MU
 
 
+@pytest.mark.parametrize("count", [2, 16, 23, 24, 100])
+def test_nor_does_one_whose_answer_repeats_others(count):
+    rng, moves = Random(count), []
+    for _ in range(40):
+        answers = made_up(rng, rng.choice((2, 12, 40)))
+        examples, other, place = rng.choices(answers, k=count), made_up(rng, 1), rng.randrange(count)
+        move_D = (SKETCHER.mean(examples) - SKETCHER.mean(examples[:place] + other + examples[place + 1 :])) * count
+        moves.append(abs(move_D[wire.REPEATS.start]) / wire.NORMS_D[wire.REPEATS.start])
+        assert np.linalg.norm((move_D / wire.noise(count))[: wire.PAIRING.start]) <= wire.MU
+    assert 0.8 < max(moves) < 1.001
+
+
 def test_the_noise_is_as_large_as_it_is_said_to_be():
     examples = made_up(Random(1), 1)
     points = wire.decode([fingerprint(SKETCHER, examples) for _ in range(500)])

@@ -176,11 +176,31 @@ def test_a_lone_depot_that_favours_a_label_is_not_turned_away(favour):
 
 
 def test_a_waiting_devices_fingerprint_grows_with_its_later_days_of_that_work(tmp_path):
-    pairs, counts = [], []
+    fingerprints, waiting, sent = Fingerprints(SKETCHER, tmp_path / "sent"), [], []
     for day in range(3):
-        pairs += chats(40, 100 * day) + sums(100, 100 * day)
-        queue = Examples.of(pairs, ENCODER)
-        chooser = choosing.Chooser(SKETCHER, queue, [""] * len(queue))
-        sent = Fingerprints(SKETCHER, tmp_path / "sent").latest(queue, 0, chooser.run_at(0).stop, chooser.more_like(0))
-        counts += wire.decode([sent]).examples_N.tolist()
-    assert counts == [40, 40, 80]
+        waiting = chats(40, 100 * day) + waiting
+        queue = Examples.of(sums(100, 100 * day) + waiting, ENCODER)
+        fingerprints.latest(queue, 0, 100)
+        sent.append(fingerprints.latest(queue, 100, len(queue), have_waited=True))
+    assert wire.decode(sent).examples_N.tolist() == [40, 40, 80] and sent[0] == sent[1]
+
+
+async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
+    async with running_servers(tmp_path) as servers:
+        state, pairs = servers.ledger.state, []
+        await servers.start_all()
+        await declare(servers, "sums", sums(20))
+        for night in (1, 2, 3):
+            if night == 3:
+                await declare(servers, "chats", chats(20, 900))
+            else:
+                pairs += chats(40, 100 * night)
+            pairs += sums(40, 100 * night)
+            await servers.open_round(["desk"] if night == 1 else [])
+            await start(servers, "desk", pairs)
+            await servers.until(lambda: not state.round.open and state.reviewed)
+            assert trained(servers)["c1"] == 40 * night
+            assert state.devices["desk"].excuse == ("fits_no_cluster" if night < 3 else None)
+            assert state.devices["desk"].cluster == "c1"
+        assert trained(servers)["c2"] == 80

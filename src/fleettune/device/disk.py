@@ -5,7 +5,8 @@ import json
 import os
 import re
 import time
-from collections.abc import Iterator
+from array import array
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -75,7 +76,7 @@ class Disk:
         except (FileNotFoundError, ValueError, TypeError):
             self.notes = Notes()
         self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
-        self.model = folder / "model"
+        self.model, self._strays = folder / "model", folder / "strays"
         self.inventory = self._load_inventory()
         self.held_back, self.sketches = HeldBack(folder / HELD_BACK_FILE), RecentSketches(folder / SKETCHES_FILE)
 
@@ -100,6 +101,16 @@ class Disk:
         inventory = Inventory.from_bytes(stored[40:end])
         inventory.advance(max([inventory.position, *map(int, re.findall(rb"\n(\d+)\.", stored[end:]))]))
         return inventory
+
+    @property
+    def strays(self) -> list[int]:
+        """The digests of the lines that wait for a cluster, and so are queued last."""
+        stored = self._strays.read_bytes() if self._strays.exists() else b""
+        return [] if len(stored) % 8 else array("Q", stored).tolist()
+
+    def keep_strays(self, digests: Sequence[int]) -> None:
+        if list(digests) != self.strays:
+            replace_file(self._strays, array("Q", digests).tobytes())
 
     def use_model(self, identity: str) -> None:
         """Drops all that was made with another base model: its layers, sketches, and tokens held back."""

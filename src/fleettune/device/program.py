@@ -253,7 +253,7 @@ class Device:
         backlog = self._queue(sources, most)
         newest = backlog.held_back.some(0, most)
         runs = self._chooser.sure_runs(newest, backlog.held_back_tasks) if newest else []
-        if newest and runs != [range(backlog.total - backlog.first + len(newest))]:
+        if newest and runs != [range(backlog.in_turn + len(newest))]:
             places = places_in_runs(runs, most)  # only a reading shows that the newest may be of another task
             del backlog, self._chooser
             backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
@@ -262,6 +262,7 @@ class Device:
         else:
             held.add(self._night, backlog.first, newest)
         self._disk.sketches.add(backlog.examples, self._chooser.latest_sketches(KEPT))
+        self._disk.keep_strays(backlog.still_put_off(self._disk.strays))
         self._disk.save_inventory()
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
@@ -270,12 +271,13 @@ class Device:
 
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
         encoding = encoder(self._base.folder, self._token_limit)
-        backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others, self._put_off)
+        put_off = [*self._put_off, *self._disk.strays]
+        backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others, put_off)
         sketcher, earlier_ED = Sketcher(self._base), self._disk.sketches.before(backlog.examples)
         if len(backlog.examples) < TELLING:  # holding one back must not be what leaves too few
             held = backlog.held_back.some(0, len(backlog.held_back))
             earlier_ED = np.vstack([earlier_ED, *(sketcher.mean([each]) for each in held)])
-        self._chooser = Chooser(sketcher, backlog.examples, backlog.tasks, earlier_ED)
+        self._chooser = Chooser(sketcher, backlog.examples, backlog.tasks, earlier_ED, backlog.in_turn)
         return backlog
 
     def _train(self, hello: pb.HelloReply) -> str:
@@ -295,7 +297,7 @@ class Device:
                     self._servers.say_stopped(
                         pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
                     )
-            started = time.monotonic()
+            started, has_new_order = time.monotonic(), False
             reply = self._check_in(request := self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
@@ -312,6 +314,7 @@ class Device:
                 self._token_limit = reply.token_limit
             elif reply.HasField("centres"):
                 self._centres = reply.centres
+                has_new_order = self._put_off_strays(backlog)
             elif reply.HasField("stray_wait_s"):
                 first = self._inventory.position - backlog.first
                 waits = 0 if reply.others_are_coming else self._chooser.has_waited(first)
@@ -323,7 +326,7 @@ class Device:
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._legs.run(self._night, self._base, reply, backlog, self._leg_stop, time.monotonic() - started)
-            if reply.WhichOneof("answer") in ("position", "token_limit", "put_off") or backlog.is_spent:
+            if reply.WhichOneof("answer") in ("position", "token_limit", "put_off") or backlog.is_spent or has_new_order:
                 del backlog, self._chooser  # two at once may not fit
                 backlog = self._read_as_heir()
 
@@ -333,6 +336,13 @@ class Device:
         self._put_off.extend(backlog.examples.digests[index] for index in indices)
         self._disk.held_back.put_off(self._night, backlog.first + indices)
         self._disk.record(self._night, "put_off", cluster=cluster, examples=len(indices))
+
+    def _put_off_strays(self, backlog: Backlog) -> bool:
+        """They may wait for many nights, so the disk remembers them."""
+        if indices := self._chooser.in_the_way(self._centres, self._inventory.position - backlog.first):
+            self._disk.held_back.put_off(self._night, backlog.first + np.array(indices))
+            self._disk.keep_strays([backlog.examples.digests[index] for index in indices])
+        return bool(indices)
 
     def _leg_stop(self, first: int, cluster: str) -> int:
         return self._chooser.leg_stop(self._centres, first, cluster)
@@ -366,8 +376,10 @@ class Device:
         )
         if len(examples):
             self._chooser.describe(request, self._centres, first)
-            more = self._chooser.more_like(first) if request.is_surely_stray else []
-            request.fingerprint = fingerprints.latest(examples, first, self._chooser.run_at(first).stop, more)
+            if backlog.in_turn < len(examples) and not self._centres.grouping:
+                request.fingerprint = fingerprints.last()  # its next examples may be due to join those that wait
+            stop, waits = self._chooser.run_at(first).stop, request.is_surely_stray
+            request.fingerprint = request.fingerprint or fingerprints.latest(examples, first, stop, waits)
             request.for_other_clusters = self._chooser.for_other_clusters(self._centres, first, request.cluster)
             request.can_put_off = backlog.may_have_other_work(request.for_other_clusters)
         return request

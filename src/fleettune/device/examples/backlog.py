@@ -6,7 +6,7 @@ import zlib
 from array import array
 from bisect import bisect
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -53,11 +53,11 @@ class Backlog:
         hold_back: int = 0,
         replacer: Replacer | None = None,
         also_hold: Collection[int] = (),
-        put_off: Sequence[int] = (),
+        put_off: Iterable[int] = (),
     ) -> None:
         """Sets aside up to `hold_back` of the newest examples, and those at the places `also_hold` among the usable.
 
-        Examples whose digests are in `put_off` are queued after all others.
+        The lines with the digests `put_off` are queued after all others, and none of them is set aside.
         """
         self._inventory, self._also_hold = inventory, also_hold
         self.first = self.total = inventory.position
@@ -71,13 +71,16 @@ class Backlog:
         unread = sorted({source.name for source in sources} - set(self._names))
         repeated = inventory.reread([scan.lines for scan in scans], unread)
         self.counts = Counter(repeated=repeated, broken=0, skipped=0, trimmed=0)
-        new = inventory.count(Status.NEW)
+        late = _first_new(inventory.files, Counter(put_off))
+        new = inventory.count(Status.NEW) - sum(int(is_late.sum()) for is_late in late)
         self._to_queue = new - how_many(new, hold_back)
         self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []
-        last = [np.isin(lines["digest"], np.array(put_off, np.uint64)) for lines in inventory.files]
-        skipped = [self._queue(file, scan, encoder, ~last[file]) for file, scan in enumerate(scans)]
-        self.put_off_from = self.total
-        skipped = [skipped[file] | self._queue(file, scan, encoder, last[file]) for file, scan in enumerate(scans)]
+        skipped = [self._queue(file, scan, encoder, ~late[file]) for file, scan in enumerate(scans)]
+        self.in_turn = self.total - self.first
+        """How many come before those that were put off."""
+        self._to_queue, self._also_hold = sys.maxsize, ()
+        for file, scan in enumerate(scans):
+            skipped[file] |= self._queue(file, scan, encoder, late[file])
         bad = [
             new_lines([*scan.checksums, *scan.lines["digest"][list(rows)].tolist()])
             for scan, rows in zip(scans, skipped, strict=True)
@@ -99,7 +102,10 @@ class Backlog:
     def may_have_other_work(self, known: int) -> bool:
         """Whether putting off its next examples could bring others forward. So many in memory are known to be such."""
         is_all_in_memory = self.first + len(self.examples) == self.total
-        return self._inventory.position < self.put_off_from and bool(known or not is_all_in_memory)
+        return self._inventory.position < self.first + self.in_turn and bool(known or not is_all_in_memory)
+
+    def still_put_off(self, digests: Iterable[int]) -> list[int]:
+        return list((Counter(digests) & Counter(self.examples.digests[self.in_turn :])).elements())
 
     def summary(self) -> pb.Backlog:
         return pb.Backlog(
@@ -118,7 +124,7 @@ class Backlog:
         }
 
     def _queue(self, file: int, scan: _Scan, encoder: Encoder, is_due: np.ndarray) -> dict[int, str]:
-        """Returns why each skipped row is skipped."""
+        """Queues those of these rows that are new. Returns why each skipped row is skipped."""
         lines, rows, skipped = self._inventory.files[file], list[int](), dict[int, str]()
         for row, example in _new_examples(scan.source, lines, is_due):
             self._to_queue -= 1
@@ -176,6 +182,17 @@ def _scan(source: Source) -> _Scan | None:
         _warn_unreadable(source.name, error)
         return None
     return _Scan(source, new_lines(digests), broken, reasons, checksums)
+
+
+def _first_new(files: list[Lines], wanted: Counter[int]) -> list[np.ndarray]:
+    """Marks the first new lines with each digest, as many as are wanted."""
+    digests = np.fromiter(wanted, "<u8")
+    marks = [(lines["status"] == Status.NEW) & np.isin(lines["digest"], digests) for lines in files]
+    for lines, is_marked in zip(files, marks, strict=True):
+        for row in np.flatnonzero(is_marked):
+            wanted[digest := int(lines["digest"][row])] -= 1
+            is_marked[row] = wanted[digest] >= 0
+    return marks
 
 
 def _new_examples(source: Source, lines: Lines, is_due: np.ndarray) -> Iterator[tuple[int, Example]]:

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Sequence
-from itertools import chain, takewhile
+from itertools import chain, compress, takewhile
 
 import numpy as np
 
@@ -10,7 +10,7 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher, label_directions, labels_of, repeats
 from fleettune.device.training.likeness import Likeness
 from fleettune.device.training.recent import KEPT
-from fleettune.device.training.runs import SHORTEST, Run, differ, odd_ending, runs_of
+from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -78,11 +78,18 @@ class Chooser:
     """Chooses clusters for one reading of the sources.
 
     `tasks` names each example's task, or is blank there. `earlier_ED` has the sketches of some that came before them.
+    Any after the first `in_turn` were put off, so they are not the device's latest work.
     """
 
     def __init__(
-        self, sketcher: Sketcher, examples: Examples, tasks: Sequence[str], earlier_ED: np.ndarray = NO_SKETCHES
+        self,
+        sketcher: Sketcher,
+        examples: Examples,
+        tasks: Sequence[str],
+        earlier_ED: np.ndarray = NO_SKETCHES,
+        in_turn: int | None = None,
     ) -> None:
+        self._in_turn = in_turn or len(examples)
         self._sketcher, self._examples, self._tasks, self._earlier_ED = sketcher, examples, tasks, earlier_ED
         self._forms_EF = np.empty((len(examples), wire.OWN_FORM.stop), np.float16)
         self._labels_E = np.empty(len(examples), "<u8")
@@ -98,8 +105,8 @@ class Chooser:
 
     def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> list[range]:
         """The runs that are surely of one task each, or else the longest, if these examples came after its own."""
-        forms_EF = np.vstack([self._forms_EF, self._sketcher.forms(more)], dtype=np.float16)
-        *runs, last = runs_of(forms_EF, [*self._tasks, *tasks])
+        forms_EF = np.vstack([self._forms_EF[: self._in_turn], self._sketcher.forms(more)], dtype=np.float16)
+        *runs, last = runs_of(forms_EF, [*self._tasks[: self._in_turn], *tasks])
         runs.append(last if last.task else last._replace(stop=last.stop - odd_ending(forms_EF[last.start :])))
         spans = {range(run.start, run.stop): run.task for run in runs}
         return [span for span, task in spans.items() if task or len(span) >= wire.TELLING] or [max(spans, key=len)]
@@ -116,7 +123,7 @@ class Chooser:
     def run_at(self, first: int) -> Run:
         """The run of that example. After the last example, the last run that is long enough to be the device's work."""
         if first >= len(self._examples):
-            return max(reversed(self._runs), key=lambda run: min(run.stop - run.start, wire.TELLING))
+            return max(self._runs[::-1], key=lambda run: min(min(run.stop, self._in_turn) - run.start, wire.TELLING))
         return next(run for run in self._runs if first < run.stop)
 
     def describe(self, request: pb.CheckInRequest, centres: pb.Centres, first: int) -> None:
@@ -141,7 +148,7 @@ class Chooser:
                 self._proposed.add(run)
                 self._waits[run] = 0
             request.is_stray = bool(not centres.clusters[own] or (sighting and apart_C[own] > FAR))
-            # A few odd examples could found nothing, and would keep all that come after them waiting for ever.
+            # A few odd examples could found nothing, and would wait for ever.
             if sighting or run.start + wire.TELLING <= run.stop == len(self._examples):
                 request.is_surely_stray = fits_no_cluster(likeness, centres, request.sighting.overlaps)
                 request.is_stray |= request.is_surely_stray
@@ -155,12 +162,14 @@ class Chooser:
         self._waits[run := self.run_at(first)] += 1
         return self._waits[run]
 
-    def more_like(self, first: int) -> list[int]:
-        """The examples of later runs that are like the run of that one."""
-        own, *later = (run for run in self._runs if first < run.stop)
-        own_EF = self._forms_EF[own.start : own.stop][: wire.MOST_EXAMPLES]
-        alike = (run for run in later if not differ(own_EF, self._forms_EF[run.start : run.stop]))
-        return [index for run in alike for index in range(run.start, run.stop)]
+    def in_the_way(self, centres: pb.Centres, first: int) -> list[int]:
+        """All the examples that are surely no cluster's, if any of them keeps other examples waiting."""
+        runs, are_strays = [run for run in self._runs if first < run.stop], []
+        for run in runs if len(runs) > 1 else ():
+            self.describe(request := pb.CheckInRequest(), centres, max(first, run.start))
+            are_strays.append(request.is_surely_stray)
+        strays = compress(runs, are_strays) if are_strays != sorted(are_strays) else ()
+        return [index for run in strays for index in range(max(first, run.start), run.stop)]
 
     def leg_stop(self, centres: pb.Centres, first: int, cluster: str) -> int:
         """Where a leg in that cluster must end, since the examples from there on are of another task."""

@@ -5,7 +5,7 @@ is written to disk before it is sent, and is sent again unchanged.
 """
 
 from collections.abc import Sequence
-from itertools import chain, compress, islice
+from itertools import cycle, islice
 from pathlib import Path
 from random import SystemRandom
 
@@ -19,6 +19,8 @@ from fleettune.wire.files import replace_file
 
 REMEMBERED = 1 << 15
 """How many of the latest examples are known to have entered a fingerprint, should the same text come again."""
+KEPT = 4
+_HASH_BYTES = 4
 
 
 def fingerprint(sketcher: Sketcher, examples: Sequence[Tokens]) -> bytes:
@@ -32,29 +34,39 @@ class Fingerprints:
     def __init__(self, sketcher: Sketcher, path: Path) -> None:
         self._sketcher, self._path = sketcher, path
 
-    def latest(self, examples: Examples, first: int, stop: int, more: Sequence[int] = ()) -> bytes:
-        """The current fingerprint, of some examples from `first` to `stop`, and of `more` that are like them.
+    def last(self) -> bytes:
+        sent, _ = self._read()
+        return sent[0][_HASH_BYTES:] if sent else b""
 
-        A new one is made once example `first` is in none, or once twice as many have gathered behind it as it waited.
+    def latest(self, examples: Examples, first: int, stop: int, have_waited: bool = False) -> bytes:
+        """The current fingerprint, of some examples from `first` to `stop`.
+
+        A new one is made once example `first` is in none, or once twice as many have gathered beside it as it waited.
+        Examples that `have_waited` keep theirs, though the device has sent others since.
         """
-        stored = self._path.read_bytes() if self._path.exists() else b""
-        if len(stored) < wire.SIZE or (len(stored) - wire.SIZE) % 4:
-            stored = b""
-        latest, described_E = stored[: wire.SIZE], np.frombuffer(stored[wire.SIZE :], "<u4")
         if first >= len(examples):
-            return latest
-        upcoming = list(islice(chain(range(first, stop), more), 2 * wire.MOST_EXAMPLES))
-        is_known_E = np.isin([_hash(examples, index) for index in upcoming], described_E)
-        fresh = list(compress(upcoming, ~is_known_E))
-        if is_known_E[0] and len(fresh) < 2 * wire.decode([latest]).examples_N[0]:
-            return latest
-        if len(fresh) > wire.MOST_EXAMPLES:  # in halves, since a short last part would be mostly noise
-            del fresh[(len(fresh) + 1) // 2 :]
-        latest = fingerprint(self._sketcher, [examples[index] for index in fresh])
-        described_E = np.append(described_E, [_hash(examples, index) for index in fresh])
-        replace_file(self._path, latest + described_E[-REMEMBERED:].astype("<u4").tobytes())
-        return latest
+            return self.last()
+        sent, described_E = self._read()
+        upcoming = range(first, min(stop, first + 2 * wire.MOST_EXAMPLES))
+        hashes_E = np.array([examples.digests[index] % 2**32 for index in upcoming], "<u4")
+        is_fresh_E = ~np.isin(hashes_E, described_E)
+        fresh_E = np.flatnonzero(is_fresh_E)
+        own = [each for each in sent if have_waited and int.from_bytes(each[:_HASH_BYTES]) in hashes_E]
+        current, *_ = own or (sent if not is_fresh_E[0] else [b""])
+        if not current or len(fresh_E) >= 2 * wire.decode([current[_HASH_BYTES:]]).examples_N[0]:
+            if len(fresh_E) > wire.MOST_EXAMPLES:  # in halves, since a short last part would be mostly noise
+                fresh_E = fresh_E[: (len(fresh_E) + 1) // 2]
+            current = int(hashes_E[fresh_E[0]]).to_bytes(_HASH_BYTES)
+            current += fingerprint(self._sketcher, [examples[upcoming[index]] for index in fresh_E])
+            described_E = np.append(described_E, hashes_E[fresh_E])
+        if [current] != sent[:1]:
+            kept = islice(cycle(dict.fromkeys([current, *sent])), KEPT)
+            replace_file(self._path, b"".join(kept) + described_E[-REMEMBERED:].tobytes())
+        return current[_HASH_BYTES:]
 
-
-def _hash(examples: Examples, index: int) -> int:
-    return examples.digests[index] % 2**32
+    def _read(self) -> tuple[list[bytes], np.ndarray]:
+        """Those last sent, the latest first, each after its first example's hash; and the hash of each example."""
+        stored, size = self._path.read_bytes() if self._path.exists() else b"", _HASH_BYTES + wire.SIZE
+        if len(stored) < KEPT * size or (len(stored) - KEPT * size) % _HASH_BYTES:
+            return [], np.zeros(0, "<u4")
+        return [stored[row * size :][:size] for row in range(KEPT)], np.frombuffer(stored[KEPT * size :], "<u4")

@@ -39,10 +39,6 @@ def odd_ending(forms_EF: np.ndarray) -> int:
     return before and count - before
 
 
-def differ(one_EF: np.ndarray, other_EF: np.ndarray) -> bool:
-    return bool(_change_in(np.vstack([one_EF, other_EF]), np.array([len(one_EF)])))
-
-
 def _changes(forms_EF: np.ndarray, start: int, stop: int) -> list[int]:
     """Binary segmentation: cuts where the means of the two sides differ most surely, and again within each side."""
     cuts, todo = [], [(start, stop)]
