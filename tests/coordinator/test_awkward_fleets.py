@@ -2,11 +2,12 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
-from tests.coordinator.test_clustering import day_of, declare, tokens
+from tests.coordinator.test_clustering import LABELS, day_of, declare, favouring, tokens
 from tests.support.fleets import SKETCHER, Day, Fleet
 
 
@@ -24,6 +25,25 @@ def test_tasks_are_found_in_a_fleet_whose_devices_all_have_a_few_examples_a_nigh
     for number in range(6):
         night = fleet.night({f"van{row}": day_of(task, 8, 20 * number + row) for row, task in enumerate(tasks)})
     assert not night.misplaced
+
+
+def test_depots_found_no_cluster_beside_one_whose_favourite_labels_are_hidden_by_noise():
+    depots = favouring(LABELS, 2 * len(LABELS), 0.4)
+    first, second = ([*depots.values()][row :: len(LABELS)] for row in (0, 1))
+    blurred_D, other_D = (SKETCHER.mean(tokens(one + other)) for one, other in (first, second))
+    blurred_D[wire.LABELS] = np.random.default_rng(0).normal(0, 0.035, 64)
+    fleet, founded = Fleet(), records.NewCluster(wire.encode_centre(blurred_D, 0.07), None)
+    fleet.write(records.Regroup(0, {}, [founded], "by hand", [wire.encode_centre(other_D)]))
+    night = fleet.night({f"van{row}": day for row, day in enumerate(second)})
+    assert len(fleet.state.clusters) == 1 and not night.unplaced
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first centre is too blurred to rule a task out")
+def test_the_second_caller_of_a_first_night_does_not_train_in_the_first_callers_task():
+    for seed in range(4):
+        fleet = Fleet()
+        fleet.night({f"first{seed}": day_of("damage", 40, seed)})
+        assert ("route", "c1") not in fleet.night({f"second{seed}": day_of("route", 100, seed)}).trained
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides which labels a blurred centre favours")

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator.clusters import founding
+from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.clusters.founding import Sighting
 from fleettune.device.examples.encoding import Examples
@@ -14,8 +15,8 @@ from fleettune.lab.workloads import kestrel
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from tests.coordinator.test_clustering import day_of, days, declare, tokens
-from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, noised
+from tests.coordinator.test_clustering import LABELS, day_of, days, declare, favouring, tokens
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice, noised
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -67,8 +68,13 @@ def test_labels_and_short_free_answers_of_the_same_form_are_two_tasks(repeats, c
     assert len(fleet.state.centres) == clusters
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers(seed):
+JOINED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so many labels repeat too seldom to stand out")
+
+
+@pytest.mark.parametrize(
+    ("labels", "seed"), [(26, 0), (26, 1), (26, 2), (60, 0), (60, 1), pytest.param(60, 2, marks=JOINED)]
+)
+def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers(labels, seed):
     rng, syllables = Random(seed), [one + other for one in "bdfgklmnprstvz" for other in "aeiou"]
     words = ["".join(rng.choices(syllables, k=2)) for _ in range(3000)]
 
@@ -76,9 +82,25 @@ def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answer
         return [(task, (f"What is {rng.choice(words)}?", each)) for each in rng.choices(answers, weights, k=120)]
 
     fleet = {f"free{seed}.{row}": day("free", words) for row in range(30)}
-    fleet |= {f"label{seed}.{row}": day("label", words[:26], [1 / n for n in range(1, 27)]) for row in range(10)}
+    weights = [1 / (1 + rank) for rank in range(labels)]
+    fleet |= {f"label{seed}.{row}": day("label", words[:labels], weights) for row in range(10)}
     night = Fleet().night(fleet)
     assert night.together == 1 and not night.misplaced
+
+
+def test_a_third_tasks_devices_do_not_join_labels_to_the_free_answers_that_they_are_nearest():
+    """Devices at work are silent, so those that wait may be all that is heard of a centre."""
+    fleet, third = Fleet(), favouring(LABELS, 3)
+    free_D = SKETCHER.mean(tokens([each for day in third.values() for each in day]))
+    labelled_D, free_D[wire.REPEATS], free_D[wire.LABELS] = free_D.copy(), 0, 0
+    labelled_D[wire.PROMPT_LENGTH] += 0.3
+    first = records.NewCluster(wire.encode_centre(free_D), None)
+    fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(labelled_D)]))
+    centres = centres_message(fleet.state)
+    heard = {name: Report.of(SimulatedDevice(day, 0).check_in(centres)).sighting for name, day in third.items()}
+    assert {each.nearest for each in heard.values()} == {0}
+    heard |= {f"own{row}": Sighting(fleet.state.grouping, 1, [1]) for row in range(5)}
+    assert founding.judge(fleet.state, heard, quorum=2).record.founded
 
 
 def test_twins_are_not_joined_by_the_labels_that_they_share():

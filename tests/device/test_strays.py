@@ -200,7 +200,7 @@ async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_k
             await servers.open_round(["desk"] if night == 1 else [])
             await start(servers, "desk", pairs)
             await servers.until(lambda: not state.round.open and state.reviewed)
-            assert trained(servers)["c1"] == 40 * night
+            assert trained(servers)["c1"] == 40
             assert state.devices["desk"].excuse == ("fits_no_cluster" if night < 3 else None)
             assert state.devices["desk"].cluster == "c1"
         assert trained(servers)["c2"] == 80

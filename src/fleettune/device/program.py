@@ -297,7 +297,7 @@ class Device:
                     self._servers.say_stopped(
                         pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
                     )
-            started, has_new_order = time.monotonic(), False
+            started, is_reordered = time.monotonic(), False
             reply = self._check_in(request := self._describe(backlog, fingerprints))
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
@@ -314,7 +314,7 @@ class Device:
                 self._token_limit = reply.token_limit
             elif reply.HasField("centres"):
                 self._centres = reply.centres
-                has_new_order = self._put_off_strays(backlog)
+                is_reordered = self._put_off_strays(backlog)
             elif reply.HasField("stray_wait_s"):
                 first = self._inventory.position - backlog.first
                 waits = 0 if reply.others_are_coming else self._chooser.has_waited(first)
@@ -326,7 +326,7 @@ class Device:
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._legs.run(self._night, self._base, reply, backlog, self._leg_stop, time.monotonic() - started)
-            if reply.WhichOneof("answer") in ("position", "token_limit", "put_off") or backlog.is_spent or has_new_order:
+            if reply.WhichOneof("answer") in ("position", "token_limit", "put_off") or backlog.is_spent or is_reordered:
                 del backlog, self._chooser  # two at once may not fit
                 backlog = self._read_as_heir()
 
