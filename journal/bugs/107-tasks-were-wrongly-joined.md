@@ -28,13 +28,19 @@ On sixteen seeds of `--text` that nothing was chosen on, simulated:
 
 On the sixteen that the rules were chosen on, 7.3% became 2.1%, 6 became 1, and one was cut both times. `subject` and `category` share some labels, and can still be joined by them.
 
+**A hole in it.** With real servers, 30 devices of `--text` put `genus`, `subject` and `category` into one cluster. Three `subject` devices had no centre yet, were nearest
+to `genus`'s, and had a favourite of `category`'s. Devices at work do not call, so those three were all that was heard of that centre, and they joined the two. A device whose answers repeat far more than
+its nearest centre's now reports no overlap (`test_a_third_tasks_devices_do_not_join_labels_to_the_free_answers_that_they_are_nearest`). Small fleets still join tasks: with 24 devices of 80 examples that
+called in waves, 12 of 48 tasks had no cluster of their own on the second night.
+
 **Attempts that failed.** Choosing a centre by its labels too gained too little to keep. Tighter distances (0.13 for near, 0.11 and 0.08 for a cut) parted Python from C in
 seven fleets of eight, where a quarter of the examples had been misplaced. But in eight fleets of three other tasks of real text they made ten clusters too many, against two.
 Looking for twins with five devices a side, and not twelve, found those of six devices in 11 fleets of 16, and cut one task in two in 1 of 32. A task in pieces learns
 little and nothing unites it, so neither was kept.
 
 **Test.** `test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers`. What is left is shown by
-`test_two_small_tasks_of_one_form_each_get_a_cluster`, an expected failure.
+`test_two_small_tasks_of_one_form_each_get_a_cluster`, an expected failure, and by one of the first test's three fleets with 60 labels, for
+which no centre is proposed.
 
 **Cost.** A fingerprint and a centre are two bytes longer, and the form and the labels have 7% more noise. A small labelling task that used to hide in another's
 cluster can now be cut in two. A task of free text in which some depots give only stock answers may be taken for two.

@@ -2,13 +2,15 @@
 
 from random import Random
 
-import numpy as np
 import pytest
 
+from fleettune.coordinator.clusters import founding
+from fleettune.coordinator.clusters.clustering import centres_message
+from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from tests.coordinator.test_clustering import LABELS, day_of, declare, favouring, tokens
-from tests.support.fleets import SKETCHER, Day, Fleet
+from tests.support.fleets import SKETCHER, Day, Fleet, SimulatedDevice
 
 
 def test_a_centre_that_blends_two_tasks_founds_no_empty_cluster():
@@ -31,11 +33,12 @@ def test_depots_found_no_cluster_beside_one_whose_favourite_labels_are_hidden_by
     depots = favouring(LABELS, 2 * len(LABELS), 0.4)
     first, second = ([*depots.values()][row :: len(LABELS)] for row in (0, 1))
     blurred_D, other_D = (SKETCHER.mean(tokens(one + other)) for one, other in (first, second))
-    blurred_D[wire.LABELS] = np.random.default_rng(0).normal(0, 0.035, 64)
+    blurred_D[wire.LABELS] = other_D[wire.LABELS] = 0
     fleet, founded = Fleet(), records.NewCluster(wire.encode_centre(blurred_D, 0.07), None)
-    fleet.write(records.Regroup(0, {}, [founded], "by hand", [wire.encode_centre(other_D)]))
-    night = fleet.night({f"van{row}": day for row, day in enumerate(second)})
-    assert len(fleet.state.clusters) == 1 and not night.unplaced
+    fleet.write(records.Regroup(0, {}, [founded], "by hand", [wire.encode_centre(other_D, 0.07)]))
+    reports = (Report.of(SimulatedDevice(day, 0).check_in(centres_message(fleet.state))) for day in second)
+    heard = {f"van{row}": each.sighting for row, each in enumerate(reports) if each.sighting}
+    assert not founding.judge(fleet.state, heard, quorum=2)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first centre is too blurred to rule a task out")
