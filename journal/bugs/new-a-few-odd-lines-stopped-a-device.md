@@ -12,5 +12,5 @@ for later runs that are like them is gone. The device keeps its last four finger
 **Test.** `test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_kept`.
 
 **Cost.** One more reading on each night that brings such lines.
-The state folder has a file `strays`, and `fingerprint` has another form. The lines leave gaps among the saved ones, of which a
-bookmark describes six: with more, a lost state folder leaves other lines unsure.
+The state folder has a file `strays`, and `fingerprint` has another form. The lines leave gaps among the saved ones, and a
+bookmark describes only six spans. So a lost state folder may then leave them, and older saved lines, unsure: it did in 8 of 20 made-up histories. None was trained twice, or wrongly called saved.
