@@ -46,10 +46,11 @@ Removing the reach failed. It taught every latecomer, but one thief who had ever
 In simulation that point is a reach of 4 to 4.5 if its passes are of one example, and over 5 otherwise. The test's latecomer needs nearly 4. Measuring the distance along the steps' momentum, or
 moving only one factor, left the two as close.
 
-**Still open.** In the test's fleet, which is very sure of its labels, the first of three latecomers ends with 9 of 16. Giving a latecomer more weight in the correlations kept its labels, and the later ones then learnt less.
+**Still open.** In the test's fleet, which is very sure of its labels, the first of three latecomers ends with 9 of 16. The same three on time get 16 each, so lateness is the cause. Giving a latecomer more weight in the correlations kept its labels, and the later ones then learnt less.
 A lesson further off than the reach, or taught in only seven large steps (8 of 16, as before), is still learnt in part.
 
 **Test.** `tests/model/test_replica.py`, and `test_latecomer.py`, where what is open is expected to fail. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
+The second fix had the ledger take the replica's word for its lead, so a version that lagged further was no longer seen. It is probed from the weights again (`tests/aggregator/test_stepper.py`).
 
 **Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). One that [makes up labels](new-made-up-labels-spoil-a-tail.md) is taught as a latecomer is.
 A step of few devices takes a second direction to be worked out, and a newcomer's first a refresh of all the correlations, which are then stored again.

@@ -178,11 +178,12 @@ async def test_the_recorded_lead_is_all_that_a_version_leaves_out_whatever_the_r
     gradient = np.random.default_rng(0).standard_normal(len(replica.parameters), np.float32)
     stepper = Stepper(Script("ann").state, "c1", 1, replica, Workers(Mock(), Mock()))
     replica.devices_at_work = 40
-    replica.step(gradient, 400, 40)
+    for _ in range(20):
+        replica.step(gradient, 400, 40)
     stale, replica.devices_at_work = replica.published(), devices_left
     replica.step(gradient, 10, 1)
     sound = (await stepper.snapshot()).lead.after
-    assert sound == pytest.approx(flat_probe(replica.stride.lead), abs=1e-5)
+    assert sound == pytest.approx(flat_probe(replica.stride.lead), abs=1e-5) and max(sound) > 1e-3
     left_out = flat_probe(flatten(replica.published()) - flatten(stale))
     monkeypatch.setattr(replica, "published", lambda: stale)
     assert (await stepper.snapshot()).lead.after == pytest.approx(sound + left_out, abs=1e-5)
