@@ -11,7 +11,7 @@ A number is a bug's, whose file in [the index](bugs/README.md) has its test and 
 | 1 | Examples were saved at no weight | Mended: 1 |
 | 2 | Wrong labels founded a cluster, past the evaluation set | Mended: 27, which also tells of wholly rewritten prompts with no set |
 | 3 | A hold dropped a carried update, uncounted | Mended: 5. It is counted, and not trained again: see row 22 |
-| 4, 5, 29 | A rebase dropped carried updates, and left old adapters and blobs | Mended: 16, and [a rebase called the updates that it dropped merged](bugs/new-a-rebase-called-dropped-updates-merged.md). An ended cluster still keeps its last versions, which promise R11 needs |
+| 4, 5, 29 | A rebase dropped carried updates, and left old adapters and blobs | Mended: 16, and [a rebase called the updates that it dropped merged](bugs/129-a-rebase-called-dropped-updates-merged.md). An ended cluster still keeps its last versions, which promise R11 needs |
 | 6 | A first version went out unmeasured. Wrong labels pass on a first night, or on two running | Mended: 28 and 29. For the rest see 108. On a first night, with no evaluation set, nothing says what is right, so there is no fix |
 | 7, 8 | Carried updates and small steps left no trace | Mended: 4 and 2 |
 | 9 | An owner took a rollback for its own version | Mended: 7 |
@@ -23,17 +23,17 @@ A number is a bug's, whose file in [the index](bugs/README.md) has its test and 
 | 16 | Tasks were wrongly joined | Small devices are mended: 30. For tasks that look alike see 107 and 82 |
 | 17 | A coordinator reads the choice of a centre | See 80 |
 | 18, 19, 20 | Full disks stalled a device, and misled | Mended: 55 |
-| 21 | A restore undid rollbacks and retirements. A rollback does not reach clusters founded from what it discards | Mended: 89 and 90. The second has no fix that keeps promise R5, but `rollback` now names them all: [a rollback named only a cluster's children](bugs/new-a-rollback-named-only-a-clusters-children.md) |
-| 22 | A hold sets honest devices' examples aside for good | Open, after two attempts: [a hold sets honest devices' examples aside for good](bugs/new-a-hold-sets-honest-examples-aside.md) |
-| 23 | Passes that were stored and not handed in count twice | See [passes beyond a receipt counted twice](bugs/new-passes-beyond-a-receipt-counted-twice.md) |
-| 24 | The store stays down when it cannot tell. A resent append lands twice | See 109. Mended: 79, and [a resent command could act twice](bugs/new-a-resent-command-acted-twice.md) |
+| 21 | A restore undid rollbacks and retirements. A rollback does not reach clusters founded from what it discards | Mended: 89 and 90. The second has no fix that keeps promise R5, but `rollback` now names them all: [a rollback named only a cluster's children](bugs/133-a-rollback-named-only-a-clusters-children.md) |
+| 22 | A hold sets honest devices' examples aside for good | Open, after two attempts: [a hold sets honest devices' examples aside for good](bugs/123-a-hold-sets-honest-examples-aside.md) |
+| 23 | Passes that were stored and not handed in count twice | See [passes beyond a receipt counted twice](bugs/147-passes-beyond-a-receipt-counted-twice.md) |
+| 24 | The store stays down when it cannot tell. A resent append lands twice | See 109. Mended: 79, and [a resent command could act twice](bugs/130-a-resent-command-acted-twice.md) |
 | 25 | A lost key stayed valid. Servers are trusted. Text can be rebuilt, and secrets repeated | Mended: 50. For the rest see L2 and L23 |
-| 26 | After a lost disk, held-back lines counted as saved, and new files are unsure | Mended: 104, and [after a lost disk, held-back lines counted as saved, and hid missing ones](bugs/new-held-back-lines-hid-missing-ones.md). See [among hundreds of old files, new ones are unsure after a lost disk](bugs/new-new-files-are-unsure-among-hundreds-of-old-ones.md) |
-| 27 | A gloomy forecast | Mended: [early in a round, the forecast foretold a shortfall that did not come](bugs/new-the-forecast-was-gloomy-early-in-a-round.md) |
-| 28 | The byte cap was passed | See 73, and [what a device repeated passed its byte cap](bugs/new-repeats-passed-the-byte-cap.md) |
+| 26 | After a lost disk, held-back lines counted as saved, and new files are unsure | Mended: 104, and [after a lost disk, held-back lines counted as saved, and hid missing ones](bugs/144-held-back-lines-hid-missing-ones.md). See [among hundreds of old files, new ones are unsure after a lost disk](bugs/146-new-files-are-unsure-among-hundreds-of-old-ones.md) |
+| 27 | A gloomy forecast | Mended: [early in a round, the forecast foretold a shortfall that did not come](bugs/153-the-forecast-was-gloomy-early-in-a-round.md) |
+| 28 | The byte cap was passed | See 73, and [what a device repeated passed its byte cap](bugs/149-repeats-passed-the-byte-cap.md) |
 | 30 | A barge raises a split server's memory by over a quarter | Still so: 198 MB with 300 callers and 329 with 4,000. It goes with the connections, of which each slot needs one, and stops there. Smaller windows and fewer readers [were tried before](flood-benchmark.md), and failed |
-| 31 | A power cut blinded the audit. Healing a partition costs a second pause | Mended: [a power cut blinded the audit](bugs/new-a-power-cut-blinded-the-audit.md). The pause is left: it is an election in NATS, of 13 s where 30 are allowed |
-| 32 | A verdict waited for wiped devices. A fast store clock expires tokens early | Mended: [a verdict waited for a wiped device](bugs/new-a-verdict-waited-for-a-wiped-device.md). The second has no fix: while no server runs, that clock is the only one, and without it a token would outlive its term |
+| 31 | A power cut blinded the audit. Healing a partition costs a second pause | Mended: [a power cut blinded the audit](bugs/128-a-power-cut-blinded-the-audit.md). The pause is left: it is an election in NATS, of 13 s where 30 are allowed |
+| 32 | A verdict waited for wiped devices. A fast store clock expires tokens early | Mended: [a verdict waited for a wiped device](bugs/137-a-verdict-waited-for-a-wiped-device.md). The second has no fix: while no server runs, that clock is the only one, and without it a token would outlive its term |
 | 33 | Nothing converts a ledger when `RULES` rises | Left. Servers refuse such a ledger, and change nothing |
 
 ## The 23
@@ -51,7 +51,7 @@ A number is a bug's, whose file in [the index](bugs/README.md) has its test and 
 | L9 | A resent append is known for 15 minutes | Row 24 |
 | L10 | Older weights are measured, or released under a new number | No fix: a gate must compare with the release, and a hold must go back to it. Neither is trained under an old number |
 | L11 | A slow lane's gradient met later weights | Mended: 6. A device's own update is still a leg old, and is merged as a change, not applied as a gradient |
-| L12 | A late retry is refused though it was saved | Mended: [a late retry of a saved update was refused](bugs/new-a-late-retry-of-a-saved-update-was-refused.md). A revoked device is still told only that it is revoked, as promise R4 demands |
+| L12 | A late retry is refused though it was saved | Mended: [a late retry of a saved update was refused](bugs/124-a-late-retry-of-a-saved-update-was-refused.md). A revoked device is still told only that it is revoked, as promise R4 demands |
 | L13 | Hostile devices keep their slots. One that is off keeps the round open | Mended: 45. No fix for the second: it looks the same as one whose carrier has failed. `close_at_share` ends the wait |
 | L14 | Poison, liars, a spoilt tail, and the allowance | Rows 10 and 12. No fix for poison that is plausible: no server sees an example |
 | L15 | Tasks that look alike share a cluster | Row 16 |
@@ -92,7 +92,7 @@ So only an owner that misstates them, in a run of a very few merges, can pass wh
 | A rollback reaches founded clusters | It cannot be back beside promise R5. The same family of clusters must now be named |
 | 1b, 1g, 1h, 1k, the rebase, a carried update under a hold | Stricter than they were: bugs 1 to 8, and 16 |
 | 1f and 3b, near a fault | Unchanged: row 23 |
-| The gate's tolerance | Back at 0.01 where the evidence can show it: [a small loss was released however surely it was measured](bugs/new-small-sure-losses-were-released.md) |
+| The gate's tolerance | Back at 0.01 where the evidence can show it: [a small loss was released however surely it was measured](bugs/151-small-sure-losses-were-released.md) |
 | 200 devices of 25 examples | Back, in `test_small_devices.py`. None is misplaced, but the old bar of 95% placed is met only on the second night: on the first, 60 have under 16 examples and wait, as bug 30's fix requires |
 | A split server's demand | Unchanged. The old limits were those of a rule that starved servers beside a slow lane. A slow lane's window has a test |
 | The store without its gate | Unchanged. It is a control, and the old form waited for a race inside NATS |
@@ -100,6 +100,6 @@ So only an owner that misstates them, in a run of a very few merges, can pass wh
 
 ## Tests that failed now and then
 
-- **The fuzzer.** The message of its one failure was lost. The likeliest cause is mended: [an idle owner kept its last snapshot](bugs/new-an-idle-owner-kept-its-last-snapshot.md). 50,000 messages for each call passed.
+- **The fuzzer.** The message of its one failure was lost. The likeliest cause is mended: [an idle owner kept its last snapshot](bugs/138-an-idle-owner-kept-its-last-snapshot.md). 50,000 messages for each call passed.
 - **The paused leader.** Its cause is still unknown, and it passed 18 more times of 18 under load. Nothing in the test or the node sends SIGKILL there.
 - **The six tests against llama.cpp** pass with `llama-cpp-python` 0.3.38. It takes minutes to build, so `.ci/run` still skips them.

@@ -2,6 +2,8 @@
 
 **Showed.** With no fault, 3,800 of 5,992 honest examples were answered "saved" at a weight of 1e-17. So was a device's whole second task.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** An allowance was four times the median of the devices that had called so far, so it fell as others called. A device's pull was one number
 for all its clusters. And a device that had spent its allowance still got legs, at the least weight that a float has. Two earlier fixes had
 each removed one way for the median to fall, and left the rest.

@@ -4,6 +4,8 @@
 
 **Showed.** Slow devices that were merged in full got 0 of 64 of their own labels right, against 64 on usual links. So did a late one, and a small second night hardly showed in its release. A tiny step could change no bit of a version.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A step entered the mean only as later steps came, and a night's last have none. Steps of few devices were kept out on purpose, as the defence against thieves.
 
 **Fix.** Part of each step enters the mean at once: a quarter of a usual one, nearly all of a small night, and all of a step of few devices. The defence is now in such a step's direction,
@@ -52,5 +54,5 @@ A lesson further off than the reach, or taught in only seven large steps (8 of 1
 **Test.** `tests/model/test_replica.py`, and `test_latecomer.py`, where what is open is expected to fail. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
 The second fix had the ledger take the replica's word for its lead, so a version that lagged further was no longer seen. It is probed from the weights again (`tests/aggregator/test_stepper.py`).
 
-**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). One that [makes up labels](new-made-up-labels-spoil-a-tail.md) is taught as a latecomer is.
+**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). One that [makes up labels](145-made-up-labels-spoil-a-tail.md) is taught as a latecomer is.
 A step of few devices takes a second direction to be worked out, and a newcomer's first a refresh of all the correlations, which are then stored again.

@@ -2,6 +2,8 @@
 
 **Showed.** An aggregator was killed ten idle seconds after a leg was saved. The night's release had a loss of 9.0 on that leg's labels, against 2.2.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Only the mean was stored. What the weights had over it, and both optimizers, were in the owner's memory alone.
 
 **Fix.** Each version has a blob with that lead, the night's usual step, and the momentum and correlations of the replica's optimizer and of the merge's. It names another with the settled correlations.

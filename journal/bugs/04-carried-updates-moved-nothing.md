@@ -2,6 +2,8 @@
 
 **Showed.** They moved them a 500th as far as others, at full weight in the ledger.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A merge's step went by the replica's tokens since the last one, and a merge begins anew as a round closes or opens.
 
 **Fix.** It goes by the updates' own tokens. Its momentum keeps at most three quarters from one step to the next, so an update that no step follows still has a quarter of its effect.

@@ -2,6 +2,8 @@
 
 **Showed.** 170 examples that were carried past the close of a held night had 0.15% of their effect. They were neither trained again nor counted as set aside, and `status --update` called them merged.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A hold took carried updates for the next night's, though their passes were in the held version. The next night's hold then counted them, even if they had been released. A rollback counted nothing.
 
 **Fix.** An acknowledged update belongs to the stint of training that holds its passes (`ledger/stints.py`). Whatever takes a cluster back counts the stints that it leaves behind, in one place.

@@ -2,6 +2,8 @@
 
 **Showed.** Up to 62 steps later, and no record showed it.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A slow lane had no weights or optimizer of its own at the owner.
 
 **Fix.** It is a replica of its own (`Replica.fork`), which takes its one step with the optimizer as it was then. Its change is merged, as a device's update is, so that change is as old as the gradient was. The ledger names the step that it began from and the one after which it was merged. Beyond 2,048 steps it is dropped before anything is acknowledged, and its devices take those passes again.

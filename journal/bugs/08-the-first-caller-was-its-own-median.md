@@ -2,6 +2,8 @@
 
 **Showed.** A device that called first counted for 481 honest ones. Lost legs raised everyone's allowance by 48%. A device that never handed in taught the same examples 24 times.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The median was of those that had called, and of `remaining + pull`, which counts a stored pass twice. Nothing counted lost legs.
 
 **Fix.** `coordinator/rounds/usual.py` takes the least that the median of devices' backlogs can come to, if those that have yet to call or to choose turn out small.

@@ -2,6 +2,8 @@
 
 **Showed.** A device of two tasks was revoked, and the first task's replica went on with its passes in the momentum.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Only the device's present cluster began a new lineage.
 
 **Fix.** Pull is kept for each cluster, and each cluster that the device has trained in the round begins a new lineage, which drops the momentum of both optimizers. So does one that has merged its carried update, which the first fix missed.

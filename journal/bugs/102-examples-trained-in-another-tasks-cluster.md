@@ -3,6 +3,8 @@
 **Showed.** In a fleet's first seconds, the first caller of a second task trained in the first's cluster. And where a queue ended with three
 examples of another task, five of the first task's went with them, and so did the device's `adapter`.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** A device that fitted no cluster waited six seconds, though waiting devices take up to twenty to hear of a round. A run was never
 shorter than eight examples. And a device was left in the cluster of its last leg if the round closed before its last check-in.
 

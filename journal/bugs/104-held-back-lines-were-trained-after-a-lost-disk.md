@@ -4,6 +4,8 @@
 cut short, a lost or old disk did that one time in four. With new lines put on top of files, saved lines were trained
 twice as well.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** The bookmark describes six spans, and takes the rest for the openings of files. It chose the six latest. But
 held-back lines bear the position at which their night began, and lie below lines that are trained later. Once such a
 span was not among the six, nothing described it, and its lines were new.

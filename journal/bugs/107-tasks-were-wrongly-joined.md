@@ -5,6 +5,8 @@
 **Showed.** On `workload --text` with nothing declared, `subject` shared `genus`'s cluster, and in some seeds `category` did too. On `--code`,
 Python and C share one. Simulated on 120 devices of 120 examples, six seeds of `--text` trained 17% of their examples in another task's cluster.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** Short labels and short free answers are near in form, and a labelling task's rare labels passed for another task's free text. A
 device whose depot favours other labels than any centre was as far from its own task as from the next.
 

@@ -5,6 +5,8 @@
 **Showed.** If most of a task's devices give the same wrong labels on two nights running, and it has no evaluation set, the second
 night is released.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** A true change of the answers gives the devices exactly the same examples, so they send exactly the same reports.
 
 **No fix.** Take two fleets whose files are the same, byte for byte, on every night. In one the application broke on the second day, and in the other the depot

@@ -4,6 +4,8 @@
 
 **Showed.** That, and the store stayed down if the leader's disk was lost while one node was fetching messages that the third did not yet know to be committed.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** In the second case the messages are only in the third node's Raft log. That node cannot win an election, since its log is the older, and the fetching one never stands.
 
 **Fix.** A snapshot is of committed entries, so a log that reaches its position holds them all. The fetching node's gate copies that log, cuts the copy at the

@@ -2,6 +2,8 @@
 
 **Showed.** One node came back with a disk made before the last restore. It replaced the log and the blobs on both sound nodes: releases went back, a revoked device returned, and `scrub` was clean.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The gate compared Raft positions of two unrelated histories, and NATS joined them because they had one name. The older store had held more elections, so it won.
 
 **Fix.** A group takes an identity when it begins with empty disks (`store/identity.py`). It is on each disk and in NATS's name for the group. One disk of an earlier store counts as empty and its data is kept aside; at any other mixture the gates wait and say why.

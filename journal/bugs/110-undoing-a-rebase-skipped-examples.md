@@ -4,6 +4,8 @@
 device took Tuesday's for saved and never trained them, though no version had them. Restoring a backup that an earlier
 restore had abandoned can do the same.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** A device took the ledger's position for a place in its own history. That holds only if the backup is from
 the era in which the device last trained.
 

@@ -3,6 +3,8 @@
 **Showed.** With three aggregators and three clusters, four outages of 12 s made ten takeovers, where there was one before bug 46's last fix.
 Nothing that was acknowledged is lost, but each takeover costs what a restart does (bug 3).
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** An aggregator that regains the store believes its peers' last word, that they are cut off. Judging by the logs, it may also propose a takeover
 before it knows that the store is out of reach, and that lands when the store is back.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Over a slow link, the sweep deleted each head before the backup reached it. The command ended with 0. Restored, the adapters were untrained and the examples still counted as saved.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The backup copied every listed blob, dead ones first, nothing held the sweep back, and nothing checked the result.
 
 **Fix.** It replays the log as it copies it, pins what the ledger needs (`store/pins.py`), and copies only that, a chunk at a time. Without a head or a release it fails and empties its folder. It also refuses a used folder, writes private files, and takes its date from the ledger, which was 1970 after a `trim`.

@@ -3,6 +3,8 @@
 **Showed.** After `hosts` was corrected, `up` started three empty store nodes beside the old folders and said that all
 was up. Devices were told that they were not enrolled, and erased their held-back examples.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A node's folder is named after its host, and nothing looked at the folders that no node claimed.
 
 **Fix.** `up` refuses to start a store node empty beside a store's disk that the file gives to no node, and says to

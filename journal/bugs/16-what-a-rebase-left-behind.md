@@ -3,6 +3,8 @@
 **Showed.** `rebase` dropped acknowledged updates that were carried into the next round. Devices kept the old model's
 adapters, and `fetch` gave one for another task whose cluster had the same name. The old blobs stayed in the store.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The rule waited only for updates of the closed round. An adapter on a device was known by its cluster's name
 alone, and names begin again, as do the generations by which the sweep tells a dead version.
 

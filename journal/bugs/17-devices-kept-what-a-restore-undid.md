@@ -3,6 +3,8 @@
 **Showed.** After a restore, devices kept an adapter that was released after the backup, even a thief's or another
 model's, and `fetch` called it current. One forged `Restored` record locked a device out even after a rekey.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A restore renumbered each head and not the release, so the device's copy looked newer. And a device kept the
 highest number that it had seen, whoever had said it.
 

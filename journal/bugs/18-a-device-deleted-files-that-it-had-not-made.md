@@ -3,6 +3,8 @@
 **Showed.** A coordinator that named a cluster `../../data` erased the device's examples. With `--state` on an
 application's folder, its adapters were deleted and its model's settings overwritten.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A server's word became a path unchecked, and the device took everything under `model`, `adapter` and
 `adapters` for its own.
 

@@ -2,6 +2,8 @@
 
 **Showed.** `restore` was killed before its last write. The servers started on the old log, and a revoked device trained.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Nothing told a half-restored store from a whole one.
 
 **Fix.** A restore first writes a mark that names its backup, and removes it last. Every reader of the ledger stops at the mark and says how to finish. A restore goes on only in a store that has its own mark, or no entry and no blob in any group.

@@ -3,6 +3,8 @@
 **Showed.** A device that had finished, and waited to measure, never trained what a restore had lost. The round waited
 for it until the window ended.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Only `Hello` told a device of a restore, and one that waits to measure, or is training, does not call it.
 
 **Fix.** `CheckIn` and `Measure` name the era in which the device's night began. In a later one they are refused as

@@ -3,6 +3,8 @@
 **Showed.** The download took the disk's last byte and left its draft there. The device never trained again, and the
 application's own writes failed.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Nothing looked at the room, and a draft was kept after every failure so that the download could resume.
 
 **Fix.** Before each piece of an adapter or of the model, the disk must have room for the rest and 64 MB to spare, or a

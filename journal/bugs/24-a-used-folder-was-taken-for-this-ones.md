@@ -2,6 +2,8 @@
 
 **Showed.** `archive` called another deployment's folder up to date. `emulate --cluster` printed an old run as new, and with `--out .` enrolled its devices in the real ledger.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** An archive was known only by its numbers, and a run only by a `cluster.toml` in its folder.
 
 **Fix.** An archive's files name the store in which their ledger began, which `Restored` carries over. A run's folder holds a hash of its workload and settings until it is over, and only that run may rejoin it.

@@ -2,6 +2,8 @@
 
 **Showed.** One stolen scanner, or one honest newcomer, took a task from 100% to 0% on a night when the others had nothing new.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Only that night's trainers were asked to measure, and a missing earlier example counted as no harm.
 
 **Fix.** The ledger remembers the devices that a release serves (`ledger/witnesses.py`). They are asked, idle or not, and a

@@ -2,6 +2,8 @@
 
 **Showed.** With answers in JSON, a shuffled night took 100% to between 13 and 32%, and was released.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The gate compared the mean loss for a token, with a tolerance of 0.05. One token in forty decided the answer.
 
 **Fix.** Devices and the evaluation set report the loss of each whole answer. Versions are compared on log(1 + loss) with a

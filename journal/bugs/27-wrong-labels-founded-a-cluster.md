@@ -3,6 +3,8 @@
 **Showed.** A night of wrong labels in capitals looked like a new form of work. Its cluster was released at once, at 0%, and
 `retire` left that adapter on the devices.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A cluster of another form was excused from earlier examples, and had no evaluation set.
 
 **Fix.** The excuse is gone. A device leaves out its earlier examples only if tonight's prompts are unlike theirs. Otherwise they
@@ -38,4 +40,4 @@ Their devices report just what those of a true new task would, so no rule can ha
 adapter [keeps it](92-a-spoilt-night-took-a-device-to-another-task.md) until its second night there. That replaces the cluster's own wait, above, for devices that have
 lost their examples or are outnumbered. `test_wrong_labels_whose_prompts_are_wholly_rewritten_reach_no_device_on_their_first_night` shows it.
 
-That first cost every new task a night, which is [a bug of its own](new-a-new-task-came-a-night-late.md). Now only one whose answers are like the old task's waits.
+That first cost every new task a night, which is [a bug of its own](127-a-new-task-came-a-night-late.md). Now only one whose answers are like the old task's waits.

@@ -2,6 +2,8 @@
 
 **Showed.** After any hold, the next night that contradicted earlier ones was released, even one label for every prompt.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The rule looked only at whether the last verdict was a hold.
 
 **Fix.** Devices also measure the last night's unreleased version. It must know tonight's answers, which it never saw, and fit

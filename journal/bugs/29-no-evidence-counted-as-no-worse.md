@@ -3,6 +3,8 @@
 **Showed.** Wrong or shuffled nights were released after a rollback, after `privacy.replace` was turned on, with few examples,
 and as a first version that nobody measured.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The gate released whatever it could not show to be worse, with a list of exceptions.
 
 **Fix.** It releases only what is shown to be no worse, on earlier nights' examples once there has been a release. A rise that

@@ -3,6 +3,8 @@
 **Showed.** After a day of three examples a device's `adapter` was another task's, and went from 100% right to 12% or less. Of 16 devices
 with six examples a night, 7 were in a wrong cluster on every night.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Under 16 examples the coordinator took the likeliest cluster, by a fingerprint that is nearly all noise and by the clusters' sizes,
 anew at each check-in.
 

@@ -3,6 +3,8 @@
 **Showed.** A device whose day ended with eight examples of a second task held all eight back, under the first task's cluster. The second
 was never trained, and the first's sound night was held.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The newest were held back before the runs were found, and so were in none.
 
 **Fix.** The runs are found with those examples among them, and even one of another task at the end counts. If there are several, or the

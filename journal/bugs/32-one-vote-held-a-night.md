@@ -2,6 +2,8 @@
 
 **Showed.** One device held a night against 255, or with `held_back = 0`, and its examples were set aside.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A group of examples needed no quorum, and reports were judged even with the gate off.
 
 **Fix.** A group counts only if half of the devices that were heard have some of it. With `held_back = 0` no report is awaited or

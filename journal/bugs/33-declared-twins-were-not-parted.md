@@ -2,6 +2,8 @@
 
 **Showed.** Declared from twenty examples each, `damage` and its twin got 99 of 320 placements wrong.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The pairing was used only between centres within 0.125 in form. Two means of twenty examples lie further apart than that by
 chance, and devices chose by that chance.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A device whose task was declared went from 100% to 0%.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The new cluster had no parent, so it began from the base model and was compared with that.
 
 **Fix.** `fleettune task` founds it from the nearest cluster that has a release. Any first version is compared with the release

@@ -3,6 +3,8 @@
 **Showed.** In up to 15 of 40 fleets of two or three devices, and on first nights of about 28. With 28 devices of three tasks that called
 in waves, 19 of 24 simulated fleets got four to six clusters.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The first centre was the mean of one or two noised fingerprints, as far from its own task as another task is. It was taken as
 exact, and never moved.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A round that was opened by hand and ran past `opens_at` never had its verdict, and no device got an adapter.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Opening a round ends any measuring, and the schedule opened one as soon as the last had closed.
 
 **Fix.** The schedule and `fleettune open` wait for the verdicts.

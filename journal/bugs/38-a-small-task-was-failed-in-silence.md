@@ -3,6 +3,8 @@
 **Showed.** Two devices of six paired a task's prompts and answers otherwise. They were too few to be found as twins, were given an adapter
 that got their work wrong, and nobody was told.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The gate clips the votes at each end, and nothing looked at those that it clipped. Of six it also clipped a third, which the
 [new gate](25-one-device-released-a-wrecked-adapter.md) no longer does.
 

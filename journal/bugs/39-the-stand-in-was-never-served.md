@@ -2,6 +2,8 @@
 
 **Showed.** The devices of a new cluster that was not released had no adapter, and `fetch`, `ask` and `export` failed.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The parent's release stood in only in the comparison.
 
 **Fix.** At a verdict that releases nothing, the new cluster's release becomes those weights, under a number that its trainers

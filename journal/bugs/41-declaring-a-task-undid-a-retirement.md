@@ -2,6 +2,8 @@
 
 **Showed.** After an unrelated task was declared, a retired cluster was founded again the next night.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A declaration dropped every centre that had been taken from a retired cluster, in case it was the new task's.
 
 **Fix.** It drops only those of the cluster that it brings back, or of retired ones near the declared examples, which the record names.

@@ -2,6 +2,8 @@
 
 **Showed.** A 1B model on one CPU split server, with three tasks and no fault, saved nothing.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A slot was kept only while steps named its leg, and a step names it once, as it begins. Nothing was allowed for computing, here, on
 another worker or in the optimizer. A step's call was also given up after two minutes, and so was a measuring device's.
 

@@ -2,6 +2,8 @@
 
 **Showed.** 392 silent sockets stopped every hand-in, and one revoked device every check-in. Peer and gate ports took any number, at 60 KB each.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** gRPC gives its connections to whoever comes first, and cannot be told which to drop.
 
 **Fix.** Every such port has a door (`wire/door.py`), which splices callers to the server's own Unix socket. A caller has no place until its TLS hello is

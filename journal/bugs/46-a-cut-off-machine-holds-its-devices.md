@@ -2,6 +2,8 @@
 
 **Showed.** In a cut of 75 s, a device's `Close` was held for 77 s.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The old owner never heard that it was deposed, and went on stepping with the split server beside it. Those steps kept alive legs whose
 passes could never be stored.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With one of two split servers stuck in a job, no step reached a version for 121 s, again and again.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The process still answered pings and sent heartbeats. Only the limit on the call ended the step, and more devices were sent there.
 
 **Fix.** `threads.py` takes a job for stuck when it has used no processor time for 15 s (on a GPU, when it has lasted so long), or for twice as long as

@@ -2,6 +2,8 @@
 
 **Showed.** A device that sent two empty gradients at once, and a sound one late, more than halved its cluster's passes.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Any `Backward` with the right stamp counted as a turnaround, and a gradient that never came counted as none.
 
 **Fix.** A pass has one turnaround, which ends with a sound gradient. One that has missed its step counts from then on. Refused calls no longer hold a window open.

@@ -2,6 +2,8 @@
 
 **Showed.** Ten devices that called after it saved nothing in 100 s.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A step's waits are multiples of the usual turnaround, which had no upper limit, and a step that has begun takes no newcomer.
 
 **Fix.** No turnaround above 7 s counts as usual, so the quick lane waits under 30 s for a gradient. Slow lanes have limits too. A rule that one device is not

@@ -2,6 +2,8 @@
 
 **Showed.** After a name was enrolled again, the lost key still got tickets, and moved that name's position and bookmark.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Servers knew a device by the name in its certificate alone.
 
 **Fix.** The ledger keeps the hash of each key that has joined under a name. Coordinators and aggregators refuse all but the latest as they do a revoked device, the old key's leg is void, and its old token gets it no certificate. A rebase keeps the list.

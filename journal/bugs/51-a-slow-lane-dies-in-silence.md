@@ -2,6 +2,8 @@
 
 **Showed.** A device that froze twice trained nothing more that night.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A short call shortened the lease on a channel that a long call was using. The channel was closed under it, gRPC raised `CancelledError`,
 and the task group took that for an ordinary cancellation.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With two slots and too short a window, a rare task's small devices saved nothing.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Slots went strictly to the device with most left.
 
 **Fix.** A device that has yet to teach its cluster anything tonight goes before all others, unless it has been wasting tickets. First legs are short.

@@ -3,6 +3,8 @@
 **Showed.** A device whose disk was full for two seconds stood still for a minute, and then reported only what it had
 saved since. `status` said that a store node with a full disk was waiting for its peers.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The pause after a setback was a fixed minute, and the night's count lived in an object that each try made
 anew. The node's disk probe threw its errors away.
 

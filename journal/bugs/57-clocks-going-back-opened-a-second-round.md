@@ -2,6 +2,8 @@
 
 **Showed.** With a window from 22:00 for four hours, New York's last night of summer time had two rounds.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The time since the opening was a difference of wall clocks, and was compared with the ledger's real seconds.
 
 **Fix.** Both ends are turned into real instants first. A time that occurs twice opens at the first, and one that is skipped opens an hour later.

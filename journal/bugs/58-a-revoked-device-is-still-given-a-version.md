@@ -2,6 +2,8 @@
 
 **Showed.** 20 s after its revocation, its ticket to measure still worked. It would have for 15 minutes.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Split servers do not read the ledger.
 
 **Fix.** Every ticket says how many keys had been revoked or replaced, and coordinators' heartbeats say how many had been 10 s ago. A split server refuses a ticket that

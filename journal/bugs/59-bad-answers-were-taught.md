@@ -3,6 +3,8 @@
 **Showed.** `"label": false` beside `messages`, and `"weight": 0` in `conversations`, were ignored. A call to a tool
 that the template does not write was taught as an empty answer.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Each mark was looked for in one shape, and nothing checked what the template had written.
 
 **Fix.** Marks are checked after the shape is known, and only true or 1 lets an answer through. A conversation is

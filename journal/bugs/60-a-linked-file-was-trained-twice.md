@@ -3,6 +3,8 @@
 **Showed.** With `current.jsonl` linked to the day's file, or copied before the night, 60 lines gave 120 trained
 examples.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Each name was a source, and a copy was recognised only among lines that were already trained.
 
 **Fix.** A file is read once whatever its names. A file that opens with a run of another's lines, too long for chance,

@@ -3,6 +3,8 @@
 **Showed.** Numbers with narrow spaces, two spaces or full-width dashes, escapes in a call's arguments, keys and floats
 were trained as they stood.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The patterns listed a few separators and ran on the text as written, and only strings and integers were
 searched.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A customer called Ed made `crushed` into `crushnx`, and account 12 changed `120 kg`.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A secret's letters were replaced wherever they occurred.
 
 **Fix.** Outside the place where a pattern matched, a short secret is replaced only as a whole word or number. Scripts

@@ -2,6 +2,8 @@
 
 **Showed.** `chat-a.jsonl.1` did not match `--task chat='chat-*.jsonl'`, and trained another adapter.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Patterns were matched against the present name only.
 
 **Fix.** They are also matched against the name before rotation, and the names of links. At first a link to a

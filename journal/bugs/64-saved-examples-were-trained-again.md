@@ -4,6 +4,8 @@
 turns an application had marked as read. A wiped device with a depot's token joined under a new name, and trained
 everything again in silence.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Lines that had left the folder were remembered up to a fixed number. A turn's every field was in its digest.
 A depot's device is named after its key, which was in the lost folder.
 

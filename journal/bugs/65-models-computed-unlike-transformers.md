@@ -3,6 +3,8 @@
 **Showed.** Logits were off by 6 to 8 with a head that was called tied and was not, a stray file of weights, or
 `layer_types` in a Mistral model. `"is_causal": false` was ignored.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Settings were refused from a list of harmful ones, and every file of weights was read, the last name winning.
 
 **Fix.** `known_settings.py` lists what is computed or harmless, and any other setting is refused by name. Weights come

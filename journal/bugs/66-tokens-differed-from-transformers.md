@@ -3,6 +3,8 @@
 **Showed.** Llama 2's layout got a space after each special token. A token that only the settings add was spelt out, and
 an end token in `special_tokens_map.json` was never trained.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Only `tokenizer.json` was loaded, while transformers rebuilds most tokenizers by class, and reads three more
 files.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Llama 3's tokenizer was refused, and a RoPE scaling without a type was dropped.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Only the scaling's type was looked at, and `llama-bpe` was not known.
 
 **Fix.** Linear scaling and Llama 3's tokenizer are converted. Llama 3.1's frequencies are turned back into their

@@ -2,6 +2,8 @@
 
 **Showed.** 100 bad lines on top of a trained file were left out in silence, and the device was done.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Any bad line before a trained one was taken to have been counted already.
 
 **Fix.** The inventory keeps a hash of each bad line of the last reading that led to an acknowledgement. Only those are

@@ -2,6 +2,8 @@
 
 **Showed.** A device that was killed in mid-leg, or could not write its update, spent 12 MB under a cap of 6.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** The count was written as a leg began, and each restart or retry went back to it.
 
 **Fix.** Bytes are booked on disk before they are spent, a fiftieth of the cap ahead, and what is left over is given

@@ -3,6 +3,8 @@
 **Showed.** With Mistral's `consolidated.safetensors` in the model's folder, each device's first download held the whole
 model.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** Every tensor that was not a layer's went into `ends.safetensors`.
 
 **Fix.** Only the embedding, the last norm and the head do.

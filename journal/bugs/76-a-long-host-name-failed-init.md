@@ -3,6 +3,8 @@
 **Showed.** A host of over 38 characters failed `init` after `authority/` was written, and each later `init` in that
 folder was refused.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A server's name holds its host's, and must fit a certificate's 64 bytes. Nothing removed a half-made
 authority.
 

@@ -3,6 +3,8 @@
 **Showed.** With a template that prints today's date, the same waiting examples gave other bytes the next night, so their noise could be
 averaged away. Another token limit, or another rule for replacing secrets, did the same.
 
+**Found by.** The review of `850ef65`.
+
 **Cause.** A device knew the examples that it had described by a hash of their tokens.
 
 **Fix.** It knows them by the digest of their lines, as the inventory does.

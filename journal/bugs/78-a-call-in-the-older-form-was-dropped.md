@@ -2,6 +2,8 @@
 
 **Showed.** An assistant's turn with text and a `function_call` was trained as its text alone.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** Templates write `tool_calls` only, and nothing looked at the older field.
 
 **Fix.** The line is broken, and the reason says where the call belongs.

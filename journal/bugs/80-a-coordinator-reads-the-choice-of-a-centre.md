@@ -4,6 +4,8 @@
 
 **Showed.** Knowing a device's other 63 examples, a coordinator that made up centres found a name among 10,000 in 14 questions.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** A device chooses among the centres by its sketches without noise, and answers as often as it is asked.
 
 **Fix.** None was kept. Choosing by the noised fingerprint alone would keep the guarantee, and was tried with exact centres. These shares of

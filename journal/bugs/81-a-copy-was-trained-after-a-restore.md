@@ -2,6 +2,8 @@
 
 **Showed.** After a restore to a backup in which a device had saved nothing, both a file and its copy were trained.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** The copy's lines were no longer unsure once the position was 0. They were known lines by then, and only new
 files are searched for copies.
 

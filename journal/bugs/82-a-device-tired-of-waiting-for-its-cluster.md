@@ -3,6 +3,8 @@
 **Showed.** On a first night with faults, three updates of 69 put 864 examples into another task's cluster. On one where two devices were on
 45 seconds before the rest, 1,392 examples went there. Both tasks got their own clusters seconds later.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** A device that fitted no cluster waited for a fixed time. That ran out while the devices that would found the cluster with it were
 paused, or while the store could record nothing. It then waited no more, even when a centre had been proposed for it.
 
@@ -27,7 +29,7 @@ Three devices with 25 examples a night of a new task, among ten others, got thei
 
 **Test.** `test_a_lone_device_keeps_its_examples_and_says_why_until_its_task_is_declared`, and those beside it.
 
-**Cost.** Those examples wait until the task is founded or declared, and at first [all later ones did too](new-a-few-odd-lines-stopped-a-device.md). A fleet of one device must
+**Cost.** Those examples wait until the task is founded or declared, and at first [all later ones did too](118-a-few-odd-lines-stopped-a-device.md). A fleet of one device must
 declare its second task. Such a device may call every five seconds for as long as the round is open, and a round whose last device it is closes 20 seconds later.
 Under 32 odd examples amid others, a run with one answer, and a device that a blurred centre could explain still train in the nearest. A `BacklogReport` has
 one more field, and there is one more reason for a refusal.

@@ -9,6 +9,8 @@
 | Twelve, of the usual size | 31 | 0.01 |
 | Twelve, small | 7.3 | 0.00 |
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** Sixteen passes were taken for a fair mixture of any cluster. And cautious steps were as long in a long night as in a short one, so a hundredth of a large cluster went much further than a hundredth of a small one.
 
 **Fix.** The owner counts the cluster's devices that are training or waiting to. Once they are under about a twentieth of the usual number, every step is cautious, however many passes it has.

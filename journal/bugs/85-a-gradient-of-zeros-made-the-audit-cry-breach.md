@@ -2,6 +2,8 @@
 
 **Showed.** A hostile device had a step to itself and sent a spoilt gradient. The replica did not move, and `audit` exited with 1: the update "names steps, and leaves no trace in its version". No acknowledged work was touched.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** A split server counts such a pass like any other, and the audit could not tell it from a step that an owner dropped.
 
 **Fix.** A version's record says whether any of its steps had a gradient. The owner notes that from the workers' sum, before the replica sees it, so a replica that drops a step is still caught. The audit lists the others as not checked.

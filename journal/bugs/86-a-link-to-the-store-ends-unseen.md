@@ -2,6 +2,8 @@
 
 **Showed.** Read, and then forced: after an error of a kind that it did not expect, a link was never dialled again, and nothing was logged.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** Nothing awaits the task that keeps the link connected.
 
 **Fix.** It logs any such error, and dials again.

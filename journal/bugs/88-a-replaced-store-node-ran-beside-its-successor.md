@@ -2,6 +2,8 @@
 
 **Showed.** A node was paused, and a restore was made with another in its place. On waking it set its data aside and joined the new store, where NATS kept the routes of two servers with one name. Writes stalled for 4 s. None was lost in that run, but one that only the leader and the stray had synced would be on one of the three real disks.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** A gate asked only where its peers stand, and never whether it is the node that they know.
 
 **Fix.** It asks them whom they reach at its address, before it starts and every second while it runs.

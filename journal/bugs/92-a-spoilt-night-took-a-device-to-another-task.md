@@ -3,6 +3,8 @@
 **Showed.** One device of seven wrote its labels in capitals for a day. Too few to found a cluster, it trained in the nearest, whose
 release had a loss of 46 on its answers. It was given that release, in silence, and fell from 100% to 0%.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** Only versions were judged. A device's link followed it to any cluster that had a release.
 
 A first fix turned away a device whose answers the release did not know. Wrong answers that it did know, such as a twin's, still moved the device,

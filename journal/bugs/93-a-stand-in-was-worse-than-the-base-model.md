@@ -2,6 +2,8 @@
 
 **Showed.** Two small devices of one task trained a night in another task's cluster. When their task founded its own, its versions were `unmeasured` for two nights, though far better. So the other task's release was served for it, with a loss of 5.26 against the base model's 4.28, and a device that had no adapter fetched that.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** Until a cluster has a release, that of the one it was founded from stands in, so that a spoilt night takes no adapter away. Devices measure it and the base model, but only the new version is judged.
 
 And the first version waited because too few of its devices had come from the other cluster to judge it on their earlier examples, yet enough to deny it the excuse of new work.

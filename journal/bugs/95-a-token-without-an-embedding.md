@@ -3,6 +3,8 @@
 **Showed.** An example that spells a special token beyond the model's vocabulary, as Gemma 3 1B's `<image_soft_token>`
 is, was encoded with an id that has no row in the embedding.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** Nothing compared ids with the vocabulary's size.
 
 **Fix.** The example is skipped, with a reason. A model whose end token or ordinary added tokens lack embeddings is

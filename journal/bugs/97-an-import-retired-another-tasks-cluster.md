@@ -2,6 +2,8 @@
 
 **Showed.** `task --from` retired the nearest unnamed cluster, also if that did a twin of the task. Killed between its two records, it left both clusters in use, and could not be given again.
 
+**Found by.** One of those who made or attacked the first fixes, or read the known limits. Which one was not recorded.
+
 **Cause.** It guessed from a few examples whose place the adapter was to take.
 
 **Fix.** It retires nothing, and writes one record. If an unnamed cluster looks like the task, it asks the operator to retire or name that one first.

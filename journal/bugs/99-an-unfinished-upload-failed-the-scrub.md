@@ -2,6 +2,8 @@
 
 **Showed.** After a night with faults, `scrub` named all three nodes for one version's blob, 15 times of 15. Nothing was lost.
 
+**Found by.** The promise check.
+
 **Cause.** An owner's upload had been cut off. The leader listed it, no node had it whole, and the sweep spares a version that may yet be published.
 
 **Fix.** A blob that the ledger does not need, and that no node has whole, is passed over. If the ledger cannot be read, it is still listed.

@@ -7,7 +7,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | --- | --- | --- |
 | 1 | [Examples were saved at no weight](01-examples-were-saved-at-no-weight.md) | mended |
 | 2 | [The published mean left out slow, late and small work](02-the-mean-left-out-late-work.md) | open in part |
-| 3 | [An owner's restart dropped acknowledged training](03-a-restart-dropped-the-lead.md) | open in part |
+| 3 | [An owner's restart dropped acknowledged training](03-a-restart-dropped-the-lead.md) | mended |
 | 4 | [Carried updates, and a night's last, hardly moved the devices' layers](04-carried-updates-moved-nothing.md) | mended |
 | 5 | [A hold dropped a carried update, and did not count it](05-a-hold-dropped-a-carried-update-uncounted.md) | mended |
 | 6 | [A slow lane's gradient was applied to later weights](06-slow-gradients-met-later-weights.md) | mended |
@@ -15,7 +15,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 8 | [The first caller was its own median](08-the-first-caller-was-its-own-median.md) | open in part |
 | 9 | [A new replica forgot how many passes are usual](09-a-new-replica-forgot-the-usual-passes.md) | mended |
 | 10 | [A revocation missed a cluster that its device had left](10-a-revocation-missed-a-cluster-that-its-device-had-left.md) | open in part |
-| 11 | [A disk from before a restore overwrote the store](11-a-disk-from-before-a-restore-overwrote-the-store.md) | open in part |
+| 11 | [A disk from before a restore overwrote the store](11-a-disk-from-before-a-restore-overwrote-the-store.md) | mended |
 | 12 | [`scrub` and `backup` trusted a damaged leader](12-scrub-and-backup-trusted-a-damaged-leader.md) | mended |
 | 13 | [A server that slept through a restore deleted the release](13-a-server-that-slept-through-a-restore-deleted-the-release.md) | mended |
 | 14 | [A backup in mid-round lacked every head](14-a-backup-in-mid-round-lacked-every-head.md) | mended |
@@ -31,7 +31,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 24 | [A used folder was taken for this one's](24-a-used-folder-was-taken-for-this-ones.md) | mended |
 | 25 | [A night's only trainer was its whole panel](25-one-device-released-a-wrecked-adapter.md) | mended |
 | 26 | [Long answers hid a wrecked adapter](26-long-answers-hid-a-wrecked-adapter.md) | mended |
-| 27 | [Wrong labels founded a cluster and passed the evaluation set](27-wrong-labels-founded-a-cluster.md) | open in part |
+| 27 | [Wrong labels founded a cluster and passed the evaluation set](27-wrong-labels-founded-a-cluster.md) | mended |
 | 28 | [One wrong night passed as a change](28-one-wrong-night-passed-as-a-change.md) | mended |
 | 29 | [No evidence counted as no worse](29-no-evidence-counted-as-no-worse.md) | mended |
 | 30 | [A device with a few examples was placed by noise](30-a-few-examples-were-placed-by-noise.md) | mended |
@@ -42,14 +42,14 @@ The rest were found while those were mended, or were known limits. What is open 
 | 35 | [One task became two clusters](35-one-task-became-two-clusters.md) | mended |
 | 36 | [The next round cancelled a verdict](36-the-next-round-cancelled-a-verdict.md) | mended |
 | 37 | [Small losses on the evaluation set added up](37-small-losses-added-up.md) | mended |
-| 38 | [A small task joined a cluster that answered it wrongly, with no notice](38-a-small-task-was-failed-in-silence.md) | open in part |
+| 38 | [A small task joined a cluster that answered it wrongly, with no notice](38-a-small-task-was-failed-in-silence.md) | mended |
 | 39 | [The parent's release was never served](39-the-stand-in-was-never-served.md) | mended |
 | 40 | [A wiped device fetched no release](40-a-wiped-device-fetched-no-release.md) | mended |
 | 41 | [Declaring any task undid a `retire`](41-declaring-a-task-undid-a-retirement.md) | mended |
 | 42 | [One device denied a new task its cluster](42-one-device-denied-a-task-its-cluster.md) | mended |
 | 43 | [A step of over 15 s ends every leg](43-long-steps-end-every-leg.md) | mended |
 | 44 | [A stranger or a revoked device can take all of a server's connections](44-connections-can-be-hoarded.md) | open in part |
-| 45 | [A few devices close a split server, or keep their slots all night](45-a-few-devices-close-a-split-server.md) | mended |
+| 45 | [A few devices close a split server, or keep their slots all night](45-a-few-devices-close-a-split-server.md) | open in part |
 | 46 | [A machine that is cut off from the other servers holds its devices](46-a-cut-off-machine-holds-its-devices.md) | mended |
 | 47 | [One hung compute thread gives its clusters a step every two minutes](47-one-hung-worker-stalls-the-cluster.md) | mended |
 | 48 | [One device stalls every step, and is never called slow](48-one-device-stalls-every-step.md) | open in part |
@@ -86,18 +86,18 @@ The rest were found while those were mended, or were known limits. What is open 
 | 79 | [A command could land twice](79-a-command-could-land-twice.md) | mended |
 | 80 | [A dishonest coordinator can read a secret from the choice of a centre](80-a-coordinator-reads-the-choice-of-a-centre.md) | open |
 | 81 | [A copy of a file was trained after a restore](81-a-copy-was-trained-after-a-restore.md) | mended |
-| 82 | [A device tired of waiting for its task's cluster, and trained in another's](82-a-device-tired-of-waiting-for-its-cluster.md) | open in part |
-| 83 | [A few thieves speak for a large cluster](83-a-few-thieves-speak-for-a-large-cluster.md) | open in part |
+| 82 | [A device tired of waiting for its task's cluster, and trained in another's](82-a-device-tired-of-waiting-for-its-cluster.md) | mended |
+| 83 | [A few thieves speak for a large cluster](83-a-few-thieves-speak-for-a-large-cluster.md) | mended |
 | 84 | [A full log could not be restored](84-a-full-log-could-not-be-restored.md) | mended |
-| 85 | [A gradient of zeros makes the audit report a breach](85-a-gradient-of-zeros-made-the-audit-cry-breach.md) | open |
+| 85 | [A gradient of zeros made the audit report a breach](85-a-gradient-of-zeros-made-the-audit-cry-breach.md) | mended |
 | 86 | [A link to a store node can end unseen](86-a-link-to-the-store-ends-unseen.md) | mended |
 | 87 | [A model card named no round, or the wrong one](87-a-model-card-named-the-wrong-round.md) | mended |
-| 88 | [A replaced store node ran beside its successor](88-a-replaced-store-node-ran-beside-its-successor.md) | open in part |
+| 88 | [A replaced store node ran beside its successor](88-a-replaced-store-node-ran-beside-its-successor.md) | mended |
 | 89 | [A restore undid a retirement](89-a-restore-undid-a-retirement.md) | mended |
 | 90 | [A restore undid a rollback](90-a-restore-undid-a-rollback.md) | mended |
 | 91 | [A retired task was declared onto another task's cluster](91-a-retired-task-was-declared-onto-another.md) | mended |
-| 92 | [A spoilt night took one device to another task's adapter](92-a-spoilt-night-took-a-device-to-another-task.md) | open in part |
-| 93 | [A new cluster's stand-in is worse than the base model](93-a-stand-in-was-worse-than-the-base-model.md) | open |
+| 92 | [A spoilt night took one device to another task's adapter](92-a-spoilt-night-took-a-device-to-another-task.md) | mended |
+| 93 | [A new cluster's stand-in is worse than the base model](93-a-stand-in-was-worse-than-the-base-model.md) | mended |
 | 94 | [A model's template for tools was ignored](94-a-template-for-tools-was-ignored.md) | mended |
 | 95 | [A token without an embedding reached training](95-a-token-without-an-embedding.md) | mended |
 | 96 | [An adapter in the model's folder was ignored](96-an-adapter-in-the-models-folder-was-ignored.md) | mended |
@@ -113,6 +113,52 @@ The rest were found while those were mended, or were known limits. What is open 
 | 106 | [Status hid why a night stood still, and believed any device's count](106-status-hid-why-a-night-stood-still.md) | mended |
 | 107 | [Tasks that look alike were wrongly joined](107-tasks-were-wrongly-joined.md) | open in part |
 | 108 | [The same wrong labels on two nights pass as a change](108-the-same-wrong-labels-on-two-nights.md) | open |
-| 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | open |
+| 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | open in part |
 | 110 | [Undoing a rebase left examples untrained, and called them saved](110-undoing-a-rebase-skipped-examples.md) | mended |
-| 111 | [An outage of the whole store moves clusters](111-an-outage-of-the-store-moves-clusters.md) | open in part |
+| 111 | [An outage of the whole store moves clusters](111-an-outage-of-the-store-moves-clusters.md) | mended |
+| 112 | [A barge raises a split server's memory by over a quarter](112-a-barge-raises-a-split-servers-memory.md) | open in part |
+| 113 | [A centre that blended two tasks founded a cluster](113-a-blended-centre-founded-a-cluster.md) | mended |
+| 114 | [One damaged note kept the store down](114-a-damaged-note-kept-the-store-down.md) | mended |
+| 115 | [A device took part of a reply for the whole](115-a-device-took-part-of-a-reply-for-the-whole.md) | mended |
+| 116 | [A fetch by root left files that the device could not replace](116-a-fetch-by-root-locked-the-device-out.md) | mended |
+| 117 | [After a loss, or on a clone, the last few lines of a span were trained again](117-a-few-lines-of-a-span-were-trained-again.md) | open in part |
+| 118 | [A few odd lines stopped a device's training for good](118-a-few-odd-lines-stopped-a-device.md) | mended |
+| 119 | [A fleet of tiny devices never found its tasks](119-a-fleet-of-tiny-devices-found-no-tasks.md) | open |
+| 120 | [A GPU's budget was too small, and nothing caught running out of memory](120-a-gpu-could-run-out-of-memory.md) | mended |
+| 121 | [A small fleet that grew by depots with favourite labels was cut in two](121-a-growing-fleet-with-favourite-labels-was-cut-in-two.md) | open in part |
+| 122 | [A half-cut worker kept its whole branch out of every step](122-a-half-cut-worker-kept-its-branch-out.md) | mended |
+| 123 | [A hold sets honest devices' examples aside for good](123-a-hold-sets-honest-examples-aside.md) | open |
+| 124 | [A late retry of a saved update was refused](124-a-late-retry-of-a-saved-update-was-refused.md) | mended |
+| 125 | [A model with a matrix of a type that is not computed was accepted](125-a-matrix-of-another-type-was-accepted.md) | mended |
+| 126 | [A missing label was taught as the word NaN](126-a-missing-label-was-taught-as-nan.md) | mended |
+| 127 | [A new task came a night late](127-a-new-task-came-a-night-late.md) | mended |
+| 128 | [A power cut blinded the audit](128-a-power-cut-blinded-the-audit.md) | mended |
+| 129 | [A rebase called the updates that it dropped merged](129-a-rebase-called-dropped-updates-merged.md) | mended |
+| 130 | [A resent command could act twice](130-a-resent-command-acted-twice.md) | mended |
+| 131 | [Retiring a task's only cluster puts its devices in another task's](131-a-retired-task-trains-in-another.md) | open |
+| 132 | [A retirement gave devices their former task's adapter](132-a-retirement-gave-a-former-tasks-adapter.md) | mended |
+| 133 | [A rollback named only a cluster's children](133-a-rollback-named-only-a-clusters-children.md) | mended |
+| 134 | [A spent device's second task waited behind its first](134-a-spent-devices-second-task-waits.md) | mended |
+| 135 | [A job that spins, or a hang in C, escaped the watchdogs](135-a-spin-or-a-hang-in-c-escaped-the-watchdogs.md) | mended |
+| 136 | [A store node logged a traceback](136-a-store-node-logged-a-traceback.md) | mended |
+| 137 | [A verdict waited for a wiped device](137-a-verdict-waited-for-a-wiped-device.md) | mended |
+| 138 | [An idle owner kept its last snapshot](138-an-idle-owner-kept-its-last-snapshot.md) | mended |
+| 139 | [Under other templates, calls were still not scored, and reasoning was dropped](139-calls-and-reasoning-were-still-misread.md) | mended |
+| 140 | [Clones that ran at once undid each other's legs until they were refused](140-clones-undid-each-others-legs.md) | mended |
+| 141 | [A first night's early callers trained in another task's cluster](141-early-callers-trained-in-another-tasks-cluster.md) | open |
+| 142 | [A fetch could fail beside another, or after a kill or a power cut](142-fetches-broke-one-another.md) | mended |
+| 143 | [Examples that `forget` erased could be written back](143-forgotten-examples-could-come-back.md) | mended |
+| 144 | [After a lost disk, held-back lines counted as saved, and hid missing ones](144-held-back-lines-hid-missing-ones.md) | mended |
+| 145 | [A thief that makes up labels spoils a night's tail](145-made-up-labels-spoil-a-tail.md) | open |
+| 146 | [Among hundreds of old files, new ones were unsure after a lost disk](146-new-files-are-unsure-among-hundreds-of-old-ones.md) | mended |
+| 147 | [Passes beyond a receipt counted twice](147-passes-beyond-a-receipt-counted-twice.md) | open in part |
+| 148 | [`plan` did not know what a version takes in the store](148-plan-did-not-know-what-a-version-takes.md) | mended |
+| 149 | [What a device repeated passed its byte cap](149-repeats-passed-the-byte-cap.md) | open in part |
+| 150 | [Secrets that a rule found were trained, after the fixes of bugs 61 and 62](150-secrets-inside-words-were-trained.md) | open in part |
+| 151 | [A small loss was released however surely it was measured](151-small-sure-losses-were-released.md) | mended |
+| 152 | [`status` said only "Down" of a store node with a full disk](152-status-called-a-full-disk-down.md) | mended |
+| 153 | [Early in a round, the forecast foretold a shortfall that did not come](153-the-forecast-was-gloomy-early-in-a-round.md) | mended |
+| 154 | [If the fleet's downloads took over a day, the same devices never got a release](154-the-same-devices-never-got-their-turn.md) | mended |
+| 155 | [Run as one script, the tutorial left its devices waiting for ever](155-the-tutorial-left-its-devices-waiting.md) | mended |
+| 156 | [Twins were joined by the labels that they share](156-twins-were-joined-by-their-labels.md) | mended |
+| 157 | [Files that could not be read on the night after a lost disk were trained again](157-unread-files-were-trained-again-after-a-lost-disk.md) | open in part |

@@ -1,0 +1,17 @@
+# 131. Retiring a task's only cluster puts its devices in another task's
+
+**Open.**
+
+**Showed.** After `fleettune retire` of a sound cluster, its task's examples trained in the nearest. That breaks the promises that each task trains in its own cluster, and that unrelated tasks are not united.
+
+**Found by.** The promise check.
+
+**Cause.** It is what the command is for: the nearest takes the retired one's centres, so that it is [not founded again](41-declaring-a-task-undid-a-retirement.md).
+
+**No fix.** The task's next examples can train in a cluster of their own, in another, or nowhere. The first undoes the retirement, the second is this, and the third leaves them
+untrained for good. Nor can the command be refused for tasks that differ, since joining groups that fingerprints tell apart, such as depots with no label in common, is its use.
+What could be mended is the harm. The devices now [keep the retired cluster's adapter](92-a-spoilt-night-took-a-device-to-another-task.md) until they measure that the other's is no worse.
+
+**Test.** `tests/coordinator/test_retiring.py`, expected to fail. `test_the_devices_of_a_retired_cluster_keep_its_adapter_until_another_is_as_good` shows the rest.
+
+**Cost.** None.

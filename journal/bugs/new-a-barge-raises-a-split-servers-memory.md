@@ -1,11 +1,0 @@
-# A barge raises a split server's memory by over a quarter
-
-**Showed.** With 4,000 devices that skip the coordinator and send a large `Open`, a split server peaked at 249 to 329 MB, against 182 to 198 with 300. That is 1.37 to 1.66 times, and
-the bar of [the flood benchmark](../flood-benchmark.md) is 1.25. It goes no higher with more callers, and the server's budget is 1,024 MB.
-
-**Cause.** A server has a connection for each slot and 64 more, about 600 with the small model, and each costs about 200 KB. Nothing shows whether a caller has a ticket until it has one of them.
-
-**Open.** Smaller windows and fewer readers were tried, and failed. A cap of about 300 met the bar when servers had that few slots. It would also halve the number of connections with which
-a stolen device [keeps out those at its address](44-connections-can-be-hoarded.md), which is the worse fault, so it was not put back.
-
-**Test.** `test_a_barge_gets_few_more_connections_than_a_calm_crowd`.

@@ -1,17 +1,0 @@
-# NN. After a loss, or on a clone, the last few lines of a span were trained again
-
-**Showed.** Two clones appended to a file that had three untrained lines, and both trained those: a third of generated histories.
-So did a wiped device whose file had lost all but a few trained lines. Both reported examples as missing.
-
-**Cause.** A span's ends were known by four lines each, so fewer were not recognised.
-
-**Fix.** One line is enough on a device none of whose lines repeats. Where lines do repeat, one proves nothing, and four are still
-needed.
-
-**No fix.** On a device whose lines repeat, up to three such lines can still be trained again, and are reported as missing: they
-cannot be told from honest repeats. An `"id"` on each line rules that out.
-
-**Test.** `tests/device/test_bookmark.py`, and the case `all but one erased` of `test_inventory.py`, which had expected the line
-to be trained again.
-
-**Cost.** Those lines are unsure, and on a clone so are as many of its own as the other trained with them.
