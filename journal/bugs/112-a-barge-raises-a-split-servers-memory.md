@@ -3,7 +3,7 @@
 **Showed.** With 4,000 devices that skip the coordinator and send a large `Open`, a split server peaked at 249 to 329 MB, against 182 to 198 with 300. That is 1.37 to 1.66 times, and
 the bar of [the flood benchmark](../flood-benchmark.md) is 1.25. It goes no higher with more callers, and the server's budget is 1,024 MB.
 
-**Found by.** The test suite, before the fixes began.
+**Found by.** The review of `850ef65`.
 
 **Cause.** A server has a connection for each slot and 64 more, about 600 with the small model, and each costs about 200 KB. Nothing shows whether a caller has a ticket until it has one of them.
 

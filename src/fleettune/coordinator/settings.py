@@ -13,8 +13,14 @@ class Settings:
     """How a step's tensors travel."""
     light_above_kb: float = LIGHT_ABOVE_KB
     """A device whose link would carry more for each example gets the light plan, as slow ones do."""
+    # Under 1, absent devices no longer keep the release back until the window's end. The time gained was not measured.
+    # Off, since a device that is cut off looks like one that is switched off, and loses its night if the round closes.
+    # Lower it by the share that you know to be always off (journal/closing-a-round.md).
     close_at_share: float = 1.0
     """A round closes once this share of the enrolled devices is done. Lower it if some are always switched off."""
+    # With it, nights need no operator, and an idle device calls hourly, and not every `idle_call_s`. No gain was
+    # measured, and it has no journal entry. Off, since only you know when the fleet is idle. Set it once a night by
+    # hand has gone well.
     opens_at: datetime.time | None = None
     """The local time at which a round opens each night, such as "22:00". Without it, rounds are opened by hand."""
     window_s: float = 4 * 3600.0

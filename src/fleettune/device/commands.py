@@ -25,6 +25,8 @@ def _functions(_context: click.Context, _option: click.Parameter, names: tuple[s
     return functions
 
 
+# These two add one device's rules to `privacy.replace`, which tells what replacing gains and why it is off. A finder's
+# gain was not measured. Give them for secrets that only this application knows (journal/planted-secrets.md).
 replace_option = click.option(
     "--replace",
     multiple=True,
@@ -70,12 +72,16 @@ finder_option = click.option(
     metavar="MB",
     help="For the whole process.  [default: its own needs, and half of what is free]",
 )
+# A cap bounds what a night costs on the link, and has no other gain to measure. Off, since examples beyond it wait for
+# another night. Set it on a metered link (journal/bugs/73, journal/bugs/149).
 @click.option(
     "--mb-a-night",
     type=click.FloatRange(min=0, min_open=True),
     metavar="MB",
     help="A cap on its link, both ways together.",
 )
+# Gives the application its processor back. That was not measured, and has no journal entry. Off, since only the
+# application knows when it is busy. Give it if the device may be in use at night.
 @click.option(
     "--not-now",
     metavar="FILE",
@@ -94,6 +100,8 @@ finder_option = click.option(
 )
 @click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
 @click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
+# Trains examples that would wait for ever. Its gain was not measured. Off, since it may train some twice. Give it once,
+# if `status` names unsure examples that you know to be new (journal/examples-by-content.md).
 @click.option(
     "--retrain-unsure", is_flag=True, help="Train the examples that it has reported as perhaps trained already."
 )

@@ -79,6 +79,8 @@ _rate = click.option(
 @click.argument("run", type=click.Path(path_type=Path))
 @click.option("--workload", type=click.Path(path_type=Path), help="Where the run's workload is, if it has moved.")
 @click.option("--night", type=click.IntRange(min=1), help="Score only this night.")
+# Saves the references' six or so passes over the data. That time was not measured by itself. Off, since efficiency
+# needs them. Give it when losses are all that you compare (journal/scoring.md).
 @click.option("--losses-only", is_flag=True, help="Train no reference, and give no efficiency.")
 @_rate
 @_optimizer

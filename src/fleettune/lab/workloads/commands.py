@@ -39,6 +39,8 @@ _SOURCES = {None: long_tail, "easy": kestrel, "code": code, "text": text}
     type=click.Choice(["none", "short", "long"]),
     help="The fixed text that begins each prompt: long is half of an example.  [default: short; with --code, none]",
 )
+# Parts tasks that look alike: Python and C share a cluster without it, and with it 0.02% of their examples were
+# misplaced. Off, so that a run also tries the finding of tasks. Give it with --code or --text (journal/founding.md).
 @click.option("--declare", is_flag=True, help="Declare each task from a few examples, so that it need not be found.")
 @click.option("--tasks", metavar="NAME=SHARE,...", help="The tasks, and their shares of the devices.")
 @click.option(

@@ -18,6 +18,8 @@ BUILDS: dict[str, Kernels] = {name: compiled.Compiled(build) for name, build in 
 fastest = next(iter(BUILDS.values()))
 int8_build = next((build for name, build in NATIVE.items() if name != "baseline"), None)
 """The baseline build has no instruction for dot products, so it would lose by rounding."""
+# Float32 learns as much from up to a twentieth fewer examples. Off, since int8 is 2.6 to 4.8 times as fast. Set it if
+# examples are scarcer than processor time, or to rule out rounding as a fault's cause (journal/one-fast-path.md).
 if os.environ.get("FLEETTUNE_FLOAT32"):
     int8_build = None
 

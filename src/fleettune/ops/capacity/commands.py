@@ -38,6 +38,8 @@ _NEVER_ASSUMED = "servers", "gpu", "model", "like", "json"
 @click.option("--model", help="A folder with a config.json, or 1b for Llama 3.2 1B.  [default: the small model]")
 @click.option("--cut", type=_SOME, default=1, help="The layers that a device runs.")
 @click.option("--servers", type=_SOME, help="Split servers.  [default: as many as the window needs]")
+# Plans for `split.gpu`, so give it only with that. Off, since the GPU's rate is assumed, not measured
+# (journal/plan.md).
 @click.option("--gpu", is_flag=True, help="Each split server is a GPU, and not a core.")
 @click.option("--server-gflops", type=_POSITIVE, help="A server's useful rate.  [default: by --model and --gpu]")
 @click.option("--like", type=click.Path(path_type=Path), help="Measure that rate from a like night's report.json.")

@@ -126,6 +126,8 @@ class Machines(_Section):
     aggregator: int = Field(default=0, ge=0, le=20)
     split: int = Field(default=0, ge=0, le=MOST_SPLIT_SERVERS)
     """A split server uses one core."""
+    # Spreads an emulation's devices over machines, for a fleet that one cannot hold. It gains a real deployment
+    # nothing, so it is off. Turn it on for machines that `fleettune emulate` may load (journal/many-machines.md).
     emulates_devices: bool = False
     """Whether `fleettune emulate` runs a share of the workload's devices here."""
 
@@ -149,6 +151,10 @@ class StoreSettings(_Section):
 
 
 class Privacy(_Section):
+    # With "phone", an adapter gave back 0 of 60 planted numbers, against 23 and 11 without. The other kinds were not
+    # measured. Off, since it also changes what only looks like a secret, such as an order number, and its cost on hard
+    # tasks is not settled. Turn it on if answers may hold secrets: any device can fetch its cluster's adapter
+    # (journal/planted-secrets.md).
     replace: list[str] = []
     """What devices swap for made-up text before they train: "phone", "email", "card", or regular expressions."""
 
@@ -178,8 +184,14 @@ class Deployment(_Section):
     """A folder for each machine, with its servers' keys. Copy to each machine its own, and no other."""
     data: Path = Path("servers")
     """Each server keeps its disk and its log in a folder of its own under this one."""
+    # Devices then need one open port. It gains no speed: nights took 21 to 30 s through it, and 23 to 27 s without.
+    # Off, since you must run the proxy. Set it if devices cannot reach each server's own port
+    # (journal/one-address-and-the-pool.md).
     proxy: str | None = None
     """The one name and port that devices dial, such as "fleet.example.com:443". Unset, they dial each server."""
+    # Lets rented machines lend split servers behind a proxy, with no edit to this file. No gain was measured. Off,
+    # since a stranger can then have the proxy dial a split server's port anywhere in that network. Set it, narrowly,
+    # when you rent machines (journal/one-address-and-the-pool.md).
     pool_network: ipaddress.IPv4Network | None = None
     """Where the proxies may look for the split servers of `fleettune lend`, such as "10.0.8.0/22"."""
     machines: list[Machines]

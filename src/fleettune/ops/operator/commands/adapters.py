@@ -110,6 +110,8 @@ def release(task: str, deployment_file: Path, as_json: bool) -> None:
 @click.argument("folder", type=PATH)
 @_version_option
 @click.option("--base", help="Where its user will find the base model: a folder or a hub name.  [default: this one]")
+# Lets llama.cpp load the adapter. No gain was measured, and it has no journal entry. Off, since the PEFT folder serves
+# other readers. Give it if the application runs on llama.cpp.
 @click.option("--gguf", "with_gguf", is_flag=True, help="Also write adapter.gguf, for llama.cpp's --lora.")
 @deployment_option
 @json_option
@@ -172,6 +174,8 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
 @click.argument("question")
 @_version_option
 @click.option("--tokens", type=click.IntRange(min=1), default=100, show_default=True, help="The longest answer.")
+# Asks as plain examples were trained. No gain was measured, and it has no journal entry. Off, since conversations are
+# trained with the template. Give it for a task of prompts and completions.
 @click.option("--plain", is_flag=True, help="Without the chat template, for plain prompts and completions.")
 @deployment_option
 def ask(task: str, question: str, number: int | None, tokens: int, plain: bool, deployment_file: Path) -> None:
