@@ -20,6 +20,6 @@ old function again. What a function picks out by its surroundings, and any numbe
 
 **No fix** for `Tomsmith` under a list of names: nothing in the text or the list tells it from `Tomorrow`. A pattern, or a longer list, hides it.
 
-**Test.** `tests/device/test_spellings.py`.
+**Test.** `tests/device/test_spellings.py`, in which `test_a_listed_name_is_not_trained_inside_a_longer_name` is expected to fail.
 
 **Cost.** A function that finds a short number inside a longer one loses that example. `fleettune check` and `status` count them.

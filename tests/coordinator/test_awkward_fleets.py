@@ -39,6 +39,8 @@ def test_depots_found_no_cluster_beside_one_whose_favourite_labels_are_hidden_by
     reports = (Report.of(SimulatedDevice(day, 0).check_in(centres_message(fleet.state))) for day in second)
     heard = {f"van{row}": each.sighting for row, each in enumerate(reports) if each.sighting}
     assert not founding.judge(fleet.state, heard, quorum=2)
+    night = fleet.night({f"van{row}": day for row, day in enumerate(second)})
+    assert len(fleet.state.clusters) == 1 and not night.unplaced
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first centre is too blurred to rule a task out")

@@ -28,6 +28,16 @@ def test_devices_that_have_lost_their_earlier_examples_keep_their_adapter_until_
     assert [(fleet.night(labels), told(fleet))[1] for _ in range(2)] == ["c1", second]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first version is judged on its own night alone")
+@pytest.mark.parametrize("labels", ["wrong", "shuffled", "constant"])
+def test_devices_that_have_lost_their_earlier_examples_found_no_new_task(labels):
+    fleet = Fleet()
+    fleet.night("right")
+    good, fleet.home = fleet.cluster.released, fleet.found("c1")
+    fleet.held = {name: [] for name in fleet.kinds}
+    assert fleet.night(labels) == "unmeasured" and fleet.cluster.released.weights == good.weights
+
+
 def test_it_is_compared_with_the_adapter_in_use_and_not_with_one_that_its_devices_have_left():
     fleet = after_a_change_of_task()
     good, fleet.home = fleet.cluster.released, fleet.found("c2")

@@ -78,6 +78,18 @@ def test_a_saved_file_that_returns_some_nights_after_a_loss_is_unsure_until_the_
     assert machine.night() == away
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bookmark knows an older file by its first line")
+def test_a_new_file_that_begins_as_all_others_do_is_trained_after_a_loss():
+    machine = Machine(away=[heading := 10**6, *range(20)])
+    machine.night()
+    del machine.files["away"]
+    for day in range(1, 9):
+        machine.files[f"day{day}"] = [heading, *(new := list(range(20 * day, 20 * day + 20)))]
+        if day == 8:
+            machine.wipe()
+        assert machine.night()[-20:] == new
+
+
 @pytest.mark.parametrize("rewritten", [range(99, -1, -3), range(20, 80), [*range(500, 520), *range(1, 99)]])
 def test_a_file_that_was_rewritten_beyond_its_ends_before_a_loss_is_not_trained_again(rewritten):
     machine = Machine(log=range(100))

@@ -112,3 +112,12 @@ def test_wrong_labels_whose_prompts_are_wholly_rewritten_reach_no_device_on_thei
         fleet.measure(name, has_new_answers=report.has_new_answers)
     fleet.review()
     assert {told(fleet, name) for name in fleet.kinds} == {"c1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first version is judged on its own night alone")
+def test_wrong_labels_whose_prompts_are_wholly_rewritten_are_not_released_as_a_new_task(tmp_path, monkeypatch):
+    report = report_on_a_new_cluster("damage", partial(codecs.encode, encoding="rot13"), tmp_path, monkeypatch)
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    assert fleet.night("other" if report.is_new_work else "wrong") not in ("released", "changed")

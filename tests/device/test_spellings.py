@@ -143,6 +143,13 @@ def test_an_example_is_not_trained_with_a_secret_that_a_function_finds_inside_a_
         replaced(text, "Yes", [finder])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells Tomsmith from Tomorrow")
+@pytest.mark.parametrize("text", ["Ask Tomsmith", "Tom logs in as Tomsmith"])
+def test_a_listed_name_is_not_trained_inside_a_longer_name(text):
+    with suppress(Unusable):
+        assert "Tom" not in replaced(text, "Yes", [customers])[0]
+
+
 @pytest.mark.parametrize(
     ("secret", "after"), [("4111222233334444", ".123"), ("annlee", "\u5f20@example.com")], ids=["card", "address"]
 )

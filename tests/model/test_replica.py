@@ -176,6 +176,13 @@ def test_lone_devices_get_only_so_far_in_one_direction_and_take_nothing_from_one
     assert moved_by(replica, lesson, 4) > 2.2
 
 
+def test_thieves_take_nothing_from_a_lone_device_whose_lesson_is_like_the_fleets():
+    robbed, whole = (trained_towards(flatten(UPPER), 300) for _ in range(2))
+    thieves, honest = map(noise, map(np.random.default_rng, (2, 3)))
+    assert moved_by(robbed, thieves, 60) < 5 and 0 < moved_by(robbed, thieves, 20) < 0.2
+    assert moved_by(robbed, honest, 4) > 0.9 * moved_by(whole, honest, 4) > 0.4
+
+
 def test_a_lone_pass_that_was_answered_well_is_not_blown_up_to_a_whole_step():
     pull = noise(np.random.default_rng(2))
     well, badly = (moved_by(trained_towards(flatten(UPPER), 50), error * pull, 1) for error in (1e-4, 1))

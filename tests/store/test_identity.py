@@ -22,8 +22,12 @@ def begin_anew(trio: Trio) -> None:
     trio.start(*NODES)
 
 
-@pytest.mark.parametrize("restarted", [(1,), NODES], ids=["beside running peers", "as all three start"])
-async def test_a_disk_of_an_earlier_store_is_kept_aside_and_overwrites_nothing(tmp_path, restarted):
+@pytest.mark.parametrize(
+    ("restarted", "is_restored"),
+    [((1,), True), ((1,), False), (NODES, True)],
+    ids=["beside running peers", "beside running peers that were only emptied", "as all three start"],
+)
+async def test_a_disk_of_an_earlier_store_is_kept_aside_and_overwrites_nothing(tmp_path, restarted, is_restored):
     async with running_trio(tmp_path) as trio:
         await back_up(store := await trio.connect(), tmp_path / "backup")
         await store.log.append(b"of the earlier store")
@@ -32,7 +36,9 @@ async def test_a_disk_of_an_earlier_store_is_kept_aside_and_overwrites_nothing(t
         trio.kill(*NODES)
         old = trio.copy_disk(1, tmp_path / "old")
         begin_anew(trio)
-        await restore(store := await trio.connect(), tmp_path / "backup")
+        store = await trio.connect()
+        if is_restored:
+            await restore(store, tmp_path / "backup")
         await store.log.append(b"acknowledged since")
         key = await store.blobs.put("version-c1.1", b"released since")
         await trio.wait_until_level()
