@@ -1,6 +1,6 @@
 # The split server on a GPU
 
-**Nothing here has run on a GPU.** None could be had. The engine is tested on the CPU, and its host is measured with a stand-in.
+**No speed here was measured on a GPU.** The host is measured with a stand-in, and only [the small model has run on a real one](#on-a-real-one).
 On a machine with a GPU, `make gpu` runs the tests there, and then times it beside plain PEFT.
 
 ## The problem
@@ -48,6 +48,19 @@ The aim was 100,000. **The best case falls just short of it, and the others well
   A shorter switch interval changed nothing. [Taking devices' tensors off gRPC's asyncio layer](answering-calls.md) helped only small passes. The next step is to put several processes in front of one GPU.
 - The last row is the one to plan on. A call waits for the GPU, so the host's work and the GPU's do not overlap. And 1.9 s of graphs do not fit, so most are worked out twice.
   The budget counts them in float32, which is about twice what they take.
+
+## On a real one
+
+On `fa9ea51`, with one H200 and PyTorch 2.11, `tests/model/test_gpu.py` passed, its CUDA cases too. So did the audits of two nights with `split.gpu` and no faults: 12 devices, and
+`workload --devices 60 --examples 300 --seed 772 --declare`. The second was also run on one core, and both took 109 s, with the server idle for most of it. Held-out losses, one run each:
+
+| | chat | damage | route |
+| --- | --- | --- | --- |
+| The base model | 7.235 | 7.863 | 7.251 |
+| One core, int8 | 0.683 | 0.827 | 0.805 |
+| The GPU, bfloat16 | 0.700 | 0.820 | 0.802 |
+
+A large model, several GPUs, running out of memory and the GPU's image have not been tried.
 
 ## Wrong guesses
 

@@ -60,7 +60,7 @@ A number is a bug's, whose file in [the index](bugs/README.md) has its test and 
 | L18 | A device's full disk stalled it | Mended: 55 |
 | L19, L20 | A lost disk, and the byte cap | Rows 26 and 28 |
 | L21 | The audit takes much on trust | It now sees each of bugs 1 to 10: see below. No fix for an owner that lies with care, short of doing its work again, which needs every gradient kept. Promise 5 needs planted strings, and a script can demand `held` |
-| L22 | Nothing ran on a GPU, on real devices, or for a night on 1,000 machines | Left: there were none to run on |
+| L22 | Nothing ran on a GPU, on real devices, or for a night on 1,000 machines | [Two small nights](gpu.md#on-a-real-one) ran on a GPU. The rest is left: there were none to run on |
 | L23 | Any server can write any record, and nothing is encrypted on disk | Left, for those two. See 44 and 58 for connections and revoked devices |
 
 ## Does the audit see bugs 1 to 10?

@@ -10,5 +10,5 @@
 
 **Test.** `tests/split/test_hardware.py::test_slots_fit_the_host_however_large_the_gpu`.
 
-**Cost.** A host with less memory than its GPUs keeps fewer graphs. Nothing has run on a GPU. The GPU image now also has the compiler and headers
+**Cost.** A host with less memory than its GPUs keeps fewer graphs. No GPU has been run short of memory. The GPU image now also has the compiler and headers
 that Triton needs; it has not been built.

@@ -11,6 +11,6 @@ its GPU.
 **Fix.** Each kind of half says what its graph takes. When memory runs out, the passes are computed in halves, and one that does
 not fit alone is refused. The thread that makes a half takes that GPU as its own.
 
-**Test.** `tests/model/test_gpu_memory.py`, which measures what autograd keeps and pretends to run out. Nothing has run on a GPU.
+**Test.** `tests/model/test_gpu_memory.py`, which measures what autograd keeps and pretends to run out. No real GPU has been made to run out.
 
 **Cost.** A GPU keeps fewer graphs. The host works out each group's packing twice.
