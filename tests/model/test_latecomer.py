@@ -6,12 +6,13 @@ from copy import deepcopy
 import numpy as np
 import pytest
 
-from fleettune.lab.scoring.whole_model import Corpus, WholeModel
+from fleettune.lab.scoring.whole_model import Corpus
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.inference import Inference
 from fleettune.model.replica import Replica
 from fleettune.model.tokens import Encoded, Encoder
+from tests.support.served_model import ServedModel
 
 COMMON = {"soaked": "drying room", "crushed": "claims desk", "torn": "repacking line", "late": "express van"}
 OWN = {"leaking": "hazard cage", "open": "security office"}
@@ -34,14 +35,13 @@ class Night:
     def __init__(self) -> None:
         self.base = BaseModel(SMALL_MODEL)
         version = initial_adapter(self.base.config, 32)
-        self.model, self.replica = WholeModel(self.base, version), Replica(self.base.config, version, 0, 0)
+        self.model, self.replica = ServedModel(self.base, version), Replica(self.base.config, version, 0, 0)
 
     def train(self, examples: list[Encoded], at_once: int, devices: int) -> None:
         corpus, self.replica.devices_at_work = Corpus.of(examples), devices
         for rows in np.arange(len(corpus)).reshape(-1, at_once):
             self.model.stack.parameters[:] = self.replica.parameters
-            gradient = self.model.gradient(corpus, rows)
-            self.replica.step(gradient / np.linalg.norm(gradient), int(corpus.scored[rows].sum()), devices)
+            self.replica.step(self.model.pass_gradient(corpus, rows), int(corpus.scored[rows].sum()), devices)
 
     def receive(self, examples: list[Encoded]) -> None:
         """A latecomer's."""

@@ -209,7 +209,9 @@ class Replica:
     def _cautious_length(self, gradient: Floats, tokens: float) -> float:
         """In usual steps. The fleet would not have opposed what is new to it, and would have outvoted the rest."""
         size, newness = tokens / self._usual_tokens, (self.optimizer.novelty(gradient) - KNOWN) / (NOVEL - KNOWN)
-        unopposed = NOVEL_LENGTH * min(size / math.sqrt(max(size, NOVEL_TOKENS)), 1.0)
+        # In a small cluster one device's step is much of a usual one, and several times that would overshoot.
+        crowd = min(max(self._usual_devices, self._usual_passes) / MIXED_PASSES, 1.0)
+        unopposed = NOVEL_LENGTH * crowd * min(size / math.sqrt(max(size, NOVEL_TOKENS)), 1.0)
         outvoted = CAUTIOUS_NIGHT * tokens / (self._recent_tokens + tokens)
         unlearnt = float(np.linalg.norm(gradient)) / (LEARNT_ERROR * math.sqrt(tokens))
         return min(unopposed, max(outvoted, newness * unopposed)) * min(max(unlearnt, LEARNT_LENGTH), 1.0)
