@@ -27,6 +27,8 @@ own task's centre by its mean, but only over 0.14 by the mean of its distinct an
 A waiting device would have sent its first night's fingerprint for ever. It now makes a new one when twice as many like examples have gathered.
 Three devices with 25 examples a night of a new task, among ten others, got their cluster on its third to seventh night in eight simulated fleets, and none was misplaced.
 
+Neither the device nor `status` said what ends the refusal, though a fleet of one device meets it with its second task. Both now name `fleettune task`.
+
 **Test.** `test_a_lone_device_keeps_its_examples_and_says_why_until_its_task_is_declared`, and those beside it.
 
 **Cost.** Those examples wait until the task is founded or declared, and at first [all later ones did too](118-a-few-odd-lines-stopped-a-device.md). A fleet of one device must

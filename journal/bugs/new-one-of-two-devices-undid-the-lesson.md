@@ -2,9 +2,9 @@
 
 [Bug 2's second fix](02-the-mean-left-out-late-work.md) caused it.
 
-**Found by** the test suite, once, on a crowded machine.
+**Found by.** The test suite, once, on a crowded machine. That night left no record of its steps, so its cause is inferred from those below.
 
-**Showed.** Two devices taught "1 kilos" for a whole night, and its version answered "0 kilos". With real servers and devices that were paused at random, one night in 23 ended with a loss of 1.9,
+**Showed.** Two devices taught "1 kilos" for a whole night, and its version answered "0 kilos". With real servers and devices that were paused at random, one night in 22 ended with a loss of 1.9,
 where the others had under 0.01. That one was released, since it beat the base model. In simulation a half-learnt lesson's loss went from 1.0 to 16.7 in nine steps of one device.
 
 **Cause.** A step of one pass is cautious where two are usual, as when the other device is slow for a moment or has finished. A lesson that the night has only begun is still new to the correlations,

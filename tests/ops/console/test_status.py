@@ -199,6 +199,15 @@ def test_one_devices_absurd_claim_is_shown_apart_from_what_is_left(script, conso
     assert view.examples_left == 400 and any("unheard says that it has 8,589,934,590" in each for each in view.warnings)
 
 
+def test_it_says_what_gives_a_lone_devices_task_a_cluster(script, console_of):
+    def advises() -> bool:
+        return "`fleettune task`" in " ".join(explain_round(console_of(script).overview()).sentences)
+
+    assert not advises()
+    script.report_backlog("unheard", 100, excuse=Reason.FITS_NO_CLUSTER)
+    assert advises()
+
+
 def test_it_says_when_no_version_fits_the_store(tmp_path):
     with running_site(tmp_path, "store.max_gb=0.01", "recipe.version_rank=256") as site:
         site.write("van/day.jsonl", 100)

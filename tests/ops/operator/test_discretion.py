@@ -19,10 +19,10 @@ from tests.support.site import running_site, until
 TOKENS = Encoder(SMALL_MODEL)
 
 
-@pytest.fixture(scope="module")
-def site(tmp_path_factory):
-    settings = 'privacy.replace=["phone"]', "coordinator.held_back=4"
-    with running_site(tmp_path_factory.mktemp("site"), *settings) as site:
+@pytest.fixture
+def site(tmp_path):
+    """One for each test: their devices do different tasks, and a lone device cannot found a second cluster."""
+    with running_site(tmp_path, 'privacy.replace=["phone"]', "coordinator.held_back=4") as site:
         yield site
 
 

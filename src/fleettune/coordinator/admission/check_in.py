@@ -109,7 +109,8 @@ class CheckInService:
             cluster = None
         try:
             if request.is_surely_stray:
-                raise Refused(Reason.FITS_NO_CLUSTER, "its work is like no cluster's, and too few devices do it")
+                why = "its work is like no cluster's, and too few devices do it to found one without `fleettune task`"
+                raise Refused(Reason.FITS_NO_CLUSTER, why)
             if state.centres and not (cluster or is_early):
                 raise Refused(Reason.TOO_FEW_EXAMPLES, "its examples are too few to show their task, and wait for more")
             await self._check_allowance(device, cluster, backlog.total - backlog.position)
