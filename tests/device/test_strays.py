@@ -11,6 +11,7 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
 from fleettune.device.training.fingerprint import Fingerprints
+from fleettune.device.training.runs import SHORTEST
 from fleettune.ledger import records
 from fleettune.ops.status.stages import awaited
 from fleettune.store.errors import StoreUnavailable
@@ -204,3 +205,20 @@ async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_k
             assert state.devices["desk"].excuse == ("fits_no_cluster" if night < 3 else None)
             assert state.devices["desk"].cluster == "c1"
         assert trained(servers)["c2"] == 80
+
+
+def test_a_first_run_of_a_few_lines_says_nothing_of_the_examples_behind_it():
+    (fleet := Fleet()).night({f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)})
+    device = SimulatedDevice([("", each) for each in chats(4) + sums(100)], 0)
+    assert device.chooser.run_at(0).stop < SHORTEST
+    assert not device.check_in(centres_message(fleet.state)).HasField("sighting")
+
+
+async def test_lines_that_were_held_back_from_a_stray_run_wait_with_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=8)
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["desk"])
+        await start(servers, "desk", chats(160) + sums(160))
+        assert trained(servers) == {"c1": 160 - 8}

@@ -341,7 +341,7 @@ class Device:
         """They may wait for many nights, so the disk remembers them."""
         if indices := self._chooser.in_the_way(self._centres, self._inventory.position - backlog.first):
             self._disk.held_back.put_off(self._night, backlog.first + np.array(indices))
-            self._disk.keep_strays([backlog.examples.digests[index] for index in indices])
+            self._disk.keep_strays(backlog.digests_of(indices))
         return bool(indices)
 
     def _leg_stop(self, first: int, cluster: str) -> int:

@@ -66,6 +66,8 @@ class Backlog:
         self.tasks: list[str] = []
         self.held_back_tasks: list[str] = []
         """The task of each example's source."""
+        self._held_after: list[tuple[int, int]] = []
+        """For each held-back line, the index of the example before it, and its own digest."""
         scans = [scan for source in sources if (scan := _scan(source))]
         self._names = [scan.source.name for scan in scans]
         unread = sorted({source.name for source in sources} - set(self._names))
@@ -104,6 +106,12 @@ class Backlog:
         is_all_in_memory = self.first + len(self.examples) == self.total
         return self._inventory.position < self.first + self.in_turn and bool(known or not is_all_in_memory)
 
+    def digests_of(self, indices: Iterable[int]) -> list[int]:
+        """Of these examples and the lines held back among them, which the next reading may queue again."""
+        chosen = set(map(int, indices))
+        held = [digest for before, digest in self._held_after if before in chosen]
+        return [self.examples.digests[index] for index in sorted(chosen)] + held
+
     def still_put_off(self, digests: Iterable[int]) -> list[int]:
         return list((Counter(digests) & Counter(self.examples.digests[self.in_turn :])).elements())
 
@@ -140,6 +148,7 @@ class Backlog:
                 self._inventory.hold_back(file, row)
                 self.held_back.add(encoded)
                 self.held_back_tasks.append(scan.source.task)
+                self._held_after.append((queued - 1, int(lines["digest"][row])))
                 continue
             rows.append(row)
             self.counts["trimmed"] += encoded.trimmed

@@ -234,7 +234,7 @@ class Chooser:
         """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
         # The examples beside a change may be of the other task.
         start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
-        labels_E = self._labels_E[start:stop][: wire.MOST_EXAMPLES]
+        labels_E = self._labels_E[start : max(start, stop)][: wire.MOST_EXAMPLES]
         labels_L, firsts_L, counts_L = np.unique(labels_E, return_index=True, return_counts=True)
         if len(labels_E) < wire.TELLING or len(labels_L) == 1:
             return None
