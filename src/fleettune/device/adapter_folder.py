@@ -101,10 +101,10 @@ class AdapterFolder:
                 self._drop(cluster)
 
     def drop_undone(self, servers: Servers, era: int) -> None:
-        """After a restore or a rebase, keeps only the weights that are still their cluster's release."""
+        """After a restore or a rebase, keeps only the weights that are still their cluster's release for it."""
         for cluster in self._own():
             if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
-                offer = servers.adapter(pb.AdapterRequest(cluster=cluster))
+                offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(facts.sha256)))
                 with self.alone():
                     if Facts.read(link) != facts:  # another process has seen to it
                         continue

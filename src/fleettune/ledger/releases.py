@@ -36,6 +36,8 @@ def begin_measuring(state: State) -> None:
             cluster.measuring = witnesses.summon(state, name, most_are_done)
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
+        elif cluster.is_rolled_back and cluster.released.number < highest:
+            _renumber_release(state, cluster)
 
 
 def strike_off(state: State, device: str) -> None:
@@ -82,8 +84,10 @@ def review(state: State, record: Review) -> str | None:
         cluster.unreviewed = dict(carried)
         if record.is_release or cluster.has_own_release:
             _release_head(state, cluster)
+    elif cluster.is_rolled_back:
+        _renumber_release(state, cluster)
     cluster.measuring, cluster.is_rolled_back = None, False
-    cluster.reviews = [*cluster.reviews, replace(record, strays=[], withheld={})][-KEPT_REVIEWS:]
+    cluster.reviews = [*cluster.reviews, replace(record, strays=[])][-KEPT_REVIEWS:]
     if cluster.has_own_release:
         return None
     if any(each.is_base_better for each in cluster.reviews):
@@ -126,7 +130,8 @@ def roll_back(state: State, record: Rollback) -> str | None:
         elif each.version > (verdict.version if verdict else target.number) and each.outcome != "held":
             cluster.reviews[index] = replace(each, outcome="withdrawn")
     cluster.unreviewed, cluster.is_rolled_back = {}, True
-    cluster.withheld = {each: kept for each, kept in cluster.withheld.items() if each not in cluster.served}
+    for device in cluster.served.keys() - (verdict.withheld if verdict else {}).keys():
+        cluster.withheld.pop(device, None)
     withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
     for other in state.clusters.values():
         if other.stands_in and other is not cluster and other.released.weights in withdrawn:
@@ -151,6 +156,14 @@ def _all(_: object) -> bool:
 def _release_head(state: State, cluster: Cluster) -> None:
     cluster.stands_in &= cluster.head.weights == cluster.released.weights
     cluster.released, cluster.measuring, state.released_at = cluster.head, None, state.time
+
+
+def _renumber_release(state: State, cluster: Cluster) -> None:
+    """A device that has trained since a rollback may not fetch it under its old number, and would keep what it had."""
+    if cluster.released.weights:
+        is_head = cluster.released == cluster.head
+        cluster.released, state.released_at = replace(cluster.released, number=state.number), state.time
+        cluster.head = cluster.released if is_head else cluster.head
 
 
 def _stand_in(state: State, cluster: Cluster, used: Version) -> None:

@@ -567,20 +567,24 @@ class AdapterRequest(_message.Message):
     SHA256_FIELD_NUMBER: _builtins.int
     OFFSET_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    KEPT_SHA256_FIELD_NUMBER: _builtins.int
     sha256: _builtins.bytes
     offset: _builtins.int
     cluster: _builtins.str
     """for a device of several tasks; empty for the one that it was last in"""
+    kept_sha256: _builtins.bytes
+    """of what it has from before a restore"""
     def __init__(
         self,
         *,
         sha256: _builtins.bytes = ...,
         offset: _builtins.int = ...,
         cluster: _builtins.str = ...,
+        kept_sha256: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "offset", b"offset", "sha256", b"sha256"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "kept_sha256", b"kept_sha256", "offset", b"offset", "sha256", b"sha256"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -607,7 +611,7 @@ class AdapterReply(_message.Message):
     """0 if none has been released, or the device has trained on a later one"""
     rank: _builtins.int
     sha256: _builtins.bytes
-    """even if the version is withheld"""
+    """even if the version is withheld, unless the device may keep `kept_sha256`: then that"""
     size: _builtins.int
     """with a piece"""
     data: _builtins.bytes

@@ -34,7 +34,7 @@ class AdapterDownloads:
         hello.cluster, hello.reviewed = served_by(state, device) or "", state.reviewed
         if hello.reviewed or state.round.open:
             for name, cluster in state.clusters.items():
-                if cluster.released.weights and not cluster.ended:
+                if cluster.released.weights and (cluster.is_rolled_back or not cluster.ended):
                     if is_offered(state, device, cluster):
                         hello.released[name] = cluster.released.number
                     hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
@@ -59,7 +59,9 @@ class AdapterDownloads:
         is_for_it = version.weights and is_offered(self._state, device, cluster)
         if not is_for_it or version.number < asker.highest_version:  # promise 2
             is_base = bool(cluster.parent and cluster.reviews) and not (is_for_it or cluster.has_own_release)
-            sha256 = bytes.fromhex(version.weights[-64:])
+            sound = (each.weights[-64:] for each in cluster.reviews if each.is_release)
+            may_keep = device in cluster.withheld and request.kept_sha256.hex() in sound
+            sha256 = request.kept_sha256 if may_keep else bytes.fromhex(version.weights[-64:])
             return pb.AdapterReply(cluster=name, label=cluster.label, sha256=sha256, is_base=is_base)
         reply = pb.AdapterReply(
             cluster=name,
@@ -75,7 +77,7 @@ class AdapterDownloads:
 
     async def _read(self, key: str) -> bytes:
         if key not in self._blobs:
-            released = {cluster.released.weights for cluster in self._state.clusters.values() if not cluster.ended}
+            released = {cluster.released.weights for cluster in self._state.clusters.values()}
             self._blobs = {other: blob for other, blob in self._blobs.items() if other in released}
             self._blobs[key] = asyncio.create_task(self._store.blobs.get(key))
         try:
