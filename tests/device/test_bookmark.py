@@ -7,10 +7,11 @@ from itertools import count, islice
 
 import pytest
 
+from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.lines import Status
-from tests.device.test_inventory import Machine
+from tests.device.test_inventory import Ledger, Machine
 
 LAYOUTS = {
     "one file": lambda day: ["log"],
@@ -33,6 +34,21 @@ def test_lines_that_were_held_back_are_not_counted_as_saved_and_hide_no_missing_
     lacks_a_file.inventory = old
     del lacks_a_file.files["short"]
     assert (lacks_a_file.night(), lacks_a_file.missing) == ([], 5)
+
+
+@pytest.mark.parametrize("since", [10, 60, 100])
+def test_a_clone_that_comes_second_to_a_restored_ledger_trains_just_what_was_undone(tmp_path, monkeypatch, since):
+    monkeypatch.setattr("tests.device.test_inventory.Backlog", partial(Backlog, hold_back=2))
+    first, second = Machine(ledger := Ledger()), Machine(ledger, own=range(50))
+    saved, backup = second.night(), copy.deepcopy(ledger)
+    second.files["undone"] = list(range(100, 162))
+    undone = second.night()
+    vars(ledger).update(vars(backup))
+    first.files["both"] = second.files["both"] = list(range(200, 200 + since))
+    first.night()
+    (disk := Disk(tmp_path)).inventory = second.inventory
+    disk.train_in(era=1, former_era=0, era_position=len(saved))
+    assert (second.night(), second.missing, second.counts["unsure"]) == (undone, 0, 0)
 
 
 @pytest.mark.parametrize("in_common", [1, 3])

@@ -124,13 +124,12 @@ class Disk:
             self.notes.model = identity
             self.save_notes()
 
-    def train_in(self, era: int, former_era: int) -> None:
-        """A backup from another era than its own may have trained other examples, which only the bookmark can tell."""
-        is_only_inherited = self.inventory.has_inherited and not self.inventory.position
-        if self.notes.era != era and (self.notes.era != former_era or is_only_inherited):
-            self.inventory = Inventory()
-            self.save_inventory()
+    def train_in(self, era: int, former_era: int, era_position: int) -> None:
+        """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
         if self.notes.era != era:
+            in_common = min(self.inventory.position, era_position) if self.notes.era == former_era else 0
+            self.inventory.catch_up(in_common, None)
+            self.save_inventory()
             self.notes.era = era
             self.save_notes()
 

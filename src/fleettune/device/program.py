@@ -282,7 +282,7 @@ class Device:
 
     def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
-        self._disk.train_in(hello.era, hello.former_era)
+        self._disk.train_in(hello.era, hello.former_era, hello.era_position)
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
         self._put_off = array("Q")
         self._notes.began = self._night, self._inventory.position - self._saved

@@ -275,6 +275,8 @@ class Device(Struct, gc=False):
     """The cluster whose release it was last given as its own: see `serving.py`."""
     joined: int = 0
     """The number of the record by which its name first joined."""
+    era_position: int = 0
+    """Its position when the era began. Up to there, a disk from the former era counts the same examples."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

@@ -1,16 +1,21 @@
 """A restored ledger's position may count other examples than the device's own does."""
 
+import shutil
+from functools import partial
+
 from tests.support.site import restore, running_site, until
 
 
-def test_examples_that_were_trained_only_after_a_rebase_are_trained_again_when_it_is_undone(tmp_path):
-    def night() -> int:
-        nights = len(site.history("van", "finished"))
-        examples = site.json("open", "--wait")["examples"]
-        until(lambda: len(site.history("van", "finished")) > nights)
-        return examples
+def examples_of_a_night(site) -> int:
+    nights = len(site.history("van", "finished"))
+    examples = site.json("open", "--wait")["examples"]
+    until(lambda: len(site.history("van", "finished")) > nights)
+    return examples
 
+
+def test_examples_that_were_trained_only_after_a_rebase_are_trained_again_when_it_is_undone(tmp_path):
     with running_site(tmp_path) as site:
+        night = partial(examples_of_a_night, site)
         site.write("van/monday.jsonl", 40)
         site.device("van")
         assert night() == 40
@@ -27,4 +32,32 @@ def test_examples_that_were_trained_only_after_a_rebase_are_trained_again_when_i
         site.edit("version_rank = 24", "version_rank = 32")
         restore(site, "before")
         assert night() == 40
+        assert night() == 0
+
+
+def test_a_state_folder_from_before_a_restore_trains_nothing_that_was_saved_after_it(tmp_path):
+    def start_the_van() -> None:
+        site.start("van", "device", "--data", "van")
+        site.wait_for("van", "Waiting for a round")
+
+    with running_site(tmp_path) as site:
+        night = partial(examples_of_a_night, site)
+        site.write("van/monday.jsonl", 40)
+        site.device("van")
+        assert night() == 40
+        site.run("backup", "monday")
+        site.write("van/tuesday.jsonl", 40)
+        assert night() == 40
+        site.stop("van")
+        shutil.copytree(state := next(tmp_path.rglob("inventory")).parent, tmp_path / "copy", symlinks=True)
+        site.write("van/wednesday.jsonl", 30)
+        (tmp_path / "van/tuesday.jsonl").unlink()
+        restore(site, "monday")
+        start_the_van()
+        assert night() == 30
+
+        site.stop("van")
+        shutil.rmtree(state)
+        (tmp_path / "copy").rename(state)
+        start_the_van()
         assert night() == 0

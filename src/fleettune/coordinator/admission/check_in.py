@@ -48,7 +48,7 @@ class CheckInService:
         self._reporter = BacklogReporter(view.ledger)
 
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
-        await self._catch_up.enrolled(name)
+        device = await self._catch_up.enrolled(name)
         state, local = self._ledger.state, timing.local_now()
         this, is_due = state.round, timing.window_to_open(state, self._settings, self._ledger.now(), local)
         again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
@@ -63,6 +63,7 @@ class CheckInService:
             epoch=state.epoch,
             era=state.era,
             former_era=state.former_era,
+            era_position=device.era_position,
             replace=self._replace,
             held_back=self._settings.held_back,
         )

@@ -116,7 +116,7 @@ class Inventory:
         The ledger is ahead of a disk that is empty, old or cloned, and behind one after a backup was restored.
         """
         if not position:  # nothing is saved, so every line is met anew, and copies are found again
-            self.files, self.gone, self.sought, self.has_inherited = [], [], [], False
+            self.files, self.gone, self.sought, self.has_inherited, self.held_back = [], [], [], False, 0
         self._unqueue(Status.QUEUED)
         self._undo_holding_back()
         missing = max(0, gap := position - self.position)
@@ -125,18 +125,18 @@ class Inventory:
             self._seek(position, bookmark.samples if missing else ())
         elif gap > 0:
             self._doubt_the_first(gap, position - 1)
-        self.held_back = bookmark.held_back if bookmark else 0
         if gap < 0:
             self.search = None
         elif missing and bookmark and self._unread:
             self.search = self.search or Search(bookmark, self.position, self._unread)
         for lines in (*self.files, *self.gone):
             is_undone = lines["position"] >= position
+            self.held_back -= int(np.isin(lines["status"][is_undone], (Status.HELD_BACK, Status.FOUND_HELD_BACK)).sum())
             lines["status"][is_undone & np.isin(lines["status"], (Status.SAVED, Status.HELD_BACK))] = Status.NEW
             is_undone &= np.isin(lines["status"], (Status.FOUND, Status.FOUND_HELD_BACK, Status.UNSURE))
             lines["status"][is_undone] = Status.UNSURE
             lines["position"][is_undone] = max(0, position - 1)
-        self.position = position
+        self.position, self.held_back = position, bookmark.held_back if bookmark else self.held_back % HELD_BACK_WRAP
         return missing
 
     def inherit(self, bookmarks: Iterable[Bookmark]) -> None:
