@@ -94,6 +94,16 @@ def test_a_saved_file_that_returns_some_nights_after_a_loss_is_unsure_until_the_
     assert machine.night() == away
 
 
+def test_a_saved_file_is_known_on_its_return_though_a_line_has_since_been_written_twice():
+    machine = Machine(away=range(20))
+    machine.night()
+    machine.wipe()
+    machine.files = {"new": [*range(20, 40), 39]}
+    assert machine.night() == machine.files["new"]
+    machine.files["away"] = list(range(20))
+    assert (machine.night(), machine.counts["unsure"]) == ([], 20)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bookmark knows an older file by its first line")
 def test_a_new_file_that_begins_as_all_others_do_is_trained_after_a_loss():
     machine = Machine(away=[heading := 10**6, *range(20)])

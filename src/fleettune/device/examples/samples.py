@@ -4,7 +4,7 @@ They prove that some of a file's lines were trained, and not which. So its other
 """
 
 from collections.abc import Sequence
-from itertools import chain, zip_longest
+from itertools import chain, product, zip_longest
 
 import numpy as np
 
@@ -27,13 +27,12 @@ def doubt_files_with(sought: Sequence[int], files: list[Lines], gone: list[Lines
     if not sought:
         return []
     met = set[int]()
-    for width in (ANCHOR_LINES,) if len(repeated([*files, *gone])) else (1, ANCHOR_LINES):
-        for file in (*files, *gone):
-            hashes, is_new = run_hashes(file["digest"].astype(np.uint32), width), file["status"] == Status.NEW
-            rows = np.flatnonzero(np.isin(hashes, sought))
-            met.update(hashes[rows].tolist())
-            if is_new[rows].any():
-                file["status"][is_new], file["position"][is_new] = Status.UNSURE, position
+    for width, file in product((1, ANCHOR_LINES), (*files, *gone)):
+        hashes, is_new = run_hashes(file["digest"].astype(np.uint32), width), file["status"] == Status.NEW
+        rows = np.flatnonzero(np.isin(hashes, sought))
+        met.update(hashes[rows].tolist())
+        if is_new[rows].any():
+            file["status"][is_new], file["position"][is_new] = Status.UNSURE, position
     return [sample for sample in sought if sample not in met]
 
 
