@@ -11,7 +11,8 @@ from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.lines import Status
-from tests.device.test_inventory import Ledger, Machine
+from fleettune.model.tokens import Encoded
+from tests.device.test_inventory import Ledger, Machine, Numbers
 
 LAYOUTS = {
     "one file": lambda day: ["log"],
@@ -114,6 +115,40 @@ def test_a_new_file_that_begins_as_all_others_do_is_trained_after_a_loss():
         if day == 8:
             machine.wipe()
         assert machine.night()[-20:] == new
+
+
+@pytest.mark.parametrize("files", [1, 100])
+@pytest.mark.parametrize("always_skipped", [[], [-1]])
+@pytest.mark.parametrize("skipped_every", [1, 3])
+@pytest.mark.parametrize("has_its_key", [True, False])
+def test_saved_lines_that_are_skipped_on_the_night_of_a_loss_are_not_trained_again(
+    monkeypatch, files, always_skipped, skipped_every, has_its_key
+):
+    def encode_or_explain(self, example, encode=Numbers.encode_or_explain):
+        return encode(self, example if int(example["prompt"]) % skipped_every else {"prompt": -1})
+
+    days = {
+        f"day{n}": [*range(20 * n, 20 * n + 9), *always_skipped, *range(20 * n + 9, 20 * n + 20)] for n in range(files)
+    }
+    machine = Machine(**days)
+    machine.night()
+    machine.wipe()
+    with monkeypatch.context() as patch:
+        patch.setattr(Numbers, "encode_or_explain", encode_or_explain)
+        patch.setattr(machine, "key", machine.key if has_its_key else bytes(32))
+        assert machine.night() == []
+    machine.files["new"] = list(range(5000, 5020))
+    assert machine.night() == machine.files["new"]
+    assert always_skipped or not has_its_key or machine.called_saved() == machine.ledger.trained
+
+
+def test_lines_that_were_skipped_before_a_loss_too_are_trained_once_they_can_be(monkeypatch):
+    machine = Machine(log=[-1, *range(10), -2, *range(10, 20), -3])
+    machine.night()
+    machine.wipe()
+    assert (machine.night(), machine.counts["unsure"], machine.missing) == ([], 0, 0)
+    monkeypatch.setattr(Numbers, "encode_or_explain", lambda _, line: Encoded([abs(int(line["prompt"])), 0], 1, False))
+    assert machine.night() == [1, 2, 3]
 
 
 @pytest.mark.parametrize("rewritten", [range(99, -1, -3), range(20, 80), [*range(500, 520), *range(1, 99)]])

@@ -4,6 +4,7 @@ import copy
 import random
 from collections import Counter
 
+import numpy as np
 import pytest
 from hypothesis import settings
 from hypothesis import strategies as st
@@ -13,7 +14,7 @@ from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.lines import is_saved
+from fleettune.device.examples.lines import Status, is_saved, joined
 from fleettune.device.examples.sources import Source
 from fleettune.model.tokens import Encoded, Unusable
 
@@ -265,7 +266,10 @@ class FileHistories(RuleBasedStateMachine):
         assert all(trained[number] for number in machine.called_saved())
         assert max(trained.values(), default=1) == 1 or self.has_said_so
         if most == 10**9:
-            assert len(present) == len(machine.called_saved()) + machine.counts["unsure"]
+            is_too_long = np.array([n < 0 for x in machine.files.values() for n in x], bool)
+            too_long_and_unsure = (joined(machine.inventory.files)["status"][is_too_long] == Status.UNSURE).sum()
+            assert not too_long_and_unsure or self.has_lost_notes  # it may have been usable before the loss
+            assert len(present) == len(machine.called_saved()) + machine.counts["unsure"] - too_long_and_unsure
             assert all(trained[number] for number in present) or self.has_lost_notes
 
 

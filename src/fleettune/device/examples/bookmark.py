@@ -16,7 +16,7 @@ import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from fleettune.device.examples.lines import ANCHOR_LINES, Lines, Status, is_settled, repeated, run_hashes
+from fleettune.device.examples.lines import ANCHOR_LINES, Lines, Status, is_open, is_settled, repeated, run_hashes
 
 SPANS = 6
 FILTER_STEP, FILES_A_STEP, MOST_FILTER_BYTES = 32, 12, 1024
@@ -34,8 +34,9 @@ class Span(NamedTuple):
     newest: int
     """The position of the last to be trained."""
     length: int
+    """With the skipped lines among them, as its two ends are: another night may skip others."""
     total: int
-    """The sum of their digests, which does not depend on their order."""
+    """The sum of the digests of those that were not skipped, which does not depend on their order."""
     head: int
     tail: int
 
@@ -94,15 +95,15 @@ class Bookmark(NamedTuple):
         """
         readings, unverified = [_Reading(file) for file in files], []
         for span in reversed([span for span in self.spans if span.newest >= since]):
-            places = [(reading, start) for reading in readings for start in reading.whole(span)]
+            places = [(reading, rows) for reading in readings for rows in reading.whole(span)]
             if not places:
                 unverified.append(span)
                 continue
-            reading, start = max(places, key=lambda place: place[0].is_new[place[1] :][: span.length].sum())
-            reading.settle(start, start + span.length, span.newest, Status.FOUND)
+            reading, rows = max(places, key=lambda place: is_open(place[0].file[place[1]]).sum())
+            reading.settle(rows, span.newest, Status.FOUND)
         for span in unverified:
             for reading in readings:
-                reading.settle(*reading.traces(span), span.newest, Status.UNSURE)
+                reading.settle(reading.rows(*reading.traces(span)), span.newest, Status.UNSURE)
         if self.older_files and self.older_newest >= since:
             for span, reading in product([span for span in self.spans if span.newest < since], readings):
                 reading.note_known(span)
@@ -111,29 +112,35 @@ class Bookmark(NamedTuple):
     def _find_older(self, readings: list["_Reading"], is_own: bool) -> None:
         bits = np.unpackbits(np.frombuffer(self.older_files, np.uint8))
         suspects = [each for each in readings if bits[_bits_of(int(each.file["digest"][0]), len(bits))].all()]
-        totals = np.cumsum([each.sums[each.first_in_a_span] for each in suspects], dtype=np.uint32)
-        # The filter may also have let some new files through, and those come last.
-        verified = np.flatnonzero(totals == self.older_total)
-        if not len(verified) and not is_own and bits.mean() > CROWDED:
-            return
-        for each in suspects[: verified[0] + 1] if len(verified) else suspects:
-            each.settle(0, each.first_in_a_span, self.older_newest, Status.FOUND if len(verified) else Status.UNSURE)
+        for with_skipped in (False, True):
+            parts = [(each, each.rows(0, each.first_in_a_span, with_skipped)) for each in suspects]
+            totals = np.cumsum([each.total(rows) for each, rows in parts], dtype=np.uint32)
+            # The filter may also have let some new files through, and those come last.
+            if len(verified := np.flatnonzero(totals == self.older_total)):
+                for each, rows in parts[: verified[0] + 1]:
+                    each.settle(rows, self.older_newest, Status.FOUND)
+                return
+        for each in suspects if is_own or bits.mean() <= CROWDED else ():
+            each.settle(each.rows(0, each.first_in_a_span), self.older_newest, Status.UNSURE)
 
 
 class _Reading:
-    """A file's usable lines, ready to be searched."""
+    """A file, ready to be searched."""
 
     def __init__(self, file: Lines) -> None:
-        self.file, self._rows = file, np.flatnonzero(file["status"] != Status.SKIPPED)
-        self.words = file["digest"][self._rows].astype(np.uint32)
-        self.sums = np.cumsum(np.concatenate([np.zeros(1, np.uint32), self.words]), dtype=np.uint32)
-        self.is_new = file["status"][self._rows] == Status.NEW
-        self.first_in_a_span = len(self.words)
+        self.file, self.words, self.first_in_a_span = file, file["digest"].astype(np.uint32), len(file)
 
-    def whole(self, span: Span) -> list[int]:
-        """Where the span may start: at its head, or in any order at the file's opening."""
-        starts = [start for start in sorted({0, *self._heads(span)}) if start + span.length < len(self.sums)]
-        return [s for s in starts if (int(self.sums[s + span.length]) - int(self.sums[s])) % 2**32 == span.total]
+    def rows(self, start: int, stop: int, with_skipped: bool = True) -> np.ndarray:
+        return start + np.flatnonzero((self.file["status"][start:stop] != Status.SKIPPED) | with_skipped)
+
+    def total(self, rows: np.ndarray) -> int:
+        return int(self.words[rows].sum()) % 2**32
+
+    def whole(self, span: Span) -> list[np.ndarray]:
+        """Which rows the span may be: from its head, or in any order at the file's opening."""
+        starts = [start for start in sorted({0, *self._heads(span)}) if start + span.length <= len(self.file)]
+        tries = (self.rows(s, s + span.length, with_skipped) for s, with_skipped in product(starts, (False, True)))
+        return [rows for rows in tries if len(rows) and self.total(rows) == span.total]
 
     def traces(self, span: Span) -> tuple[int, int]:
         """The rows that may belong to a span of which an end is here."""
@@ -144,15 +151,14 @@ class _Reading:
             return max(0, ends[-1] - span.length), ends[-1]
         return (heads[0], heads[0] + span.length) if heads else (0, 0)
 
-    def settle(self, start: int, stop: int, position: int, status: Status) -> None:
-        if start < stop:
-            rows = self._rows[start:stop][self.is_new[start:stop]]
-            self.file["position"][rows], self.file["status"][rows], self.is_new[start:stop] = position, status, False
-            self.first_in_a_span = min(self.first_in_a_span, start)
+    def settle(self, rows: np.ndarray, position: int, status: Status) -> None:
+        self.first_in_a_span = int(rows.min(initial=self.first_in_a_span))
+        rows = rows[is_open(self.file)[rows]]
+        self.file["position"][rows], self.file["status"][rows] = position, status
 
     def note_known(self, span: Span) -> None:
         """The older lines end before a span that this disk knows already, too."""
-        known = (start for start in self.whole(span) if not self.is_new[start : start + span.length].any())
+        known = (int(rows[0]) for rows in self.whole(span) if not is_open(self.file[rows]).any())
         self.first_in_a_span = min([self.first_in_a_span, *known])
 
     def _heads(self, span: Span) -> list[int]:
@@ -168,24 +174,26 @@ class _Reading:
 
 def _ranked_spans(file: Lines, starts: Sequence[int], width: int) -> list[tuple[float, Span]]:
     """The last first, and none below one that lies above it: only a file's unbroken opening can be told as older."""
-    ranked, rank, done = list[tuple[float, Span]](), 0.0, 0
+    ranked, rank = list[tuple[float, Span]](), 0.0
+    is_untrained = ~is_settled(file) & (file["status"] != Status.SKIPPED)
+    unbroken = np.flatnonzero(is_untrained).min(initial=len(file))
     for start, span in _spans(file, starts, width):
-        rank, done = max(rank, span.newest) if start == done else math.inf, start + span.length
+        rank = max(rank, span.newest) if start < unbroken else math.inf
         ranked.append((rank, span))
     return ranked[::-1]
 
 
 def _spans(file: Lines, starts: Sequence[int], width: int) -> Iterator[tuple[int, Span]]:
-    """Each with its place among the file's usable lines."""
-    lines = file[file["status"] != Status.SKIPPED]
+    """Each with its first row."""
+    lines = file[rows := np.flatnonzero(file["status"] != Status.SKIPPED)]
     is_unsure = lines["status"] == Status.UNSURE
     kinds = np.where(is_settled(lines), 2 * np.searchsorted(starts, lines["position"], "right") + is_unsure, -1)
     for start, stop in pairwise([*np.flatnonzero(np.diff(kinds, prepend=-2)), len(kinds)]):
         if kinds[start] >= 0:
-            words = lines["digest"][start:stop].astype(np.uint32)
+            own, words = lines[start:stop], file["digest"][rows[start] : rows[stop - 1] + 1].astype(np.uint32)
             head, tail = (int(run_hashes(end, len(end))[0]) for end in (words[:width], words[-width:]))
-            total = (int(words.sum()) + int(is_unsure[start])) % 2**32  # a wrong sum keeps unsure lines unsure
-            yield start, Span(int(lines["position"][start:stop].max()), len(words), total, head, tail)
+            total = (int(own["digest"].sum()) + int(is_unsure[start])) % 2**32  # a wrong sum keeps unsure lines unsure
+            yield rows[start], Span(int(own["position"].max()), len(words), total, head, tail)
 
 
 def _bits_of(digest: int, size: int) -> list[int]:

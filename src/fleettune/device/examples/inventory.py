@@ -15,7 +15,7 @@ import numpy as np
 
 from fleettune.device.examples import samples
 from fleettune.device.examples.bookmark import HELD_BACK_WRAP, Bookmark, Span
-from fleettune.device.examples.lines import LINE, Lines, Status, joined
+from fleettune.device.examples.lines import LINE, Lines, Status, is_open, joined
 from fleettune.device.examples.matching import match
 
 GONE_LINES = 100_000
@@ -188,7 +188,7 @@ class Inventory:
 
     def _find(self, bookmark: Bookmark, saved: int, is_own: bool = True) -> int:
         """Settles what was saved or held back since this disk's position. Returns how many of those it lacks."""
-        were_new = [lines["status"] == Status.NEW for lines in self.files]
+        were_new = list(map(is_open, self.files))
         bookmark.find(self.files, self.position, is_own)
         found = [
             (lines, np.flatnonzero(was_new & (lines["status"] == Status.FOUND)))
@@ -212,6 +212,7 @@ class Inventory:
 
     def _doubt_the_first(self, count: int, position: int) -> None:
         for lines in self.files:
-            rows = np.flatnonzero(lines["status"] == Status.NEW)[:count]
+            is_new = lines["status"] == Status.NEW
+            rows = is_open(lines) & (np.cumsum(is_new) - is_new < count)
             lines["status"][rows], lines["position"][rows] = Status.UNSURE, position
-            count -= len(rows)
+            count -= int(is_new.sum())

@@ -14,7 +14,7 @@ from fleettune.model.shapes import identifying
 class Status(IntEnum):
     NEW = 0
     SKIPPED = 1
-    """It cannot be used at tonight's token limit."""
+    """It cannot be used tonight, as at this token limit."""
     QUEUED = 2
     SAVED = 3
     FOUND = 4
@@ -82,3 +82,8 @@ def is_saved(lines: Lines) -> np.ndarray:
 def is_settled(lines: Lines) -> np.ndarray:
     """Those that must not be trained again."""
     return lines["status"] >= Status.SAVED
+
+
+def is_open(lines: Lines) -> np.ndarray:
+    """Those that a bookmark may show to have been trained. What is skipped tonight may not have been then."""
+    return lines["status"] <= Status.SKIPPED

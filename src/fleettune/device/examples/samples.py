@@ -8,7 +8,7 @@ from itertools import chain, product, zip_longest
 
 import numpy as np
 
-from fleettune.device.examples.lines import ANCHOR_LINES, Lines, Status, is_settled, repeated, run_hashes
+from fleettune.device.examples.lines import ANCHOR_LINES, Lines, Status, is_open, is_settled, repeated, run_hashes
 
 MOST = 64
 MOST_OF_A_FILE = 8
@@ -28,7 +28,7 @@ def doubt_files_with(sought: Sequence[int], files: list[Lines], gone: list[Lines
         return []
     met = set[int]()
     for width, file in product((1, ANCHOR_LINES), (*files, *gone)):
-        hashes, is_new = run_hashes(file["digest"].astype(np.uint32), width), file["status"] == Status.NEW
+        hashes, is_new = run_hashes(file["digest"].astype(np.uint32), width), is_open(file)
         rows = np.flatnonzero(np.isin(hashes, sought))
         met.update(hashes[rows].tolist())
         if is_new[rows].any():
