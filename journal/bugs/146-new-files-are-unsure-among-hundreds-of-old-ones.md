@@ -10,7 +10,7 @@ a new one for them with a chance of p, needs n log2(1/p) bits, so no fixed size 
 
 **Fix.** The filter grows by 32 bytes for each 12 files, up to 1,024, and sets eight bits for a file. By the formula it takes 1 new file in 10,000 for
 an old one at 365 files, 1 in 200 at 730, and 1 in 40 at 1,000. It stops growing since any device, a stolen one too, has its bookmark in every snapshot.
-It knows a file by its first line, so a new file that begins with an old one's first line is still unsure if the older files' sum does not hold.
+It knew a file by its first line, so a new file that began with an old one's first line was still unsure if the older files' sum did not hold.
 
 **Test.** `tests/device/test_bookmark.py::test_no_new_file_is_unsure_after_a_loss_however_many_old_ones_there_are`.
 

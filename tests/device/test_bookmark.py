@@ -105,7 +105,6 @@ def test_a_saved_file_is_known_on_its_return_though_a_line_has_since_been_writte
     assert (machine.night(), machine.counts["unsure"]) == ([], 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bookmark knows an older file by its first line")
 def test_a_new_file_that_begins_as_all_others_do_is_trained_after_a_loss():
     machine = Machine(away=[heading := 10**6, *range(20)])
     machine.night()
@@ -115,6 +114,17 @@ def test_a_new_file_that_begins_as_all_others_do_is_trained_after_a_loss():
         if day == 8:
             machine.wipe()
         assert machine.night()[-20:] == new
+
+
+@pytest.mark.parametrize("heading", [1, 3, 7])
+@pytest.mark.parametrize("kept", [1, 90])
+def test_old_files_that_begin_alike_are_told_from_a_new_one_after_a_loss_though_some_are_gone(heading, kept):
+    days = {f"day{day}": [*range(heading), *range(100 * day, 100 * day + 20)] for day in range(1, 101)}
+    machine = Machine(**days)
+    machine.night()
+    machine.files = dict(islice(machine.files.items(), kept)) | {"new": [*range(heading), *range(10**5, 10**5 + 20)]}
+    machine.wipe()
+    assert [line for line in machine.night() if line >= heading] == machine.files["new"][heading:]
 
 
 @pytest.mark.parametrize("files", [1, 100])

@@ -24,7 +24,9 @@ FILTER_STEP, FILES_A_STEP, MOST_FILTER_BYTES = 32, 12, 1024
 CROWDED = 0.75
 """With more of its bits set, the filter lets a tenth of all files through."""
 HELD_BACK_WRAP = 2**16
+LONGEST_OPENING = 8
 
+_GOES_ON = b"+"
 _HEADER, _SPAN = struct.Struct("<BBIIH"), struct.Struct("<5I")
 
 
@@ -46,7 +48,7 @@ class Bookmark(NamedTuple):
     older_newest: int
     older_total: int
     older_files: bytes
-    """A Bloom filter of the first line of each file that has lines older than the spans."""
+    """A Bloom filter of the opening of each file that has lines older than the spans."""
     held_back: int = 0
     """How many lines the device has ever held back, modulo `HELD_BACK_WRAP`. The spans have them among the saved."""
     samples: Sequence[int] = ()
@@ -55,7 +57,8 @@ class Bookmark(NamedTuple):
     @classmethod
     def of(cls, files: list[Lines], gone: list[Lines], starts: Sequence[int]) -> Self:
         """`starts` are the positions at which the latest nights began."""
-        width = ANCHOR_LINES if len(repeated([*files, *gone])) else 1
+        common = repeated([*files, *gone])
+        width = ANCHOR_LINES if len(common) else 1
         spans: list[tuple[float, Span, Lines | None]] = [
             (rank, span, file) for file in files for rank, span in _ranked_spans(file, starts, width)
         ]
@@ -63,7 +66,7 @@ class Bookmark(NamedTuple):
         spans.sort(key=lambda each: -each[0])
         latest = sorted((span for _, span, _ in spans[:SPANS]), key=lambda span: -span.newest)
         older = [(span, file) for _, span, file in spans[SPANS:] if file is not None]
-        openings = {int(file["digest"][0]) for _, file in older}
+        openings = {key for _, file in older for key in _opening_keys(file, common)}
         bits = np.zeros(8 * min(MOST_FILTER_BYTES, FILTER_STEP * math.ceil(len(openings) / FILES_A_STEP)), bool)
         for opening in openings:
             bits[_bits_of(opening, len(bits))] = True
@@ -111,7 +114,7 @@ class Bookmark(NamedTuple):
 
     def _find_older(self, readings: list["_Reading"], is_own: bool) -> None:
         bits = np.unpackbits(np.frombuffer(self.older_files, np.uint8))
-        suspects = [each for each in readings if bits[_bits_of(int(each.file["digest"][0]), len(bits))].all()]
+        suspects = [each for each in readings if _has_opening(bits, each.file)]
         for with_skipped in (False, True):
             parts = [(each, each.rows(0, each.first_in_a_span, with_skipped)) for each in suspects]
             totals = np.cumsum([each.total(rows) for each, rows in parts], dtype=np.uint32)
@@ -196,5 +199,19 @@ def _spans(file: Lines, starts: Sequence[int], width: int) -> Iterator[tuple[int
             yield rows[start], Span(int(own["position"].max()), len(words), total, head, tail)
 
 
-def _bits_of(digest: int, size: int) -> list[int]:
-    return (np.frombuffer(hashlib.sha256(digest.to_bytes(8)).digest(), "<u4") % size).tolist()
+def _opening_keys(file: Lines, common: np.ndarray) -> list[bytes]:
+    """A file is known by its lines up to the first that no other equals. If those are several, a second key says so."""
+    digests = file["digest"][:LONGEST_OPENING]
+    opening = digests[: 1 + np.append(np.isin(digests, common), False).argmin()]
+    return [opening.tobytes(), *[opening[:1].tobytes() + _GOES_ON] * (len(opening) > 1)]
+
+
+def _has_opening(bits: np.ndarray, file: Lines) -> bool:
+    def has(length: int, mark: bytes = b"") -> bool:
+        return bool(bits[_bits_of(file["digest"][:length].tobytes() + mark, len(bits))].all())
+
+    return has(1) or (has(1, _GOES_ON) and any(map(has, range(2, LONGEST_OPENING + 1))))
+
+
+def _bits_of(key: bytes, size: int) -> list[int]:
+    return (np.frombuffer(hashlib.sha256(key).digest(), "<u4") % size).tolist()
