@@ -7,13 +7,13 @@ So did a wiped device whose file had lost all but a few trained lines. Both repo
 
 **Cause.** A span's ends were known by four lines each, so fewer were not recognised.
 
-**Fix.** One line is enough on a device none of whose lines repeats. Where lines do repeat, one proves nothing, and four are still
-needed.
+**Fix.** One line is enough, unless it is itself repeated, or over one in 100 of the device's lines is. There one proves nothing, and four are still
+needed. At first a single repeat anywhere had that effect, as a review of this entry found.
 
-**No fix.** On a device whose lines repeat, up to three such lines can still be trained again, and are reported as missing: they
-cannot be told from honest repeats. An `"id"` on each line rules that out.
+**No fix.** On a device whose lines often repeat, up to three such lines can still be trained again, and are reported as missing: they
+cannot be told from honest repeats, and to doubt them would leave out a span's length of new lines each time. An `"id"` on each line rules that out.
 
 **Test.** `tests/device/test_bookmark.py`, and the case `all but one erased` of `test_inventory.py`, which had expected the line
-to be trained again.
+to be trained again. `test_a_few_lines_that_two_clones_have_are_trained_once_on_a_device_whose_lines_repeat` is expected to fail with many repeats.
 
 **Cost.** Those lines are unsure, and on a clone so are as many of its own as the other trained with them.

@@ -68,6 +68,21 @@ def test_a_few_untrained_lines_of_a_file_that_two_clones_append_to_are_trained_o
     )
 
 
+OFTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few lines could as well be honest repeats")
+
+
+@pytest.mark.parametrize("repeats", [1, pytest.param(50, marks=OFTEN)])
+def test_a_few_lines_that_two_clones_have_are_trained_once_on_a_device_whose_lines_repeat(repeats):
+    first = Machine(log=[*range(200), *range(0, 2 * repeats, 2)])
+    first.night()
+    first.files["log"] += range(300, 303)
+    second = first.clone()
+    first.files["log"] += range(400, 420)
+    second.files["log"] += range(500, 560)
+    first.night(), second.night()
+    assert [line for line in first.ledger.trained if 300 <= line < 303] == [300, 301, 302]
+
+
 def test_a_file_that_was_away_at_the_last_update_before_a_loss_is_not_trained_when_it_returns():
     machine = Machine(away=range(20))
     machine.night()

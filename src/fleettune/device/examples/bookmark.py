@@ -8,7 +8,7 @@ files together. What it verifies by a sum is saved; what it only finds traces of
 import hashlib
 import math
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise, product
 from typing import NamedTuple, Self
 
@@ -25,6 +25,8 @@ CROWDED = 0.75
 """With more of its bits set, the filter lets a tenth of all files through."""
 HELD_BACK_WRAP = 2**16
 LONGEST_OPENING = 8
+RARE = 0.01
+"""Where no greater share of a device's lines is repeated, one that is not is enough to mark a span's end."""
 
 _GOES_ON = b"+"
 _HEADER, _SPAN = struct.Struct("<BBIIH"), struct.Struct("<5I")
@@ -57,8 +59,12 @@ class Bookmark(NamedTuple):
     @classmethod
     def of(cls, files: list[Lines], gone: list[Lines], starts: Sequence[int]) -> Self:
         """`starts` are the positions at which the latest nights began."""
-        common = repeated([*files, *gone])
-        width = ANCHOR_LINES if len(common) else 1
+        common = set(repeated([*files, *gone]).tolist())
+        are_repeats_rare = len(common) <= RARE * sum(map(len, (*files, *gone)))
+
+        def width(end: int) -> int:
+            return 1 if are_repeats_rare and end not in common else ANCHOR_LINES
+
         spans: list[tuple[float, Span, Lines | None]] = [
             (rank, span, file) for file in files for rank, span in _ranked_spans(file, starts, width)
         ]
@@ -175,7 +181,7 @@ class _Reading:
         ]
 
 
-def _ranked_spans(file: Lines, starts: Sequence[int], width: int) -> list[tuple[float, Span]]:
+def _ranked_spans(file: Lines, starts: Sequence[int], width: Callable[[int], int]) -> list[tuple[float, Span]]:
     """The last first, and none below one that lies above it: only a file's unbroken opening can be told as older."""
     ranked, rank = list[tuple[float, Span]](), 0.0
     is_untrained = ~is_settled(file) & (file["status"] != Status.SKIPPED)
@@ -186,23 +192,24 @@ def _ranked_spans(file: Lines, starts: Sequence[int], width: int) -> list[tuple[
     return ranked[::-1]
 
 
-def _spans(file: Lines, starts: Sequence[int], width: int) -> Iterator[tuple[int, Span]]:
+def _spans(file: Lines, starts: Sequence[int], width: Callable[[int], int]) -> Iterator[tuple[int, Span]]:
     """Each with its first row."""
     lines = file[rows := np.flatnonzero(file["status"] != Status.SKIPPED)]
     is_unsure = lines["status"] == Status.UNSURE
     kinds = np.where(is_settled(lines), 2 * np.searchsorted(starts, lines["position"], "right") + is_unsure, -1)
     for start, stop in pairwise([*np.flatnonzero(np.diff(kinds, prepend=-2)), len(kinds)]):
         if kinds[start] >= 0:
-            own, words = lines[start:stop], file["digest"][rows[start] : rows[stop - 1] + 1].astype(np.uint32)
-            head, tail = (int(run_hashes(end, len(end))[0]) for end in (words[:width], words[-width:]))
+            own, digests = lines[start:stop], file["digest"][rows[start] : rows[stop - 1] + 1]
+            ends = digests[: width(int(digests[0]))], digests[-width(int(digests[-1])) :]
+            head, tail = (int(run_hashes(end.astype(np.uint32), len(end))[0]) for end in ends)
             total = (int(own["digest"].sum()) + int(is_unsure[start])) % 2**32  # a wrong sum keeps unsure lines unsure
-            yield rows[start], Span(int(own["position"].max()), len(words), total, head, tail)
+            yield rows[start], Span(int(own["position"].max()), len(digests), total, head, tail)
 
 
-def _opening_keys(file: Lines, common: np.ndarray) -> list[bytes]:
+def _opening_keys(file: Lines, common: set[int]) -> list[bytes]:
     """A file is known by its lines up to the first that no other equals. If those are several, a second key says so."""
     digests = file["digest"][:LONGEST_OPENING]
-    opening = digests[: 1 + np.append(np.isin(digests, common), False).argmin()]
+    opening = digests[: 1 + np.argmin([*(digest in common for digest in digests.tolist()), False])]
     return [opening.tobytes(), *[opening[:1].tobytes() + _GOES_ON] * (len(opening) > 1)]
 
 

@@ -34,7 +34,7 @@ Lines = np.ndarray
 """One file's lines that parse, in order, as an array of `LINE`."""
 
 ANCHOR_LINES = 4
-"""A place in a file is known by a run of so many lines, or by one on a device none of whose lines repeats."""
+"""A place in a file is known by a run of so many lines, or by one where that could hardly be a repeat."""
 _MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
 
 
