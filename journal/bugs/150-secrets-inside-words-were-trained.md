@@ -15,11 +15,13 @@ not reads as a decimal or a time, or is a count after a whole number, as `docs/p
 **Then: that fix dropped honest examples.** A function that tests `name in text` and knew a Tom lost every example labelled `Tomorrow`.
 With an Ed it lost all whose instruction had `Edge`, and with 16 short names 472 of 960 paragraphs of prose. The function that the document
 then advised, with `\b` at both ends, trained `Tomsmith` all the same, and also `the Okafors`, `Ann_Lee` and every name in Chinese text.
-So a function that finds a name between any two letters is taken to say nothing of a longer word, as since bug 62, and the document has its
-old function again. What a function picks out by its surroundings, and any number, still has its example skipped.
+So for a while a function that finds a name between any two letters was taken to say nothing of a longer word.
 
-**No fix** for `Tomsmith` under a list of names: nothing in the text or the list tells it from `Tomorrow`. A pattern, or a longer list, hides it.
+**That was undone**, since it trained `Tomsmith` again, as a review of the changed tests found, and that is the worse bug. A secret that a rule has found is then in an
+adapter, in silence and for good. A skipped example is counted, stays on the device, and is trained once the function is narrower. The document gives one that still finds the Okafors, `Ann_Lee` and Chinese names.
 
-**Test.** `tests/device/test_spellings.py`, in which `test_a_listed_name_is_not_trained_inside_a_longer_name` is expected to fail.
+**No fix** for the skipping of `Tomorrow` under a bare list of names: nothing in the text or the list tells it from `Tomsmith`.
 
-**Cost.** A function that finds a short number inside a longer one loses that example. `fleettune check` and `status` count them.
+**Test.** `tests/device/test_spellings.py`, in which `test_an_example_with_a_word_that_begins_like_a_name_is_trained_with_that_word` is expected to fail with such a list.
+
+**Cost.** A function that finds a short secret inside a longer word or number loses that example. `fleettune check` and `status` count them.

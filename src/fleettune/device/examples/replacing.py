@@ -67,11 +67,10 @@ class Replacer:
         return example | _mapped(_content(example), swapped.__getitem__)
 
     def _check_none_is_left(self, texts: Iterable[str], secrets: Mapping[str, str]) -> None:
-        """A function gives no places, so what it finds inside a longer word, as bob in userbob, is not replaced."""
+        """A function gives no places. If it finds Tom in a longer word, nothing tells Tomsmith from Tomorrow."""
         for text in map(Spelling, texts):
             for name, search in self._searches if any(secret in text.plain for secret in secrets) else ():
-                left = {_plainly(found) for found in search(text) if isinstance(found, str)} & secrets.keys()
-                if not all(_is_found_in_any_word(secret, search) for secret in left):
+                if any(isinstance(found, str) and _plainly(found) in secrets for found in search(text)):
                     raise Unusable(f"{name} finds a secret inside a longer word or number (have it give whole ones)")
 
     def _search(self, example: Example) -> tuple[dict[str, str], dict[Spelling, list[Span]]]:
@@ -125,11 +124,6 @@ def _by_function(finder: Finder, name: str, text: Spelling) -> Iterator[str]:
         if secrets is None or not all(secret in form for secret in set(secrets)):
             raise Unusable(f"the function {name} must return a list of the secrets, as they stand in the text")
         yield from secrets
-
-
-def _is_found_in_any_word(secret: str, search: _Search) -> bool:
-    """As `name in text` finds a name. That it finds Tom in Tomorrow then says nothing against that word."""
-    return not any(map(str.isdecimal, secret)) and secret in search(Spelling(f"q{secret}q"))
 
 
 def _plainly(secret: str) -> str:
