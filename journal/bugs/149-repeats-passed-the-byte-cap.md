@@ -12,9 +12,9 @@ before any reading. A `fetch` leaves its count in the state folder, and the devi
 
 **No fix.** Calls for the next round can still pass it. The cap runs until a round opens, which may be any time later, and a
 device learns of that only by asking, so no number of bytes is sure to be enough. A `fetch` is still never refused, as
-`docs/releases.md` promises.
+`docs/releases.md` promises. To call less often once the cap is spent would only lessen it, and the device would miss short rounds that are opened by hand.
 
-**Test.** `tests/device/test_byte_cap.py`.
+**Test.** `tests/device/test_byte_cap.py`, in which `test_a_device_that_waits_for_the_next_round_keeps_to_the_cap` is expected to fail.
 
 **Cost.** At its cap, a device's last update may be saved a night later, and a device that runs out while it waits to measure does
 not measure.

@@ -1,7 +1,10 @@
 """Nothing that a device repeats takes it past its cap."""
 
 import asyncio
+from itertools import count
 from unittest.mock import Mock
+
+import pytest
 
 from fleettune.device import adapter
 from fleettune.device import servers as servers_module
@@ -81,6 +84,23 @@ async def test_a_device_that_waits_for_a_slot_keeps_to_the_cap(tmp_path):
         device, traffic = limited(servers, "a", 0, tell_it_to_wait, bytes_a_night=CAP)
         await night(device)
         assert history(servers, "a", "finished")[0]["why"] == "byte_cap"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only by asking does it learn that its cap is renewed")
+async def test_a_device_that_waits_for_the_next_round_keeps_to_the_cap(tmp_path):
+    def open_the_round_after_many_calls(call, reply):
+        if call is calls.HELLO and next(asked) < 300:
+            traffic.down += 5000  # a new connection's handshake
+            reply.round, reply.open, reply.call_again_s = 0, False, 0
+        return reply
+
+    asked = count()
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        device, traffic = limited(servers, "a", 0, open_the_round_after_many_calls, bytes_a_night=CAP)
+        await night(device)
+    within_the_cap(traffic)
 
 
 async def test_what_the_application_fetches_is_counted(tmp_path, monkeypatch):

@@ -762,6 +762,7 @@ class HelloReply(_message.Message):
     EPOCH_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     FORMER_ERA_FIELD_NUMBER: _builtins.int
+    ERA_POSITION_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     REVIEWED_FIELD_NUMBER: _builtins.int
@@ -783,6 +784,8 @@ class HelloReply(_message.Message):
     """rises with a restore or a rebase, after which a cluster's name or release may be another"""
     former_era: _builtins.int
     """the one in which the latest restored backup was taken"""
+    era_position: _builtins.int
+    """this device's position when the era began"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
     cluster: _builtins.str
@@ -817,6 +820,7 @@ class HelloReply(_message.Message):
         epoch: _builtins.int = ...,
         era: _builtins.int = ...,
         former_era: _builtins.int = ...,
+        era_position: _builtins.int = ...,
         held_back: _builtins.int = ...,
         cluster: _builtins.str = ...,
         reviewed: _builtins.bool = ...,
@@ -827,7 +831,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_position", b"era_position", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
