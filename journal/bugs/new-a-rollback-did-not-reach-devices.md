@@ -3,7 +3,7 @@
 **Showed.** After a rollback in mid-round, devices that went on to train another task kept the withdrawn version until its cluster's next released night, and `fetch` gave it as current.
 After a rollback of a retired cluster, its devices kept the withdrawn one as their `adapter`.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A tester of the operator's tools, and one of the core.
 
 **Cause.** A device may fetch nothing older than what it has trained on, and only a night with a verdict gave a release a new number. A retired cluster's release was not announced at all.
 

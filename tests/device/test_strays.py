@@ -221,4 +221,31 @@ async def test_lines_that_were_held_back_from_a_stray_run_wait_with_it(tmp_path,
         await declare(servers, "sums", sums(20))
         await servers.open_round(["desk"])
         await start(servers, "desk", chats(160) + sums(160))
-        assert trained(servers) == {"c1": 160 - 8}
+        assert trained(servers) == {"c1": 160 - 4}
+
+
+@pytest.mark.parametrize("is_founded", ["that night", "a night later"])
+async def test_a_task_that_was_put_off_is_measured_on_its_own_examples_alone(tmp_path, monkeypatch, is_founded):
+    monkeypatch.setattr(choosing, "MOST_WAITS", 12 if is_founded == "that night" else 1)
+    async with running_servers(tmp_path) as servers:
+        state = servers.ledger.state
+        days = {name: sums(80, 100 * row) for row, name in enumerate("ab" if is_founded == "that night" else "a")}
+
+        async def night(enrolled=()) -> None:
+            await servers.open_round(list(enrolled))
+            await asyncio.gather(*(start(servers, name, day) for name, day in days.items()))
+            await servers.until(lambda: state.reviewed)
+
+        await servers.start_all(held_back=8)
+        await declare(servers, "sums", sums(20))
+        await night(days)
+        for row, day in enumerate(days.values()):
+            day += chats(160, 500 * row) + sums(80, 400 + 100 * row)
+        await night()
+        assert "tonight" in state.clusters["c1"].reviews[-1].losses
+        if is_founded == "a night later":
+            await declare(servers, "chats", chats(20, 900))
+            await night()
+        review = state.clusters["c2"].reviews[-1]
+        assert review.outcome == ("released" if is_founded == "that night" else "unmeasured")
+        assert "earlier" not in review.losses

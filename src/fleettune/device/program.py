@@ -253,14 +253,16 @@ class Device:
         backlog = self._queue(sources, most)
         newest = backlog.held_back.some(0, most)
         runs = self._chooser.sure_runs(newest, backlog.held_back_tasks) if newest else []
-        if newest and runs != [range(backlog.in_turn + len(newest))]:
+        if most and self._has_new_strays:  # a cluster may yet be founded for them, and they alone can measure it
+            runs += self._chooser.put_off_runs(after=len(newest))
+        if runs and runs != [range(backlog.in_turn + len(newest))]:
             places = places_in_runs(runs, most)  # only a reading shows that the newest may be of another task
             del backlog, self._chooser
             backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
             self._disk.record(self._night, "held_back_from_runs", runs=len(places))
             held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places)
         else:
-            held.add(self._night, backlog.first, newest)
+            held.add(self._night, backlog.first, newest, (0, backlog.first + backlog.in_turn))
         self._disk.sketches.add(backlog.examples, self._chooser.latest_sketches(KEPT))
         self._disk.keep_strays(backlog.still_put_off(self._disk.strays))
         self._disk.save_inventory()
@@ -284,7 +286,7 @@ class Device:
         """Returns why there is no more to do."""
         self._disk.train_in(hello.era, hello.former_era, hello.era_position)
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
-        self._put_off = array("Q")
+        self._put_off, self._has_new_strays = array("Q"), False
         self._notes.began = self._night, self._inventory.position - self._saved
         backlog, fingerprints = self._read_as_heir(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
@@ -342,6 +344,7 @@ class Device:
         if indices := self._chooser.in_the_way(self._centres, self._inventory.position - backlog.first):
             self._disk.held_back.put_off(self._night, backlog.first + np.array(indices))
             self._disk.keep_strays(backlog.digests_of(indices))
+            self._has_new_strays = True
         return bool(indices)
 
     def _leg_stop(self, first: int, cluster: str) -> int:

@@ -83,7 +83,7 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
         for each in dict.fromkeys((*witnesses, *newcomers))
         if measures(each)
         and not (device := state.devices[each]).revoked
-        and device.excuse in (None, Reason.ALLOWANCE_SPENT)
+        and device.excuse in (None, Reason.ALLOWANCE_SPENT, Reason.FITS_NO_CLUSTER, Reason.TOO_FEW_EXAMPLES)
         if device.done or device.cluster == name or not most_are_done
     ]
     done = [each for each in asked if state.devices[each].done]

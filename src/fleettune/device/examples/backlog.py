@@ -57,7 +57,7 @@ class Backlog:
     ) -> None:
         """Sets aside up to `hold_back` of the newest examples, and those at the places `also_hold` among the usable.
 
-        The lines with the digests `put_off` are queued after all others, and none of them is set aside.
+        The lines with the digests `put_off` are queued after all others, and are never the newest.
         """
         self._inventory, self._also_hold = inventory, also_hold
         self.first = self.total = inventory.position
@@ -80,7 +80,7 @@ class Backlog:
         skipped = [self._queue(file, scan, encoder, ~late[file]) for file, scan in enumerate(scans)]
         self.in_turn = self.total - self.first
         """How many come before those that were put off."""
-        self._to_queue, self._also_hold = sys.maxsize, ()
+        self._to_queue = sys.maxsize
         for file, scan in enumerate(scans):
             skipped[file] |= self._queue(file, scan, encoder, late[file])
         bad = [
@@ -113,7 +113,7 @@ class Backlog:
         return [self.examples.digests[index] for index in sorted(chosen)] + held
 
     def still_put_off(self, digests: Iterable[int]) -> list[int]:
-        return list((Counter(digests) & Counter(self.examples.digests[self.in_turn :])).elements())
+        return list((Counter(digests) & Counter(self.digests_of(range(self.in_turn, len(self.examples))))).elements())
 
     def summary(self) -> pb.Backlog:
         return pb.Backlog(

@@ -124,6 +124,11 @@ class Chooser:
         spans = {range(run.start, run.stop): run.task for run in runs}
         return [span for span, task in spans.items() if task or len(span) >= wire.TELLING] or [max(spans, key=len)]
 
+    def put_off_runs(self, after: int) -> list[range]:
+        """Those that are long enough to tell, if so many more examples came before them."""
+        spans = (range(max(run.start, self._in_turn) + after, run.stop + after) for run in self._runs)
+        return [span for span in spans if len(span) >= wire.TELLING]
+
     def latest_sketches(self, most: int) -> np.ndarray:
         """E x D, of its last examples. Each has its own form, and the rest of its run's mean."""
         first, parts = len(self._examples) - most, [NO_SKETCHES]

@@ -93,7 +93,9 @@ def _whole_losses(
 def _evidence(
     held_back: HeldBack, reply: pb.MeasureReply, token_limit: int, other: Collection[str]
 ) -> list[tuple[int, Any]]:
-    """The newest first."""
+    """The newest first. With none of this cluster's, it cannot tell whether another's are of the same task."""
+    if all(each.cluster != reply.cluster for each in held_back.nights):
+        return []
     counted = [(each.night, each.cluster) for each in reply.counted if each.cluster not in other]
     return sorted(held_back.within(token_limit, counted), key=lambda each: -each[0])[:MOST_MEASURED]
 
