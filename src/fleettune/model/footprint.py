@@ -65,7 +65,7 @@ def stored_bytes(config: ModelConfig, cut: int, rank: int) -> tuple[int, int]:
 
     lower, whole = packed_size(config, range(cut), rank, VERSION_CODEC), version_bytes(config, rank)
     lead_and_momenta = 2 * (whole - lower) + lower
-    latest = correlations(cut, 3) + correlations(config.layers - cut, 3)
+    latest = correlations(cut, 4) + correlations(config.layers - cut, 4)
     return whole + lower + lead_and_momenta + latest, 2 * correlations(config.layers - cut, 2)
 
 
