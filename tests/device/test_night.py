@@ -3,11 +3,13 @@
 import asyncio
 import json
 import shutil
+import time
 from dataclasses import replace
 
 import pytest
 
 from fleettune.device.program import Device
+from fleettune.device.training import leg
 from fleettune.ledger.records import CloseRound
 from fleettune.wire import calls
 from fleettune.wire.refusals import TryAgain
@@ -78,6 +80,26 @@ async def test_losing_every_reply_once_changes_nothing(tmp_path):
         sent = history(servers, "a", "sent")
         assert sum(line["examples"] for line in sent) == 5 * servers.recipe.batch
         assert sum(line["steps"] for line in sent) == sum(name == "Backward" for name, _ in lost)
+
+
+async def test_a_reply_that_is_lost_after_a_long_wait_is_asked_for_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(leg, "RETRY_S", 1.0)
+    closes = []
+
+    def lose_the_first_close(call, reply):
+        if call is calls.CLOSE:
+            closes.append(reply)
+            if len(closes) == 1:
+                time.sleep(leg.RETRY_S)
+                raise TryAgain("lost")
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        await night(servers.device("a", sums(servers.recipe.batch), Meddler(servers.link("a"), lose_the_first_close)))
+
+        assert len(closes) == 2 and closes[0] == closes[1] and len(history(servers, "a", "trained")) == 1
 
 
 async def test_a_gradient_under_another_stamp_is_refused_and_the_examples_are_trained_again(tmp_path):

@@ -7,6 +7,7 @@ from fleettune.model import muon
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
+from fleettune.model.probe import flat_probe
 from fleettune.model.recipe import Recipe, pass_examples
 from fleettune.model.replica import Replica
 from tests.support.models import random_adapter
@@ -61,6 +62,16 @@ def test_a_nights_last_step_is_in_what_is_published(method, tokens, passes):
         np.subtract(*each) for each in zip(*((r.parameters, flatten(r.published())) for r in twins), strict=True)
     )
     assert published @ weights / (weights @ weights) > (0.95 if passes == 1 else 0.249)
+
+
+@pytest.mark.parametrize(("least_share", "withheld"), [(0.25, 0.75), (0.0, 1.0)])
+def test_what_an_audit_is_told_shows_a_step_that_is_wholly_withheld(monkeypatch, least_share, withheld):
+    monkeypatch.setattr("fleettune.model.replica.LEAST_SHARE", least_share)
+    replica = trained_towards(flatten(UPPER), 10)
+    before, replica.faded, replica.travelled = replica.stride.lead, 0.0, 0.0
+    replica.step(noise(np.random.default_rng(2)), TOKENS, 16)
+    added = flat_probe(replica.stride.lead - np.exp(-replica.faded) * before)
+    assert np.linalg.norm(added) == pytest.approx(withheld * replica.travelled, rel=1e-3)
 
 
 def test_a_small_night_after_a_large_one_is_nearly_all_in_what_is_published():

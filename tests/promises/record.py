@@ -22,6 +22,8 @@ class Example:
     completion: str
     ids: list[int]
     answer: int
+    row: int
+    """Among its file's unbroken lines."""
 
 
 class Record:
@@ -108,11 +110,11 @@ class Record:
 
     def examples(self, path: Path) -> list[Example]:
         examples = []
-        for prompt, completion in filter(None, map(_texts, path.read_bytes().split(b"\n"))):
+        for row, (prompt, completion) in enumerate(filter(None, map(_texts, path.read_bytes().split(b"\n")))):
             answer = [*self.ids(completion), self._eos]
             if len(answer) < TOKEN_LIMIT:
                 ids = (self.ids(prompt + "\n") + answer)[-TOKEN_LIMIT:]
-                examples.append(Example(prompt, completion, ids, len(answer)))
+                examples.append(Example(prompt, completion, ids, len(answer), row))
         return examples
 
     def ids(self, text: str) -> list[int]:

@@ -11,7 +11,7 @@ import pytest
 from tests.promises.checker import breaches
 from tests.promises.commands_trial import CommandsTrial
 from tests.promises.delays import faults_cost_little
-from tests.promises.record import Record
+from tests.promises.record import Record, file_of
 from tests.promises.trials import Trial
 from tests.support.slow_disks import needs_slow_disks
 
@@ -226,6 +226,16 @@ def inflate_the_tokens_of_several_tasks(record):
     update["tokens"] *= 2
 
 
+def train_a_line_that_was_put_off_twice(record):
+    reordered = {line["device"] for line in record.events("read") if "order" in line}
+    update = next(line for line in record.updates() if line["position"] and line["device"] not in reordered)
+    history, again = record.histories[update["device"]], record.data[update["device"], file_of(update)]
+    at = [f"u{line.get('leg')}" for line in history].index(update["update"])
+    order = [["", each.row, each.row + 1] for each in again]
+    history.insert(at, history[at] | {"event": "read", "position": update["position"], "order": order})
+    update["tokens"] = sum(len(each.ids) for each in again[: update["examples"]])
+
+
 def save_nan(record):
     record.devices[record.updates()[0]["device"]]["behaviour"] = "nan"
 
@@ -365,6 +375,7 @@ FALSEHOODS = {
     train_examples_twice: "starts at example",
     inflate_the_tokens: "other examples or tokens",
     inflate_the_tokens_of_several_tasks: "other examples or tokens",
+    train_a_line_that_was_put_off_twice: "other examples or tokens",
     save_nan: "held NaN",
     hand_out_an_older_version: "was handed version",
     fork_a_cluster: "does not build on",

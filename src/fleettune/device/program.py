@@ -268,7 +268,8 @@ class Device:
         self._disk.save_inventory()
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
-        self._disk.record(self._night, "read", position=backlog.first, **backlog.counts)
+        order = {"order": backlog.order} if backlog.order else {}
+        self._disk.record(self._night, "read", position=backlog.first, **backlog.counts, **order)
         return backlog
 
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:

@@ -236,7 +236,7 @@ class Lead(msgspec.Struct, frozen=True, array_like=True):
     kept: float
     """The share of the earlier lead that the version has yet to take in."""
     travelled: float
-    """The lengths of the steps' probes, added up."""
+    """The lengths of the steps' probes, added up, each shrunk as the lead has since that step."""
     had_gradient: bool = True
 
 

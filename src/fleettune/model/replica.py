@@ -90,7 +90,7 @@ class Replica:
         """The scored tokens behind these weights, from all nights."""
         self.optimizer = Muon(self._shapes)
         self.faded, self.travelled = 0.0, 0.0
-        """For an audit: the logarithm of how far a lead has shrunk, and the lengths of the steps' probes, added up."""
+        """For an audit: the logarithm of how far a lead has shrunk, and the steps' probes' lengths, shrunk alike."""
         self.devices_at_work = 0
         """Those that are training or waiting to, if whoever steps this knows."""
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
@@ -232,6 +232,7 @@ class Replica:
         forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
         self._lead += (1 - at_once) * change.usual
         self._lead *= math.exp(-forgetting)
+        self.travelled *= math.exp(-forgetting)
         self.faded += forgetting
         self._stand_at_mean(self.devices_at_work > 0 and not self._mixing(max(self.devices_at_work, passes)))
 

@@ -10,7 +10,7 @@ from google.protobuf.message import DecodeError
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.connection import SILENCE_S, Connection, Response, Silence
 from fleettune.wire.identity import Credentials, dns_name
-from fleettune.wire.refusals import Crowded, Refused, TryAgain, WrongClock
+from fleettune.wire.refusals import Crowded, Refused, TryAgain, Unresponsive, WrongClock
 from fleettune.wire.traffic import Traffic
 
 _OK, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION = 0, 8, 9
@@ -46,6 +46,7 @@ class GrpcLink:
         except (OSError, DecodeError, ValueError) as error:
             failure, trouble = TryAgain, str(error)
             if isinstance(error, Silence):
+                failure = Unresponsive
                 self._suspect(_host(address))
         self.hang_up(call.role)
         raise failure(f"{call.role} at {address}: {trouble}")

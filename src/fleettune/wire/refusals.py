@@ -57,6 +57,10 @@ class TryAgain(Exception):
     """No answer: the server is busy or out of reach, and the request may or may not have taken effect."""
 
 
+class Unresponsive(TryAgain):
+    """The server gave no sign of life for as long as a link waits."""
+
+
 class Crowded(TryAgain):
     """The server is up, but has as many callers as it will take. Calling again soon would only add to the crowd."""
 

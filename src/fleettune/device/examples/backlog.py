@@ -68,6 +68,7 @@ class Backlog:
         """The task of each example's source."""
         self._held_after: list[tuple[int, int]] = []
         """For each held-back line, the index of the example before it, and its own digest."""
+        self._stretches: list[tuple[str, int, int]] = []
         scans = [scan for source in sources if (scan := _scan(source))]
         self._names = [scan.source.name for scan in scans]
         unread = sorted({source.name for source in sources} - set(self._names))
@@ -100,6 +101,11 @@ class Backlog:
     def is_spent(self) -> bool:
         """Whether the examples in memory are all trained, while more are queued on disk."""
         return self.first + len(self.examples) <= self._inventory.position < self.total
+
+    @property
+    def order(self) -> list[tuple[str, int, int]] | None:
+        """The queue as ranges of each source's unbroken lines, or None if none is out of its turn."""
+        return self._stretches if self.first + self.in_turn < self.total else None
 
     def may_have_other_work(self, known: int) -> bool:
         """Whether putting off its next examples could bring others forward. So many in memory are known to be such."""
@@ -156,6 +162,8 @@ class Backlog:
                 self.examples.add(encoded, int(lines["digest"][row]))
                 self.tasks.append(scan.source.task)
         self._inventory.queue(file, rows, self.total)
+        for stretch in np.split(rows, np.flatnonzero(np.diff(rows) != 1) + 1) if rows else ():
+            self._stretches.append((scan.source.name, int(stretch[0]), int(stretch[-1]) + 1))
         self.total += len(rows)
         return skipped
 

@@ -18,7 +18,7 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import Reason, Refused, TryAgain, Unresponsive
 from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, trains_own_layers, update_codec
 
 MOST_LATE = 8
@@ -27,7 +27,7 @@ TIMEOUT_S = 3600.0
 """The longest wait for a server that shows signs of life. The link gives up on any other within seconds, and a
 server that is getting nowhere says so itself."""
 RETRY_S = 5.0
-"""A call that has failed is repeated until this long after it was first made."""
+"""A call that has failed is repeated for this long. A server's silence counts towards that."""
 
 BeforeTry = Callable[[Batch], None]
 """Called whenever a batch is about to be sent. It raises `Refused` to end the leg."""
@@ -189,11 +189,12 @@ class Leg:
 
     def _call(self, call: Call[Request, Reply], request: Request) -> Reply:
         """Repeating is safe: the server answers a repeat with the same reply."""
-        give_up_at, pause_s = time.monotonic() + RETRY_S, 0.05
+        started, failed_at, pause_s = time.monotonic(), None, 0.05
         while True:
             try:
                 return self._link.call(self.ticket.server_address, call, request, TIMEOUT_S)
-            except TryAgain:
-                if time.monotonic() + (pause_s := 2 * pause_s) > give_up_at:
+            except TryAgain as failure:
+                failed_at = failed_at or (started if isinstance(failure, Unresponsive) else time.monotonic())
+                if time.monotonic() + (pause_s := 2 * pause_s) > failed_at + RETRY_S:
                     raise
                 time.sleep(pause_s)
