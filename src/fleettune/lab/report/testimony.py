@@ -52,7 +52,8 @@ def _complete(night: DeviceNight, events: Sequence[Event], saved_earlier: int, c
     if reads := [event for event in events if event.event == "read"]:
         night.usable = max(0, (reads[-1].position or 0) + reads[-1].usable - saved_earlier)
         night.line_counts = {kind: getattr(reads[0], kind) for kind in ("broken", "skipped", "trimmed")}
-        night.line_counts["held_back"] = max(read.held_back for read in reads)
+        chosen = {read.position: read.held_back for read in reads}  # each reading chooses anew until an update is saved
+        night.line_counts["held_back"] = max(chosen.values())
     for event in events:
         if event.leg is not None and event.t > closed_at:
             continue  # what a device meets when it wakes after the close is not why its night was lost
