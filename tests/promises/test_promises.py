@@ -311,8 +311,10 @@ def leave_a_cluster_without_an_owner(record):
 
 
 def keep_steps_out_of_the_mean(record):
-    lead = record.replica_updates()[0]["lead"]
-    lead["after"] = [lead["travelled"]] + [0] * (len(lead["after"]) - 1)
+    """The first that are more than rounding: a new replica's lead shrinks to next to nothing at once."""
+    lead = next(line["lead"] for line in record.replica_updates() if line["lead"]["travelled"] > 0.01)
+    lead["after"] = [lead["kept"] * each for each in lead["before"]]
+    lead["after"][0] += lead["travelled"]
 
 
 def drop_a_replicas_lead(record):
