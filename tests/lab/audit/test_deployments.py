@@ -11,6 +11,7 @@ import pytest
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
 from fleettune.ops.transcript import lines
+from tests.coordinator.test_releases import Fleet
 from tests.support.scripted import Script
 from tests.support.site import running_site, until
 
@@ -142,3 +143,18 @@ def test_a_real_deployment_is_audited_live_and_from_its_archive(tmp_path):
         live = site.json("audit", "--devices", "histories")
         assert 0 < live[0]["checked"]["saved updates"] < whole[0]["checked"]["saved updates"]
         assert "not at hand" in " ".join(live[0]["unchecked"])
+
+
+def test_a_fetch_is_no_breach_if_the_archive_ends_before_its_verdict_and_is_one_if_that_held_it(tmp_path):
+    fleet = Fleet()
+    assert (fleet.night("right"), fleet.night("wrong")) == ("released", "held")
+    run, end = fleet.write(tmp_path / "run", nights=2), fleet.state.sequence
+    released, held = (line for line in fleet.lines if type(line) is lines.Review)
+
+    def fetching(verdict: lines.Review, last: int) -> list[str]:
+        handed = {"t": 0, "night": 1, "event": "handed", "cluster": "c1", "version": verdict.version, "to_use": True}
+        (run / "devices/d0/history.jsonl").write_text(json.dumps(handed) + "\n")
+        return breaches(archive_of(fleet, tmp_path / f"to{last}", (0, last)), run)
+
+    assert not fetching(released, released.sequence - 1)
+    assert fetching(held, end) == [f"it fetched version {held.version} of c1, which was not released"]

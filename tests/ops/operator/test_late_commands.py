@@ -95,3 +95,19 @@ def test_an_evaluation_set_that_is_no_longer_used_is_deleted():
     script.write(r.EvaluationSet("c1", used))
     script.state.round.number = 3
     assert garbage(script.state, [dropped, used, on_its_way]) == [dropped]
+
+
+@pytest.mark.parametrize("is_from_before", [True, False])
+def test_a_restore_keeps_no_rollback_that_a_later_one_took_back(tmp_path, is_from_before):
+    live, deployment = with_a_bad_release(), SimpleNamespace(authority=tmp_path)
+    backup = deepcopy(live.state)
+
+    def roll_back(target: Version) -> None:
+        live.write(r.Rollback("c1", target.number))
+        note_rollback(deployment, live.state, "c1", target.weights)
+
+    roll_back(GOOD)
+    later = Version(live.state.number + (-1 if is_from_before else 1), 3, "version-c1.3.later")
+    live.state.clusters["c1"].kept[1] = later
+    roll_back(later)
+    assert rollbacks_since(deployment, backup) == ([] if is_from_before else [r.Rollback("c1", GOOD.number)])

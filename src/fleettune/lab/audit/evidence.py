@@ -108,6 +108,12 @@ class Evidence:
         is_overdue = merge is not None and merge.night > update.night + getattr(update, "carried", False)
         return any(number <= after and not (is_overdue and last == math.inf) for after, last in self._gaps)
 
+    def may_be_released_unseen(self, cluster: str | None, version: int) -> bool:
+        """Whether a gap of the ledger, or its end, comes before the cluster's next verdict."""
+        verdicts = (line.version for line in self.ledger.of(lines.Review) if line.cluster == cluster)
+        next_verdict = min((each for each in verdicts if each >= version), default=math.inf)
+        return any(version <= after < next_verdict for after, _ in self._gaps)
+
     def has_whole_night(self, night: int) -> bool:
         """Whether its records are at hand, from its opening and without a gap."""
         return night in self._whole_nights

@@ -18,15 +18,28 @@ def founded_since(state: State, cluster: str, target: Version) -> list[str]:
 
 
 def note_rollback(deployment: Deployment, state: State, cluster: str, weights: str) -> None:
-    add_note(_file(deployment), state, _model(state), cluster, weights)
+    """Call it once the rollback is in the state."""
+    own = state.clusters[cluster]
+    numbers = [each.number for each in own.versions if each.weights == weights]
+    made_in = min(numbers + [each.version for each in own.reviews if each.weights == weights])
+    add_note(_file(deployment), state, _model(state), cluster, weights, made_in, own.head.lineage)
 
 
 def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
-    """For each cluster of a backup's state, the latest rollback since then to weights that it has."""
-    targets: dict[str, int] = {}
-    for model, name, weights in notes_since(_file(deployment), state):
+    """For each cluster of a backup's state, the latest rollback since then to weights that it has.
+
+    One to a version from before an earlier rollback takes that rollback back.
+    """
+    standing: list[tuple[str, str, int]] = []
+    for model, name, weights, made_in, number in notes_since(_file(deployment), state):
         if model == _model(state) and name in state.clusters:
-            targets.update((name, each.number) for each in state.clusters[name].versions if each.weights == weights)
+            standing = [each for each in standing if each[0] != name or each[2] <= made_in] + [(name, weights, number)]
+    targets = {
+        name: each.number
+        for name, weights, _ in standing
+        for each in state.clusters[name].versions
+        if each.weights == weights
+    }
     return [Rollback(name, version) for name, version in targets.items()]
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings
+from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.lab.runs.history import Event
 from fleettune.ops.transcript import lines
 from fleettune.wire.refusals import Reason
@@ -46,7 +46,11 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             yield Breach(f"it was handed version {event.version} after {highest.version}", [highest, event])
         elif not event.to_use:
             highest = event
-        if event.to_use and named not in evidence.releases:
+        if not event.to_use or named in evidence.releases:
+            continue
+        if evidence.may_be_released_unseen(event.cluster, event.version or 0):
+            yield Unchecked("fetched versions whose verdict is not at hand")
+        else:
             yield Breach(f"it fetched version {event.version} of {event.cluster}, which was not released", [event])
     for event in history:
         if event.event == "refused" and event.reason == Reason.OLDER_VERSION:
