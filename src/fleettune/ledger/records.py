@@ -152,7 +152,7 @@ class Declare(Record, frozen=True):
 
 
 class Retire(Record, frozen=True):
-    """Ends a cluster."""
+    """Ends a cluster. Its devices join whichever of the others is nearest."""
 
     cluster: str
     why: str

@@ -57,7 +57,7 @@ async def test_the_operator_says_what_becomes_of_a_cluster_that_looks_alike(ledg
     alike = [name for name, own in ledger.state.centres.items() if NEAR in own]
     for name in alike:
         before = deepcopy(ledger.state)
-        with pytest.raises(UserError, match=f"`fleettune name {name} NAME`.*`fleettune retire {name} --into scales`"):
+        with pytest.raises(UserError, match=f"`fleettune retire {name}`.*`fleettune name {name} NAME`"):
             await tasks.declare(Mock(), Mock(), ledger, "scales", Path(), Path())
         assert ledger.state == before
         await (tasks.retire(ledger, name) if is_replaced else ledger.propose(r.NameCluster(name, f"like-{name}")))
@@ -70,7 +70,6 @@ async def test_the_operator_says_what_becomes_of_a_cluster_that_looks_alike(ledg
 
 async def test_a_retired_task_is_not_declared_onto_the_cluster_that_took_in_its_devices(ledger):
     await ledger.propose(r.Regroup(0, {}, [r.NewCluster(NEAR, None), r.NewCluster(FAR, None)], ""))
-    await tasks.retire(ledger, "c1", into="c2")
-    assert ledger.state.centres == {"c2": [FAR, NEAR]}
+    assert await tasks.retire(ledger, "c1") == "c2"
     await tasks.declare(Mock(), Mock(), ledger, "scales", Path())
     assert ledger.state.centres == {"c2": [FAR], "c3": [NEAR]} and ledger.state.title("c3") == "scales"

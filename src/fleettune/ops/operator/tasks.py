@@ -49,11 +49,11 @@ async def declare(
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     cluster = named or _nearest(mean_D, _unnamed(state), wire.NEAR_DECLARED)
     if adapter and named:
-        raise UserError(f"{label} has an adapter already: choose another name, and then retire {label} `--into` that.")
+        raise UserError(f"{label} has an adapter already: `fleettune retire {label}`, and choose another name.")
     if adapter and cluster:
         raise UserError(
-            f"{cluster} does work like this, and has no name: `fleettune name {cluster} NAME`, and run this again. "
-            f"If the adapter is to take its place, then `fleettune retire {cluster} --into {label}`."
+            f"{cluster} does work like this, and has no name: `fleettune retire {cluster}` if the adapter is to take "
+            f"its place, or else `fleettune name {cluster} NAME`. Then run this again."
         )
     if not cluster and len(state.centres) >= MOST_CENTRES:
         raise UserError(f"There are {MOST_CENTRES} clusters already: `fleettune retire` one first.")
@@ -69,27 +69,13 @@ async def declare(
     return Declared(versions.resolve(state, label), count, cluster is None, dropped)
 
 
-async def retire(ledger: Ledger, task: str, into: str | None = None) -> None:
-    """Its devices must train somewhere, and only the operator can say that another cluster does their task."""
+async def retire(ledger: Ledger, task: str) -> str | None:
+    """Returns the cluster that its devices join, if any is left."""
     state, name = ledger.state, versions.resolve(ledger.state, task)
-    heir, others = versions.resolve(state, into) if into else None, state.centres.keys() - {name}
-    if heir and heir not in others:
-        raise UserError(f"--into needs another cluster that is in use, and {into} is not one: see `fleettune status`.")
-    if not heir and others and name in state.centres and _has_devices(state, name):
-        raise UserError(
-            f"{task} has devices, which would be left to train in another task's cluster. If one does the same task, "
-            f"`fleettune retire {task} --into OTHER`. To be rid of a bad version, `fleettune rollback`."
-        )
-    await session.enact(ledger, Retire(name, "the operator retired it", heir), "see `fleettune versions`")
-
-
-def _has_devices(state: State, name: str) -> bool:
-    served = state.clusters[name].served
-    return any(
-        each in served or name in (device.cluster, device.uses, *device.pulls)
-        for each, device in state.devices.items()
-        if not device.revoked
-    )
+    others = {other: own for other, own in state.centres.items() if other != name}
+    nearest = _nearest(wire.decode_centres(state.clusters[name].centres).mean(axis=0), others)
+    await session.enact(ledger, Retire(name, "the operator retired it", nearest), "see `fleettune versions`")
+    return nearest
 
 
 def _mean_of(path: Path, base: BaseModel, token_limit: int) -> tuple[np.ndarray, int]:

@@ -55,20 +55,20 @@ def task(label: str, examples: Path, adapter: Path | None, deployment_file: Path
 
 @click.command()
 @click.argument("task")
-@click.option("--into", metavar="OTHER", help="A cluster that does the same task, and is to take its devices.")
 @deployment_option
 @json_option
-def retire(task: str, into: str | None, deployment_file: Path, as_json: bool) -> None:
-    """End the cluster TASK. If it has devices and is not the only one, --into must say which they join.
+def retire(task: str, deployment_file: Path, as_json: bool) -> None:
+    """End the cluster TASK. Its devices join the nearest one.
 
     Its versions can still be exported. To bring it back, give it a name and declare that with `fleettune task`.
     """
     from fleettune.ops.operator import retirements, session, tasks
 
-    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> None:
-        await tasks.retire(ledger, task, into)
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str | None:
+        nearest = await tasks.retire(ledger, task)
         retirements.note_retirements(deployment, ledger.state)
+        return nearest and ledger.state.title(nearest)
 
-    session.on_ledger(deployment_file, work)
-    words = f"{task} is retired." + (f" Its devices join {into}." if into else "")
-    click.echo(json.dumps({"cluster": task, "devices_join": into}) if as_json else words)
+    nearest = session.on_ledger(deployment_file, work)
+    words = f"{task} is retired. " + (f"Its devices join {nearest}." if nearest else "No cluster is left.")
+    click.echo(json.dumps({"cluster": task, "devices_join": nearest}) if as_json else words)
