@@ -141,6 +141,26 @@ async def test_a_leg_that_is_cut_off_hands_in_only_the_passes_that_its_receipt_c
     assert update.loss == pytest.approx(np.mean(losses), rel=1e-3)
 
 
+@pytest.mark.parametrize(("recounted", "handed_in"), [(3, 3), (1, 2)], ids=["all are stored", "a ledger is behind"])
+async def test_a_recount_adds_passes_to_an_update_and_takes_none_out(bench: Bench, recounted, handed_in):
+    servers, config, rank = bench.servers, bench.servers.base.config, bench.servers.recipe.version_rank
+    passes = [random_examples(config, 4, seed) for seed in range(3)]
+
+    def until_cut_off():
+        yield from map(Batch.of, passes)
+        raise TryAgain("the split server is gone")
+
+    leg, owner = bench.leg(f"recounted-{recounted}", rank=rank), bench.owner()
+    receipt = servers.seal.sign(pb.Receipt(steps=recounted))
+    async with owner.stepping(leg):
+        update = await asyncio.to_thread(leg.run, until_cut_off(), recount=lambda *_: receipt)
+
+    assert pb.Receipt.FromString(update.receipt.body).steps == handed_in
+    _, _, lowers = bench.expected(passes[:handed_in])
+    change = Reference(servers.base.folder, bench.version, 1).change(lowers, [*range(rank)])
+    assert distance(products(unpack(update.factors, config, range(1), 2 * rank, Codec.EXACT)), change) < 0.03
+
+
 async def test_a_step_down_a_deep_tree_equals_peft_without_a_dead_worker_or_a_bad_tensor(bench: Bench):
     others = await asyncio.gather(*(bench.servers.start("split", f"deep-{index}") for index in range(2)))
     dead = replace(bench.split, credentials=replace(bench.split.credentials, name="dead"), peer_address="127.0.0.1:1")

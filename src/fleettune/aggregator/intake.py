@@ -78,6 +78,24 @@ class Intake:
             if not self._depot_places[depot]:
                 del self._depot_places[depot], self._depot_readers[depot]
 
+    async def recount(self, device: str, request: pb.RecountRequest) -> pb.RecountReply:
+        """The receipt that the leg's split server would have given, from what that told the cluster's owner."""
+        leg = self._ledger.state.legs.get(request.stamp.leg)
+        if leg is None or leg.assignment.device != device:
+            raise Refused(Reason.LEG_VOID, "the leg has expired, or a later one has replaced it")
+        if leg.stored_steps > request.stamp.step:
+            raise Refused(Reason.STALE_STAMP, "a pass is stored whose gradient the device has not had")
+        receipt = pb.Receipt(
+            leg=leg.number,
+            device=device,
+            steps=leg.stored_steps,
+            examples=leg.stored_examples,
+            tokens=leg.stored_tokens,
+            answer_tokens=leg.stored_answer_tokens,
+            seconds=leg.heard_at - leg.assigned_at,
+        )
+        return pb.RecountReply(receipt=self._context.seal.sign(receipt) if receipt.steps else None)
+
     async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:
         receipt = self._context.seal.verify(request.receipt, pb.Receipt, device)
         try:

@@ -58,7 +58,7 @@ async def run(context: Context, settings: Settings) -> None:
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
         intake = Intake(context, ledger, cache, slots)
-        handlers: Handlers = {calls.HAND_IN: intake.hand_in}
+        handlers: Handlers = {calls.RECOUNT: intake.recount, calls.HAND_IN: intake.hand_in}
         reach = StoreReach(context.store, intake.admit)
         async with (
             serving(

@@ -333,4 +333,6 @@ def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> L
     each, passes = unstored
     assignment, examples = each.leg.assignment, sum(counted.examples for counted, _ in passes)
     numbers = tuple(number for _, number in passes)
-    return LegSteps(each.leg.number, assignment.device, examples, numbers, assignment.weight * examples, each.is_slow)
+    tokens = sum(counted.tokens for counted, _ in passes), sum(counted.answer_tokens for counted, _ in passes)
+    pull = assignment.weight * examples
+    return LegSteps(each.leg.number, assignment.device, examples, numbers, pull, each.is_slow, *tokens)

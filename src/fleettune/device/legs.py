@@ -9,6 +9,7 @@ from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.forerunners import Bookmarks
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
+from fleettune.device.recounting import recount
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.leg import Leg
@@ -48,7 +49,8 @@ class Legs:
         batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
         batches = self._while_allowed(base.config, next(batches), batches, ticket)
         before_try = partial(self._require_a_try, base.config, ticket)
-        request = leg.run(batches, before_try) if self._accept(night, ticket, reply.why, waited_s) else None
+        if_cut_off = partial(recount, self._link, reply.aggregators, self._limits, closing_bytes(base.config, ticket))
+        request = leg.run(batches, before_try, if_cut_off) if self._accept(night, ticket, reply.why, waited_s) else None
         self._link.hang_up()
         self._disk.record(night, "trained", **leg.summary(), **self._limits.traffic.report())
         if isinstance(failure := leg.failure, Refused):

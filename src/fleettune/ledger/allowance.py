@@ -43,6 +43,8 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
     if leg.number == steps.leg:
         leg.stored_steps += len(steps.steps)
         leg.stored_examples += steps.examples
+        leg.stored_tokens += steps.tokens
+        leg.stored_answer_tokens += steps.answer_tokens
         leg.heard_at = state.time
     elif device.excuse == Reason.LEGS_LOST or overdraws(
         leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples

@@ -226,6 +226,8 @@ class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Its examples times its weight."""
     is_slow: bool = False
     """Whether it steps on a slower lane than the cluster's usual device."""
+    tokens: int = 0
+    answer_tokens: int = 0
 
 
 class Lead(msgspec.Struct, frozen=True, array_like=True):

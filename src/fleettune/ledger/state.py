@@ -84,6 +84,8 @@ class Leg(Struct, gc=False):
     stored_steps: int = 0
     """Its steps that are in published versions."""
     stored_examples: int = 0
+    stored_tokens: int = 0
+    stored_answer_tokens: int = 0
 
     @property
     def update_id(self) -> str:

@@ -1,6 +1,6 @@
 """The split server: opens a slot for a ticket, answers its passes, and gives receipts for those that are stored.
 
-It keeps nothing durable and never logs a tensor. If it dies, its devices hand in what they have receipts for.
+It keeps nothing durable and never logs a tensor. If it dies, its devices get their receipts from an aggregator.
 """
 
 import asyncio

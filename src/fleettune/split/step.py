@@ -145,7 +145,8 @@ class WorkerStep:
                 exchange.result.set_result(refusal_of(result))
             elif result is not None:
                 slot.count_step(layout := exchange.work.layout)
-                self.passes.append(CountedPass(slot.ticket.leg, len(layout.lengths)))
+                counts = len(layout.lengths), layout.tokens, layout.answer_positions
+                self.passes.append(CountedPass(slot.ticket.leg, *counts))
                 exchange.result.set_result(result)
 
     def _weight(self, slot: Slot, exchange: Exchange) -> float:

@@ -46,6 +46,7 @@ BACKWARD = Call("split", "Backward", pb.BackwardRequest, pb.BackwardReply)
 CLOSE = Call("split", "Close", pb.CloseRequest, pb.CloseReply)
 EVALUATE = Call("split", "Evaluate", pb.EvaluateRequest, pb.EvaluateReply)
 PREDICT = Call("split", "Predict", pb.PredictRequest, pb.PredictReply)
+RECOUNT = Call("aggregator", "Recount", pb.RecountRequest, pb.RecountReply)
 HAND_IN = Call("aggregator", "HandIn", pb.HandInRequest, pb.HandInReply)
 UPLOADS = FORWARD, BACKWARD, PREDICT, HAND_IN
 """The calls whose requests may be long in arriving."""

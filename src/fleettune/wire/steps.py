@@ -56,6 +56,8 @@ class Step(Struct):
 class CountedPass(Struct, array_like=True, gc=False):
     leg: int
     examples: int
+    tokens: int = 0
+    answer_tokens: int = 0
 
 
 class Sum(Struct):

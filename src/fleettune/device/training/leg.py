@@ -31,6 +31,8 @@ RETRY_S = 5.0
 
 BeforeTry = Callable[[Batch], None]
 """Called whenever a batch is about to be sent. It raises `Refused` to end the leg."""
+Recount = Callable[[pb.Stamp, float], pb.Sealed | None]
+"""Finds a receipt for a leg that could not close, given its stamp and the time of its last step."""
 
 
 class Leg:
@@ -51,6 +53,7 @@ class Leg:
         """Why it ended early."""
         self._losses: dict[int, float] = {}
         self._receipt: pb.Sealed | None = None
+        self._counted, self._stepped_at = 0, 0.0
         self._beyond_receipt: dict[int, bytes] = {}
         """What each step that the receipt does not count has added to the device's own layers' gradient."""
 
@@ -73,7 +76,9 @@ class Leg:
             "step_ms": [round(1000 * seconds) for seconds in self.step_s],
         }
 
-    def run(self, batches: Iterator[Batch], before_try: BeforeTry = lambda _: None) -> pb.HandInRequest | None:
+    def run(
+        self, batches: Iterator[Batch], before_try: BeforeTry = lambda _: None, recount: Recount = lambda *_: None
+    ) -> pb.HandInRequest | None:
         """The update, if any step is stored. Examples that its receipt does not count are left for a later leg."""
         half = None
         if self._base.config.is_small:
@@ -83,6 +88,8 @@ class Leg:
             self.close()
         except (Refused, TryAgain) as failure:
             self.failure = failure.with_traceback(None)
+        if self.failure and self._counted < self.steps and (receipt := recount(self._stamp, self._stepped_at)):
+            self._keep_receipt(receipt)
         update = self.update(half) if half and self._receipt else None
         del half
         return_freed_memory()
@@ -172,11 +179,13 @@ class Leg:
         if backward.HasField("receipt"):
             self._keep_receipt(backward.receipt)
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))
-        self.steps += 1
+        self.steps, self._stepped_at = self.steps + 1, time.monotonic()
 
     def _keep_receipt(self, sealed: pb.Sealed) -> None:
+        if (counted := pb.Receipt.FromString(sealed.body).steps) < self._counted:  # from a ledger that is behind
+            return
+        self._counted = counted
         self._receipt = pb.Sealed.FromString(sealed.SerializeToString())  # a copy frees the reply's tensor
-        counted = pb.Receipt.FromString(sealed.body).steps
         self._beyond_receipt = {step: added for step, added in self._beyond_receipt.items() if step >= counted}
 
     @property

@@ -1,0 +1,43 @@
+"""Gets a receipt from an aggregator for a leg that was cut off, so that its stored passes are not trained again."""
+
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+
+from fleettune.device.limits import Limits
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import Reason, Refused, TryAgain
+
+STORED_WITHIN_S = 6.0
+"""By then a pass is in a version, unless it was lost: an owner rests for less between two."""
+TIMEOUT_S = 3.0
+MOST_ASKED = 3
+"""The leg's update is not on the disk yet, so the device soon makes do with the receipt that it has."""
+CALL_BYTES = 12_000
+"""With its handshake."""
+
+
+def recount(
+    link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, stamp: pb.Stamp, stepped_at: float
+) -> pb.Sealed | None:
+    """Asks at once, and if some passes are not stored yet, again when they have had time to be."""
+
+    def ask() -> pb.Sealed | None:
+        for address in aggregators[:MOST_ASKED]:
+            if not limits.affords(CALL_BYTES + update_bytes):
+                raise Refused(Reason.BYTE_CAP, "what is left of the cap is for the update")
+            with suppress(TryAgain):
+                reply = link.call(address, calls.RECOUNT, pb.RecountRequest(stamp=stamp), TIMEOUT_S)
+                return reply.receipt if reply.HasField("receipt") else None
+        return None
+
+    receipt, stored_by = None, stepped_at + STORED_WITHIN_S
+    is_early = time.monotonic() < stored_by
+    with suppress(Refused):
+        receipt = ask()
+        if is_early and not (receipt and pb.Receipt.FromString(receipt.body).steps == stamp.step):
+            limits.stopping.wait(stored_by - time.monotonic())
+            receipt = ask() or receipt
+    return receipt

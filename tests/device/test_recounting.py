@@ -1,0 +1,77 @@
+"""A leg that loses its split server is saved as far as its passes are stored, and no further."""
+
+import time
+
+import pytest
+
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused
+from tests.device.test_night import Meddler, history, night
+from tests.support.servers import running_servers, sums
+
+EXAMPLES = 80
+
+
+class LosingItsServer:
+    """The first leg's server is lost once two passes are stored: before the second's reply, or after it."""
+
+    def __init__(self, servers, loses_the_reply: bool) -> None:
+        self._link, self._state, self._loses_the_reply = servers.link("a"), servers.ledger.state, loses_the_reply
+        self.hang_up, self.lost = self._link.hang_up, None
+
+    def call(self, address, call, request, timeout_s):
+        if self.lost and call in (calls.FORWARD, calls.CLOSE) and request.stamp.leg == self.lost.number:
+            raise Refused(Reason.NO_SLOT, "the server has restarted")
+        reply = self._link.call(address, call, request, timeout_s)
+        if call is calls.BACKWARD and request.stamp.step == 1 and not self.lost:
+            self.lost = self._state.legs[request.stamp.leg]
+            while self.lost.stored_steps < 2:
+                time.sleep(0.05)
+            if self._loses_the_reply:
+                raise Refused(Reason.NO_SLOT, "the server has restarted")
+        return reply
+
+
+async def trained(servers, link) -> list[dict]:
+    await servers.start_all(codec="exact")
+    await servers.open_round(["a"])
+    await night(servers.device("a", sums(EXAMPLES), link))
+    await servers.until(lambda: servers.ledger.state.devices["a"].position == EXAMPLES)
+    return history(servers, "a", "sent")
+
+
+async def test_no_example_is_in_the_replica_twice_after_a_lost_split_server(tmp_path):
+    async with running_servers(tmp_path / "calm") as servers:
+        tokens = sum(each["tokens"] for each in await trained(servers, None))
+    async with running_servers(tmp_path / "cut") as servers:
+        sent = await trained(servers, link := LosingItsServer(servers, loses_the_reply=False))
+        assert (sent[0]["update"], sent[0]["steps"]) == (link.lost.update_id, 2)
+        assert servers.ledger.state.devices["a"].pull == EXAMPLES
+        assert sum(each["tokens"] for each in sent) == tokens
+
+
+async def test_a_stored_pass_whose_gradient_never_reached_its_device_is_not_acknowledged(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        sent = await trained(servers, link := LosingItsServer(servers, loses_the_reply=True))
+        assert all(each["steps"] < 2 for each in sent if each["update"] == link.lost.update_id)
+
+
+async def test_a_device_gets_no_receipt_for_anothers_leg(tmp_path):
+    reasons = []
+
+    def ask_as_another(call, reply):
+        if call is calls.CHECK_IN:
+            aggregators.extend(reply.aggregators)
+        if call is calls.CLOSE:
+            receipt = pb.Receipt.FromString(reply.receipt.body)
+            request = pb.RecountRequest(stamp=pb.Stamp(leg=receipt.leg, step=receipt.steps))
+            with pytest.raises(Refused) as refusal:
+                servers.link("eve").call(aggregators[0], calls.RECOUNT, request, 60)
+            reasons.append(refusal.value.reason)
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        aggregators = []
+        await trained(servers, Meddler(servers.link("a"), ask_as_another))
+    assert set(reasons) == {Reason.LEG_VOID}
