@@ -19,6 +19,9 @@
 The wrong labels come back with the right ones, and a loss under the release cannot tell a new lesson from a wrong one. Either way an example is in two acknowledged updates, which promise 1 forbids,
 and the application has been told that it may delete it. So neither was kept. A rollback sets examples aside in the same way, at the operator's word.
 
+No other choice of whom to send back can do better, not even the operator's by a revocation: each acknowledges an example twice. To acknowledge only at the verdict would avoid that,
+but an update would then not be saved until morning, which promise 1 forbids too.
+
 What an operator can do: `fleettune release` brings the whole night back, until the next has trained. Or the application writes those examples again, each with a new `"id"`.
 
 **Test.** `test_an_honest_devices_examples_are_still_to_be_trained_after_a_hold`, expected to fail.

@@ -1554,8 +1554,52 @@ class CloseReply(_message.Message):
 Global___CloseReply: _TypeAlias = CloseReply  # noqa: Y015
 
 @_typing.final
+class RecountRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    STAMP_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def stamp(self) -> Global___Stamp:
+        """of a leg that could not close"""
+
+    def __init__(
+        self,
+        *,
+        stamp: Global___Stamp | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___RecountRequest: _TypeAlias = RecountRequest  # noqa: Y015
+
+@_typing.final
+class RecountReply(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    RECEIPT_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def receipt(self) -> Global___Sealed:
+        """for the steps that are stored so far, if any"""
+
+    def __init__(
+        self,
+        *,
+        receipt: Global___Sealed | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___RecountReply: _TypeAlias = RecountReply  # noqa: Y015
+
+@_typing.final
 class Receipt(_message.Message):
-    """A split server's word that a leg's first steps are in a published version, and the work in them."""
+    """A server's word that a leg's first steps are in a published version, and the work in them."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
