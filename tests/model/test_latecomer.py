@@ -6,12 +6,14 @@ from copy import deepcopy
 import numpy as np
 import pytest
 
+from fleettune.coordinator.releases.judging import harm_of_tail
 from fleettune.lab.scoring.whole_model import Corpus
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.inference import Inference
-from fleettune.model.replica import Replica
+from fleettune.model.replica import HARMLESS_TAIL, Replica
 from fleettune.model.tokens import Encoded, Encoder
+from tests.coordinator.test_releases import Fleet
 from tests.support.served_model import ServedModel
 
 COMMON = {"soaked": "drying room", "crushed": "claims desk", "torn": "repacking line", "late": "express van"}
@@ -42,12 +44,26 @@ class Night:
         for rows in np.arange(len(corpus)).reshape(-1, at_once):
             self.model.stack.parameters[:] = self.replica.parameters
             self.replica.step(self.model.pass_gradient(corpus, rows), int(corpus.scored[rows].sum()), devices)
+            if self.replica.stride.tail <= HARMLESS_TAIL:
+                self.before_tail = deepcopy(self.replica)
 
     def receive(self, examples: list[Encoded]) -> None:
         """A latecomer's."""
         self.replica.devices_at_work = 1
         self.replica.expect_newcomers(1)
         self.train(examples, 8, 1)
+
+    def review(self) -> str:
+        """Goes back to before the tail if witnesses with eight examples each find harm, and returns that."""
+        last, before = (Inference(self.base, each.published()) for each in (self.replica, self.before_tail))
+        (fleet := Fleet(8)).work("right")
+        for seed, name in enumerate(fleet.kinds, 500):
+            held = notes(COMMON, 8, seed)
+            new, old = ([model.mark(each[:2])[0] * each.answer for each in held] for model in (last, before))
+            fleet.measure(name, losses=new, before_tail_losses=old)
+        if harm := harm_of_tail(fleet.state, "c1"):
+            self.replica = self.before_tail
+        return harm
 
     def share_right(self, desks: dict[str, str]) -> float:
         released = Inference(self.base, self.replica.published())
@@ -63,7 +79,7 @@ def after_the_fleet() -> tuple[Night, Replica]:
 @pytest.fixture
 def night(after_the_fleet) -> Night:
     night, replica = after_the_fleet
-    night.replica = deepcopy(replica)
+    night.replica, night.before_tail = deepcopy(replica), deepcopy(replica)
     return night
 
 
@@ -93,7 +109,30 @@ def test_a_row_of_latecomers_leaves_the_labels_of_each(night):
     assert all(night.share_right(desks) == 1 for desks in (OWN, *OTHERS))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A made-up label looks like a latecomer's own.")
-def test_a_thief_that_makes_up_a_label_in_the_tail_leaves_the_fleets(night):
-    night.receive(notes(dict.fromkeys(COMMON, "hazard cage"), 4 * EXAMPLES, 1))
+@pytest.mark.parametrize("label", ["hazard cage", "drying line"])
+def test_a_thief_that_makes_up_a_label_in_the_tail_leaves_the_fleets(night, label):
+    night.receive(notes(dict.fromkeys(COMMON, label), 4 * EXAMPLES, 1))
+    assert night.share_right(COMMON) < 1
+    night.review()
     assert night.share_right(COMMON) == 1
+
+
+@pytest.mark.parametrize("latecomers", [[COMMON | OWN], [OWN], [COMMON | desks for desks in (OWN, *OTHERS)]])
+def test_the_tail_of_honest_latecomers_is_not_cut_off(night, latecomers):
+    for seed, desks in enumerate(latecomers, 1):
+        night.receive(notes(desks, EXAMPLES, seed))
+    assert night.replica.stride.tail > HARMLESS_TAIL and not night.review()
+
+
+def test_a_tail_outlasts_a_restart_and_one_step_of_the_fleet_but_not_several_or_its_night(night):
+    assert not night.replica.stride.tail
+    night.receive(notes(COMMON | OWN, EXAMPLES, 1))
+    stride, again = night.replica.stride, Replica(night.base.config, night.replica.published(), 0, 0)
+    again.resume(*stride)
+    assert again.stride.tail == stride.tail
+    again.begin_night()
+    assert not again.stride.tail
+    night.train(notes(COMMON, DEVICES, 2), DEVICES, DEVICES)
+    assert night.replica.stride.tail > HARMLESS_TAIL
+    night.train(notes(COMMON, 8 * DEVICES, 3), DEVICES, DEVICES)
+    assert not night.replica.stride.tail

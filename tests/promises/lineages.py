@@ -1,30 +1,37 @@
 """What a hold, a rollback or a revocation ends. The letters are those of PROMISES.md."""
 
+from collections import Counter
+
 from tests.promises.record import Record
 from tests.promises.safety import Breaches
 
 
 def set_aside_is_counted(record: Record) -> Breaches:
-    """1l. Each version has its origin's legs, and those whose passes it names."""
-    named = {line["update"]: {part["leg"] for part in line["legs"]} for line in record.replica_updates()}
+    """1l. Each version has its origin's passes, and those that it names. An update's examples are its leg's first."""
+    named = {line["update"]: line["legs"] for line in record.replica_updates()}
     steps, heads = {}, {}
 
-    def legs_in(version: tuple | None) -> set[int]:
-        legs = set()
+    def examples_in(version: tuple | None) -> Counter[int]:
+        examples = Counter[int]()
         while version in steps:
-            own, version = steps[version]
-            legs |= own
-        return legs
+            parts, version = steps[version]
+            for part in parts:
+                examples[part["leg"]] += part["examples"]
+        return examples
+
+    def saved_in(version: tuple | None, cluster: str) -> int:
+        stored = examples_in(version)
+        return sum(
+            min(stored[each["leg"]], each["examples"]) for each in record.updates() if each["cluster"] == cluster
+        )
 
     for line in record.lines("version"):
         cluster, version = line["cluster"], (line["cluster"], line["version"])
         origin = tuple(line["origin"] or ())
-        own = {leg for update in line["updates"] for leg in named.get(update, ())}
+        own = [part for update in line["updates"] for part in named.get(update, ())]
         steps.setdefault(version, (own, origin if origin in steps else None))
-        if line["cause"] in ("hold", "rollback", "release", "revoke"):
-            before, after = legs_in(heads.get(cluster)), legs_in(version)
-            saved = [each for each in record.updates() if each["cluster"] == cluster]
-            left = sum(each["examples"] * ((each["leg"] in before) - (each["leg"] in after)) for each in saved)
+        if line["cause"] in ("hold", "cut", "rollback", "release", "revoke"):
+            left = saved_in(heads.get(cluster), cluster) - saved_in(version, cluster)
             if line["set_aside"] != left:
                 yield f"version {line['version']} sets {left} examples aside, and says {line['set_aside']}"
         heads[cluster] = version

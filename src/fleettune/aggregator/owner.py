@@ -23,7 +23,7 @@ from fleettune.ledger.state import Saved, State
 from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
 from fleettune.model.heap import return_freed_memory
 from fleettune.model.probe import probe
-from fleettune.model.replica import Replica
+from fleettune.model.replica import HARMLESS_TAIL, Replica
 from fleettune.store.context import Context, running
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -236,5 +236,6 @@ class Owner:
         arithmetic = records.Arithmetic(*probes, *tolerances, snapshot.rate, sums.distance, sums.along)
         steps = snapshot.legs, snapshot.tokens, change, snapshot.lead, snapshot.slow_steps
         usual, draft.usual_passes = draft.usual_passes, float(snapshot.stride.usual_passes)
-        replica = records.ReplicaUpdate(draft.stepper.id, *steps, (usual, draft.usual_passes))
+        is_in_tail = snapshot.stride.tail > HARMLESS_TAIL
+        replica = records.ReplicaUpdate(draft.stepper.id, *steps, (usual, draft.usual_passes), is_in_tail)
         return (merged.version, upper), arithmetic, replica if snapshot.legs else None

@@ -263,6 +263,8 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
     usual_passes: tuple[float, float] | None = None
+    is_in_tail: bool = False
+    """Whether a few devices have taken it some way alone: see `tails.py`."""
 
 
 class Refusal(Record, frozen=True):
@@ -350,6 +352,18 @@ class Measurement(Record, frozen=True):
     is_new_work: bool = False
     """Whether it has examples of other clusters, and is now asked other things than in any of them."""
     has_new_answers: bool = False
+    before_tail_losses: list[float] = []
+    """As `losses`, under the version from before the night's tail, if it has one."""
+    before_tail_swapped_losses: list[float] = []
+
+
+class CutTail(Record, frozen=True):
+    """Makes the version from before the tail the night's last, in place of the one with these weights."""
+
+    cluster: str
+    round: int
+    weights: str
+    why: str
 
 
 class Reviewed(Record, frozen=True):
@@ -391,7 +405,7 @@ class Restored(Record, frozen=True):
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
     | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored | Rebase | EvaluationSet
-    | Terms | Invite | Withdraw | Join | NameCluster | Measurement | Reviewed | Release
+    | Terms | Invite | Withdraw | Join | NameCluster | Measurement | CutTail | Reviewed | Release
 )  # fmt: skip
 
 

@@ -12,6 +12,7 @@ _LOST = "the update was saved, but is not in the backup that has been restored"
 
 def needed_blobs(state: State) -> set[str]:
     keys = {key for each in state.clusters.values() if each.measuring for key in each.measuring.released.blobs}
+    keys |= {key for each in state.clusters.values() if each.tail for key in each.tail.before.blobs}
     for cluster in state.clusters.values():
         keys |= {cluster.evaluation_set, *(key for version in cluster.versions for key in version.blobs)}
         keys |= {saved.update.factors for saved in cluster.pending.values()}

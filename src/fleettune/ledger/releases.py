@@ -8,8 +8,8 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from fleettune.ledger import lineage, serving, witnesses
-from fleettune.ledger.records import EvaluationSet, Measurement, NameCluster, Release, Rollback
+from fleettune.ledger import lineage, serving, tails, witnesses
+from fleettune.ledger.records import CutTail, EvaluationSet, Measurement, NameCluster, Release, Rollback
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State, Version
 
@@ -65,6 +65,14 @@ def measure(state: State, record: Measurement) -> str | None:
     return None
 
 
+def cut_tail(state: State, record: CutTail) -> str | None:
+    cluster = state.clusters.get(record.cluster)
+    if cluster is None or not (cluster.measuring and cluster.tail and _is_last(state, cluster, record)):
+        return "that version is not being measured, or has no tail"
+    tails.cut(state, record.cluster, record.why)
+    return None
+
+
 def review(state: State, record: Review) -> str | None:
     cluster = state.clusters.get(record.cluster)
     if cluster is None or cluster.measuring is None or not _is_last(state, cluster, record):
@@ -86,7 +94,7 @@ def review(state: State, record: Review) -> str | None:
             _release_head(state, cluster)
     elif cluster.is_rolled_back:
         _renumber_release(state, cluster)
-    cluster.measuring, cluster.is_rolled_back = None, False
+    cluster.measuring, cluster.tail, cluster.is_rolled_back = None, None, False
     cluster.reviews = [*cluster.reviews, replace(record, strays=[])][-KEPT_REVIEWS:]
     if cluster.has_own_release:
         return None
@@ -188,7 +196,7 @@ def name_cluster(state: State, record: NameCluster) -> str | None:
     return None
 
 
-def _is_last(state: State, cluster: Cluster, record: Measurement | Review) -> bool:
+def _is_last(state: State, cluster: Cluster, record: Measurement | CutTail | Review) -> bool:
     return (record.round, record.weights) == (state.round.number, cluster.head.weights) and not state.is_unfinished(
         cluster
     )

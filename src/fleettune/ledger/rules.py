@@ -10,7 +10,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery, releases, stints
+from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery, releases, stints, tails
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.rebasing import rebase
@@ -87,6 +87,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(releases.name_cluster(state, record))
         case r.Measurement():
             return _rejected_if(releases.measure(state, record))
+        case r.CutTail():
+            return _rejected_if(releases.cut_tail(state, record))
         case r.Reviewed():
             return _rejected_if(releases.review(state, record.review))
         case r.Release():
@@ -240,6 +242,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     cluster.pending[leg.number] = Saved(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
     stints.count(cluster, leg.number, record.work.examples)
+    tails.count(cluster, leg, record.work.examples)
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes, device.saved_leg = 0, leg.number
@@ -273,6 +276,7 @@ def _publish(state: State, record: r.Publish) -> Verdict:
     tokens = cluster.head.tokens
     if replica := record.replica:
         tokens = replica.tokens
+        tails.follow(state, record.cluster, replica.is_in_tail)
         for each in replica.legs:
             allowance.count_stored(state, record.cluster, each)
     version = record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens

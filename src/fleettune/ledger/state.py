@@ -125,6 +125,8 @@ class Measuring(Struct):
     """Of a new cluster: the one whose evaluation set it must pass, since that served its devices."""
     guests: dict[str, Version] = {}
     """Trainers that use another cluster's release, and have not had this one's. Each compares with its own."""
+    notice: str = ""
+    """For the operator, if the night's tail was cut off."""
 
     @property
     def has_quorum(self) -> bool:
@@ -144,6 +146,16 @@ class Stint(Struct):
     why_set_aside: str = ""
     set_aside_in: int = 0
     """The round in which that last happened."""
+
+
+class Tail(Struct):
+    """What it takes to cut off the end of a night: see `tails.py`."""
+
+    before: Version
+    stored_before: dict[int, int]
+    """The examples in that version of each leg that was under way."""
+    saved: dict[str, int] = {}
+    """Each device's acknowledged examples whose passes came after it."""
 
 
 class Cluster(Struct):
@@ -191,6 +203,8 @@ class Cluster(Struct):
     stints: list[Stint] = field(default_factory=lambda: [Stint()])
     founded_at: float = 0.0
     """By the store's clock. It tells this cluster from one of the same name in another history."""
+    tail: Tail | None = None
+    """Of its latest stint."""
 
     @property
     def has_own_release(self) -> bool:

@@ -1,12 +1,13 @@
 """Which acknowledged examples are behind a cluster's head, and which were set aside when it went back.
 
-A stint ends at each round's opening and whenever all legs are ended, so every version that a cluster can go back to is
-the last of a stint. An update belongs to the stint that holds its passes, however late it is handed in.
+A stint ends at each round's opening and whenever all legs are ended, and before a tail that is cut off. So every
+version that a cluster can go back to is the last of a stint. An example belongs to the stint that holds its pass,
+however late it is handed in.
 """
 
 from collections.abc import Iterator
 
-from fleettune.ledger.state import Cluster, State, Stint
+from fleettune.ledger.state import Cluster, State, Stint, Version
 
 
 def count(cluster: Cluster, leg: int, examples: int) -> None:
@@ -16,7 +17,7 @@ def count(cluster: Cluster, leg: int, examples: int) -> None:
 
 def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
     """Called before the head takes these weights. Returns the examples that this sets aside, for that reason."""
-    cluster.stints[-1].last_weights = cluster.head.weights
+    cluster.stints[-1].last_weights, cluster.tail = cluster.head.weights, None
     behind, set_aside = {each.began_in for each in _behind(cluster, weights)}, 0
     for stint in cluster.stints:
         if stint.began_in in behind:
@@ -26,6 +27,13 @@ def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
             set_aside += stint.examples
     cluster.stints.append(Stint(state.number, state.round.number, weights))
     return set_aside
+
+
+def split(cluster: Cluster, after: Version, examples: int) -> None:
+    """Ends the latest stint at one of its versions. So many of its examples came later."""
+    latest = cluster.stints[-1]
+    latest.last_weights, latest.examples = after.weights, latest.examples - examples
+    cluster.stints.append(Stint(after.number, latest.round, after.weights, examples=examples))
 
 
 def forget_before(cluster: Cluster, night: int) -> None:

@@ -46,6 +46,8 @@ CAUTIOUS_WEIGHT = 0.5
 CAUTIOUS_REACH, NIGHT_BEYOND = 4.0, 10
 """A night's cautious steps go so many usual steps in one direction, then their tokens' share of so many."""
 TRAIL_SAMPLE = slice(None, None, 61)
+HARMLESS_TAIL = 0.5
+"""In usual steps. Whether a longer tail has done harm is for the devices to measure."""
 
 
 class Stride(NamedTuple):
@@ -66,6 +68,8 @@ class Stride(NamedTuple):
     """How many were at work beside the quick lane's average token."""
     is_at_mean: bool
     """Whether the lead is set aside, for a few devices that have the cluster to themselves."""
+    tail: float
+    """How many usual steps the latest cautious ones have gone, less those that the fleet has taken since."""
 
 
 class Change(NamedTuple):
@@ -96,7 +100,7 @@ class Replica:
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
         self._momentum, self._lead = np.zeros_like(self.parameters), np.zeros_like(self.parameters)
         self._trail, self._is_at_mean = np.zeros_like(self.parameters[TRAIL_SAMPLE]), False
-        self._recent_tokens = self._earlier_tokens = 0.0
+        self._recent_tokens = self._earlier_tokens = self._tail = 0.0
         self._usual_tokens = self._usual_passes = self._usual_devices = 1.0
 
     @property
@@ -106,9 +110,9 @@ class Replica:
 
     @property
     def stride(self) -> Stride:
-        usual = self._usual_tokens, self._usual_passes
         arrays = self._lead.copy(), self._trail.copy(), self._momentum.copy()
-        return Stride(self._recent_tokens, *usual, self._earlier_tokens, *arrays, self._usual_devices, self._is_at_mean)
+        counts = self._recent_tokens, self._usual_tokens, self._usual_passes, self._earlier_tokens
+        return Stride(*counts, *arrays, self._usual_devices, self._is_at_mean, self._tail)
 
     def resume(
         self,
@@ -121,11 +125,12 @@ class Replica:
         momentum: Floats | float = 0.0,
         usual_devices: float = 1.0,
         is_at_mean: bool = False,
+        tail: float = 0.0,
     ) -> None:
         """Takes up the stride of the replica whose mean this one was made from."""
         self._recent_tokens, self._earlier_tokens = recent_tokens, earlier_tokens
         self._usual_tokens, self._usual_passes = usual_tokens, usual_passes
-        self._usual_devices = usual_devices
+        self._usual_devices, self._tail = usual_devices, tail
         self.parameters += lead
         self._lead += lead
         self._trail += trail
@@ -135,7 +140,7 @@ class Replica:
     def begin_night(self) -> None:
         """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
         self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
-        self._trail[:] = self._momentum[:] = 0
+        self._trail[:] = self._momentum[:] = self._tail = 0
         self._stand_at_mean(False)
 
     def expect_newcomers(self, passes: int) -> None:
@@ -223,6 +228,8 @@ class Replica:
         self._recent_tokens += tokens
         if change.cautious is not None:
             self._keep_within_reach(change.cautious, change.unit, tokens)
+            self._tail += _length(change.cautious[TRAIL_SAMPLE]) / change.unit
+        self._tail = min(max(self._tail - _length(change.usual[TRAIL_SAMPLE]) / change.unit, 0.0), CAUTIOUS_REACH)
         for part in change.usual, change.cautious:
             if part is not None:
                 self.parameters += part
@@ -239,7 +246,7 @@ class Replica:
     def _keep_within_reach(self, cautious: Floats, unit: float, tokens: float) -> None:
         """Thieves push one way for as long as they may. Each direction has a reach of its own."""
         sample = cautious[TRAIL_SAMPLE]
-        length = math.sqrt(float(sample @ sample) / len(sample)) + 1e-30
+        length = _length(sample)
         gone = float(self._trail @ sample) / len(sample) / length
         room = max(CAUTIOUS_REACH * unit - gone, NIGHT_BEYOND * unit * tokens / self._recent_tokens)
         cautious *= min(room / length, 1.0)
@@ -250,3 +257,7 @@ class Replica:
         if is_at_mean != self._is_at_mean:
             self.parameters += -self._lead if is_at_mean else self._lead
             self._is_at_mean = is_at_mean
+
+
+def _length(values: Floats) -> float:
+    return math.sqrt(float(values @ values) / len(values)) + 1e-30

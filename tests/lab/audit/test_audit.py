@@ -66,7 +66,12 @@ def eventful_run() -> Script:
     script.propose(r.Reviewed(Review(first, 2, head.number, head.weights, "held", "it is worse", 1, {})))
     script.propose(r.Release(first, head.number))
     script.open()
+    for device, script.is_in_tail in ("a", False), ("b", True):
+        script.report_backlog(device, 8, first)
+        script.leg(device, first, 8)
+        script.publish(first)
     script.close()
+    script.propose(r.CutTail(first, 3, script.state.clusters[first].head.weights, "it is worse"))
     return script
 
 

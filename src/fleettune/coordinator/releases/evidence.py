@@ -17,10 +17,11 @@ MOST_KINDS = 8
 
 
 class Sample(NamedTuple):
-    """One device's `badness` on some examples. Those after `released_E` are of tonight's, or empty."""
+    """One device's `badness` on some examples. Those after `before_tail_E` are of tonight's, or empty."""
 
     new_E: np.ndarray
     released_E: np.ndarray
+    before_tail_E: np.ndarray
     base_E: np.ndarray
     swapped_E: np.ndarray
     candidate_E: np.ndarray
@@ -79,8 +80,8 @@ class Evidence:
 
 def _sample(report: Measurement, nights: Collection[int]) -> Sample:
     tonights = report.base_losses, report.swapped_losses, report.candidate_losses, report.candidate_swapped_losses
-    new_E, released_E = (badness(_of(report, each, nights)) for each in (report.losses, report.released_losses))
-    return Sample(new_E, released_E, *map(badness, tonights))
+    of_all = report.losses, report.released_losses, report.before_tail_losses or report.losses
+    return Sample(*(badness(_of(report, each, nights)) for each in of_all), *map(badness, tonights))
 
 
 def _losses(

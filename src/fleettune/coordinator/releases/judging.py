@@ -48,6 +48,24 @@ def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_
     return now >= min(half_at + 2 * (half_at - began_at) + STRAGGLERS_S, ends_at - 1)
 
 
+def harm_of_tail(state: State, name: str, marks: Sequence[Marks] = ()) -> str:
+    """Empty unless the night's tail is to be cut off. `marks` are on its own evaluation set, with it and without."""
+    cluster, night = state.clusters[name], state.round.number
+    assert cluster.measuring
+    if marks:
+        new, before = marks
+        if rise([badness(new.losses_E) - badness(before.losses_E)]) == Rise.CLEAR:
+            return f"it raised the loss on the evaluation set from {before.score.loss:.3f} to {new.score.loss:.3f}"
+        return ""
+    evidence = Evidence(cluster.measuring, night, cluster.fresh_nights(night))
+    rises = [each.new_E - each.before_tail_E for each in evidence.tonight]
+    if not rises or evidence.is_one_for_many or evidence.rise(rises) != Rise.CLEAR:
+        return ""
+    earlier = consensus([np.expm1(each.before_tail_E) for each in evidence.tonight])
+    later = consensus([np.expm1(each.new_E) for each in evidence.tonight])
+    return f"it raised the loss on tonight's held-back examples from {earlier:.3f} to {later:.3f}"
+
+
 def review(state: State, name: str, settings: Settings, evaluated: Evaluated | None = None) -> Review:
     cluster, night = state.clusters[name], state.round.number
     measuring = cluster.measuring
@@ -75,7 +93,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
             verdict = verdict._replace(outcome="changed")
     head, (outcome, why, is_noise, drift) = cluster.head, verdict
     handover = Handover(state, name, evidence, outcome, is_gated=bool(settings.held_back))
-    dissent = "; and ".join(filter(None, [dissent, handover.notice]))
+    dissent = "; and ".join(filter(None, [measuring.notice, dissent, handover.notice]))
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
     each_device = handover.failed, handover.strays, handover.withheld
     findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task

@@ -50,7 +50,7 @@ class MeasurementService:
                 reply.call_again_s = min(wait_s, 1.0)
             elif ticket := evaluation_ticket(self._context, self._view, name, to_measure(cluster, name)):
                 reply.ticket.CopyFrom(ticket)
-                reply.cluster = title
+                reply.cluster, reply.has_tail = title, bool(cluster.tail)
                 reply.counted.extend(each for each in request.held if counts(state, each, title, name))
             else:
                 reply.call_again_s = wait_s
@@ -60,7 +60,7 @@ class MeasurementService:
         if name in self._recording:
             raise TryAgain("this device's measurement is being recorded")
         kind = device.backlog_report.kind if device.backlog_report else ""
-        new, released, base, swapped, candidate, candidate_swapped = (
+        new, released, base, swapped, candidate, candidate_swapped, *before_tail = (
             [min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request)
         )
         about = cluster, request.round, weights, name, kind, device.is_slow, [*request.nights]
@@ -68,7 +68,7 @@ class MeasurementService:
         self._recording.add(name)
         try:
             await self._ledger.propose(
-                Measurement(*about, new, released, base, swapped, candidate, candidate_swapped, *is_new)
+                Measurement(*about, new, released, base, swapped, candidate, candidate_swapped, *is_new, *before_tail)
             )
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
@@ -77,12 +77,13 @@ class MeasurementService:
 
 
 def to_measure(cluster: Cluster, device: str) -> list[Version]:
-    """The night's version, the one in use, the base model, and one more if there is one. A guest cannot confirm a
-    change of the answers, so its fourth is the cluster's release."""
+    """The night's version, the one in use, the base model, a fourth if there is one, and the one from before a tail.
+    A guest cannot confirm a change of the answers, so its fourth is the cluster's release."""
     measuring = cluster.measuring
     assert measuring
     fourth = cluster.released if device in measuring.guests and cluster.has_own_release else measuring.candidate
-    return [cluster.head, measuring.guests.get(device, measuring.released), Version(0, 0), *filter(None, [fourth])]
+    others = filter(None, [fourth, cluster.tail.before if cluster.tail else None])
+    return [cluster.head, measuring.guests.get(device, measuring.released), Version(0, 0), *others]
 
 
 def counts(state: State, held: pb.HeldBack, name: str, device: str = "") -> bool:
@@ -113,11 +114,12 @@ def _may_count(state: State, held: pb.HeldBack) -> bool:
 
 def _losses(request: pb.MeasureRequest) -> list[list[float]]:
     tonights = request.base_losses, request.swapped_losses, request.candidate_losses, request.candidate_swapped_losses
-    return [[*each] for each in (request.losses, request.released_losses, *tonights)]
+    before_tail = request.before_tail_losses, request.before_tail_swapped_losses
+    return [[*each] for each in (request.losses, request.released_losses, *tonights, *before_tail)]
 
 
 def _check(request: pb.MeasureRequest) -> None:
-    new, released, base, swapped, candidate, candidate_swapped = losses = _losses(request)
+    new, released, base, swapped, candidate, candidate_swapped, *before_tail = losses = _losses(request)
     if not len(request.nights) == len(new) == len(released) <= MOST_MEASURED:
         raise Refused(Reason.MALFORMED, f"a measurement has a night and two losses for up to {MOST_MEASURED} examples")
     if len(request.held) > MOST_MEASURED:
@@ -126,5 +128,7 @@ def _check(request: pb.MeasureRequest) -> None:
         raise Refused(Reason.MALFORMED, "each of this round's examples needs its loss under the base model")
     if len(candidate_swapped) not in (0, len(candidate)):
         raise Refused(Reason.MALFORMED, "the swapped answers are not this round's")
+    if [*map(len, before_tail)] not in ([0, 0], [len(new), len(swapped)]):
+        raise Refused(Reason.MALFORMED, "the version from before the tail is measured as the last one is")
     if not all(math.isfinite(loss) for each in losses for loss in each):
         raise Refused(Reason.NOT_FINITE, "a loss is not finite")

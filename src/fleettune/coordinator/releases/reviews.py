@@ -8,7 +8,7 @@ from typing import NoReturn
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import Marker
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import Retire, Reviewed
+from fleettune.ledger.records import CutTail, Retire, Reviewed
 from fleettune.ledger.state import Cluster, Measuring, Version
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
@@ -22,7 +22,7 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
     reviewing: dict[str, asyncio.Task[None]] = {}
 
     async def review(name: str, cluster: Cluster, measuring: Measuring) -> None:
-        began_at, head, evaluated = ledger.now(), cluster.head, None
+        began_at, head, tail, evaluated, tail_marks = ledger.now(), cluster.head, cluster.tail, None, []
         blob, released = cluster.evaluation_set, measuring.released
         if measuring.examiner and not blob:
             examiner = state.clusters[measuring.examiner]
@@ -31,12 +31,18 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
             if blob:
                 marks = [await marker.mark(blob, version) for version in (head, released, Version(0, 0))]
                 evaluated = judging.Evaluated(blob, *marks) if len(marks[0].losses_E) else None
+            if tail and evaluated and blob == cluster.evaluation_set:
+                tail_marks = [evaluated.new, await marker.mark(blob, tail.before)]
             while state.clusters.get(name) is cluster and cluster.measuring and leads():
                 if cluster.head.weights != head.weights:
                     break
                 now, ends_at = ledger.now(), state.round.ends_at
                 longest_s = settings.measure_s if settings.held_back else 0.0
-                if judging.has_heard_enough(cluster.measuring, began_at, now, longest_s, ends_at):
+                is_due = judging.has_heard_enough(cluster.measuring, began_at, now, longest_s, ends_at)
+                if is_due and cluster.tail and (harm := judging.harm_of_tail(state, name, tail_marks)):
+                    log.info("the tail of %s is cut off: %s", name, harm)
+                    await ledger.propose(CutTail(name, state.round.number, head.weights, harm))
+                elif is_due:
                     verdict = judging.review(state, name, settings, evaluated)
                     log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
                     await ledger.propose(Reviewed(verdict))

@@ -53,8 +53,12 @@ def measure(
             continue  # to say so, since it is awaited
         try:
             under = partial(_whole_losses, link, base, reply.ticket, token_limit, known)
-            new, released, untrained, *candidate = under(examples, len(held), len(held), len(tonight), len(tonight))
-            new_swapped, _, _, *candidate_swapped = under(swapped, len(swapped), 0, 0, len(swapped))
+            fourth, tail = len(ticket.versions) - 3 - reply.has_tail, int(reply.has_tail)
+            counts = [len(held)] * 2 + [len(tonight)] * (1 + fourth) + [len(held)] * tail
+            new, released, untrained, *candidate = under(examples, *counts)
+            new_swapped, _, _, *candidate_swapped = under(
+                swapped, len(swapped), 0, 0, *[len(swapped)] * (fourth + tail)
+            )
         except (Refused, TryAgain) as failure:
             log.debug("could not measure version %d: %s", request.version, failure)
             servers.back_off(failures)
@@ -64,6 +68,9 @@ def measure(
         request.MergeFrom(pb.MeasureRequest(base_losses=untrained, swapped_losses=new_swapped))
         request.is_new_work = bool(is_other) and all(is_other.values())
         request.has_new_answers = request.is_new_work and all(is_unlike(_answer).values())
+        if reply.has_tail:
+            request.before_tail_losses.extend(candidate.pop())
+            request.before_tail_swapped_losses.extend(candidate_swapped.pop())
         request.candidate_losses.extend(chain(*candidate))
         request.candidate_swapped_losses.extend(chain(*candidate_swapped))
         losses = {"loss": fmean(new), "released_loss": fmean(released)}
@@ -84,9 +91,8 @@ def _whole_losses(
     *counts: int,
 ) -> list[list[float]]:
     """Summed over each answer, since one token of a long answer may be all that matters."""
-    versions = len(pb.EvaluationTicket.FromString(sealed.body).versions)
     scored_E = np.array([Batch.of([each]).scored_A.sum() for each in examples])
-    measured = losses_under(link, base, sealed, examples, token_limit - 1, counts[:versions], known=known)
+    measured = losses_under(link, base, sealed, examples, token_limit - 1, counts, known=known)
     return [np.nan_to_num((scored_E[: len(each)] * each).astype(np.float32), nan=1e30).tolist() for each in measured]
 
 

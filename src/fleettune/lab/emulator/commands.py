@@ -73,7 +73,7 @@ def _summarise(report: Mapping[str, Any]) -> None:
         click.echo(
             f"Night {night['night']}: {night['examples_merged']:,} examples and {night['tokens_merged']:,} tokens "
             f"merged in {night['seconds']:.1f} s; {in_full:,} of {len(had_work):,} devices with examples in full."
-            + (f" A hold set {aside:,} examples aside." if (aside := night["examples_set_aside"]) > 0 else "")
+            + (f" {aside:,} examples were set aside." if (aside := night["examples_set_aside"]) > 0 else "")
         )
         click.echo(
             f"  {count(night['tokens_per_s_per_server_core'])} tokens a second for each server core; "

@@ -107,7 +107,7 @@ def explain_update(digest: Digest, now: float, name: str) -> Explanation:
         sentence = f"{name} was saved {how}. It is in version {version} of cluster {state.title(home)}."
         facts = {"cluster": home, "version": version, "carried": answer.carried}
         if (stint := state.clusters[home].stint_of(version)) and (why := stint.why_set_aside):
-            rest = f"That was set aside, since {why}. Only its passes stay, which were in an earlier night's versions."
+            rest = f"That was set aside, since {why}. Only those of its passes stay that earlier versions had."
             return fate("merged", sentence, rest, why=why, **facts)
         return fate("merged", sentence, **facts)
     doubts = [

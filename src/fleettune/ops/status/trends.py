@@ -122,7 +122,7 @@ def _in_words(line: lines.AnyLine, title: Callable[[str], str]) -> str | None:
             return f"{title(cluster)}'s legs began again, and {len(updates)} updates were muted, since {why}"
         case lines.Version(cause="restore", cluster=cluster):
             return f"{title(cluster)} was restored from a backup"
-        case lines.Version(cause="hold", cluster=cluster, why=why):
+        case lines.Version(cause="hold" | "cut", cluster=cluster, why=why):
             return f"{title(cluster)}: {why}"
         case lines.Review(cluster=cluster, version=version, outcome=outcome, why=why):
             return f"Version {version} of {title(cluster)} is {outcome}: {why}"

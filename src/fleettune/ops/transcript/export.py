@@ -38,11 +38,13 @@ _CAUSES: dict[type, lines.Cause] = {
     records.Revoke: "revoke",
     records.Restored: "restore",
     records.CloseRound: "republish",
+    records.CutTail: "cut",
     records.Reviewed: "hold",
     records.Release: "release",
 }
 _OF_A_LEG = records.BacklogReport | records.Assignment | records.Update
-_ENDS_LINEAGE = records.Rollback | records.Revoke | records.Restored | records.Reviewed | records.Release
+_GOES_BACK = records.Rollback | records.CutTail | records.Reviewed | records.Release
+_ENDS_LINEAGE = _GOES_BACK | records.Revoke | records.Restored
 
 
 async def export_ledger(store: Store, path: Path) -> None:
@@ -115,9 +117,11 @@ def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterat
 
 def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
     """The versions that this record may go back to, by their weights."""
-    if not isinstance(record, records.Rollback | records.Release | records.Reviewed):
+    if not isinstance(record, _GOES_BACK):
         return {}
     name = record.review.cluster if isinstance(record, records.Reviewed) else record.cluster
+    if isinstance(record, records.CutTail) and name in state.clusters and (tail := state.clusters[name].tail):
+        return {tail.before.weights: (name, tail.before.number)}
     names = sorted(state.clusters, key=lambda other: other == name)  # a new cluster goes back to its parent's
     starts = {version.weights: (each, version.number) for each in names for version in state.clusters[each].versions}
     return {**starts, "": None}

@@ -169,7 +169,7 @@ class Arithmetic(msgspec.Struct):
     along: tuple[float | None, float | None] = 0.0, 0.0
 
 
-Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "release"]
+Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "cut", "release"]
 
 
 class Version(Line):

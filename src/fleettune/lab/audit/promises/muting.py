@@ -26,7 +26,7 @@ def check_run(evidence: Evidence) -> Findings:
             for update in filter(None, map(evidence.all_updates.get, line.updates)):
                 legs, discard = _legs_of(update), discarded_at.get(line.cluster)
                 revocations = [revoked[device] for device in legs.values() if device in revoked]
-                if line.cause in ("hold", "release"):
+                if line.cause in ("hold", "cut", "release"):
                     yield Breach(f"{update.update} was muted by a {line.cause}", [update, line])
                 elif line.cause == "revoke" and not revocations:
                     yield Breach(f"{update.update} was muted, and holds no revoked device's work", [update, line])

@@ -7,19 +7,22 @@ from fleettune.ops.transcript import lines
 
 
 def check_run(evidence: Evidence) -> Findings:
-    """An update's examples are in the version that has its first pass, however late it was handed in."""
+    """An update's examples are in the versions that have its leg's first passes, however late it was handed in."""
     merges: dict[str, lines.Version] = {}
     heads: dict[str, str] = {}
     examples = Counter[tuple[str, str]]()
     for line in evidence.ledger.lines:
-        if isinstance(line, lines.Update) and (stored := evidence.stored_steps.get(line.leg)):
-            for home in evidence.merged_in.get(stored[0][0].update, [])[:1]:
-                examples[line.cluster, home.blob] += line.examples
+        if isinstance(line, lines.Update):
+            rest = line.examples
+            for stored, steps in evidence.stored_steps.get(line.leg, []):
+                for home in evidence.merged_in.get(stored.update, [])[:1]:
+                    examples[line.cluster, home.blob] += min(rest, steps.examples)
+                rest -= min(rest, steps.examples)
         if not isinstance(line, lines.Version):
             continue
         if line.cause == "merge":
             merges.setdefault(line.blob, line)
-        elif line.cause in ("hold", "rollback", "release", "revoke"):
+        elif line.cause in ("hold", "cut", "rollback", "release", "revoke"):
             old, new = (_behind(evidence, merges, blob) for blob in (heads.get(line.cluster), line.blob))
             if not _is_at_hand(evidence, merges, old ^ new, line.night):
                 yield Unchecked("counts of examples that were set aside, where some of their records are not at hand")

@@ -1,0 +1,48 @@
+"""A night's *tail* is the way that a few devices took a cluster alone, once the fleet had finished.
+
+They may have taught it labels of their own, or made some up. Only the fleet's examples can tell which, so the version
+from before the tail is kept and measured too. If the tail has done harm it is cut off, and that version is judged.
+"""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from fleettune.ledger import lineage, stints
+from fleettune.ledger.records import Measurement
+from fleettune.ledger.state import Cluster, Leg, State, Tail
+
+NAMED = 3
+
+
+def follow(state: State, name: str, is_in_tail: bool) -> None:
+    """Called before the head takes in more steps."""
+    cluster = state.clusters[name]
+    if not is_in_tail:
+        cluster.tail = None
+    elif cluster.tail is None and cluster.head.weights != cluster.stints[-1].first_weights:
+        legs = (leg for leg in state.legs.values() if leg.assignment.cluster == name)
+        cluster.tail = Tail(cluster.head, {leg.number: leg.stored_examples for leg in legs if leg.stored_examples})
+
+
+def count(cluster: Cluster, leg: Leg, examples: int) -> None:
+    """An update's examples are those of its leg's first passes."""
+    if (tail := cluster.tail) and (late := examples - tail.stored_before.pop(leg.number, 0)) > 0:
+        tail.saved[leg.assignment.device] = tail.saved.get(leg.assignment.device, 0) + late
+
+
+def cut(state: State, name: str, why: str) -> None:
+    cluster = state.clusters[name]
+    tail, measuring, night = cluster.tail, cluster.measuring, state.round.number
+    assert tail and measuring
+    stints.split(cluster, tail.before, sum(tail.saved.values()))
+    examples = lineage.begin(state, name, tail.before, f"the tail of round {night} did harm")
+    cluster.kept[night] = cluster.head
+    measuring.reports = [(at, _of_earlier_version(report, tail.before.weights)) for at, report in measuring.reports]
+    whose = "".join(f", {saved:,} from {device}" for device, saved in Counter(tail.saved).most_common(NAMED))
+    measuring.notice = f"the night's tail was cut off, since {why}. That set {examples:,} examples aside{whose}"
+
+
+def _of_earlier_version(report: Measurement, weights: str) -> Measurement:
+    losses = report.before_tail_losses or report.losses
+    return replace(report, weights=weights, losses=losses, swapped_losses=report.before_tail_swapped_losses)

@@ -1,0 +1,133 @@
+"""A night whose last few devices trained alone, through the real rules and the real verdict, with made-up losses."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fleettune.coordinator.releases import judging
+from fleettune.coordinator.releases.evaluation_set import Marks
+from fleettune.coordinator.releases.measurements import to_measure
+from fleettune.ledger import records as r
+from fleettune.ledger.recovery import needed_blobs
+from fleettune.ops.operator.versions import in_words
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.explain import explain_update
+from fleettune.ops.transcript import lines
+from fleettune.wire import fleet_pb2 as pb
+from tests.coordinator.test_releases import BAD, GOOD, SWAPPED, UNTRAINED, Fleet
+from tests.lab.audit.test_old_faults import breaches
+
+
+class Late(Fleet):
+    """Each device trains 8 examples in time. Then d1 goes on with that leg for 8 more, and d0 has one of 32."""
+
+    def train_with_a_tail(self) -> None:
+        self.open()
+        self.labels[self.state.round.number] = "right"
+        if not self.state.clusters:
+            self.found()
+        for name in self.kinds:
+            self.report_backlog(name, {"d0": 40, "d1": 16}.get(name, 8), "c1", measures=True)
+            self.held[name].append(pb.HeldBack(night=self.state.round.number, cluster="c1"))
+            if name != "d1":
+                self.leg(name, "c1", 8)
+        self.spanning = self.assign("d1", "c1")
+        self.train(self.spanning, 8)
+        self.publish("c1")
+        self.before, self.is_in_tail = self.cluster.head, True
+        update = self.train(self.spanning, 8)
+        self.hand_in(self.spanning, replace(update, work=replace(update.work, examples=16)))
+        self.last = self.leg("d0", "c1", 32)
+        self.publish("c1")
+        self.is_in_tail = False
+
+    def report(self, name: str, last: float, before: float) -> None:
+        night, in_use = self.state.round.number, GOOD if self.cluster.has_own_release else UNTRAINED
+        nights = [each.night for each in self.held[name]] * 8
+        losses = ([each] * len(nights) for each in (last, in_use))
+        about = "c1", night, self.cluster.head.weights, name, "box", False, nights
+        report = r.Measurement(*about, *losses, [UNTRAINED] * 8, [SWAPPED] * 8)
+        self.propose(
+            replace(report, before_tail_losses=[before] * len(nights), before_tail_swapped_losses=[SWAPPED] * 8)
+        )
+
+    def end(self, *reports: tuple[float, float]) -> str:
+        """Closes the round, and cuts off the tail if these losses with it and without it show harm."""
+        self.close()
+        for name, losses in zip(self.kinds, reports, strict=False):
+            self.report(name, *losses)
+        if harm := judging.harm_of_tail(self.state, "c1"):
+            self.propose(r.CutTail("c1", self.state.round.number, self.cluster.head.weights, harm))
+        return harm
+
+
+THIEF, HARMED, UNHARMED = (GOOD, BAD), (BAD, GOOD), (GOOD, GOOD)
+
+
+@pytest.mark.parametrize("earlier_nights", [0, 1])
+def test_a_harmful_tail_is_cut_off_and_the_rest_of_the_night_is_released(earlier_nights, tmp_path):
+    fleet = Late(5)
+    for _ in range(earlier_nights):
+        fleet.night("right")
+    fleet.train_with_a_tail()
+    assert fleet.before.weights in needed_blobs(fleet.state)
+    assert fleet.end(THIEF, *[HARMED] * 4)
+    review, cluster = fleet.review(), fleet.cluster
+    assert review.outcome == "released" and review.losses["tonight"].loss == pytest.approx(GOOD)
+    assert cluster.released.weights == cluster.head.weights == fleet.before.weights
+    assert cluster.released.number > fleet.state.devices["d0"].highest_version
+    assert cluster.has_notice and "set 40 examples aside, 32 from d0, 8 from d1" in in_words(review, "c1")
+    assert cluster.set_aside == 40 and cluster.kept[review.round] == cluster.released
+    assert explain_update(Digest(fleet.state), fleet.now, fleet.last.update_id).facts["outcome"] == "set aside"
+    for found in breaches(fleet, tmp_path):  # the script numbers the steps of both parts of d1's leg from zero
+        assert all(f"of leg {fleet.spanning.number} " in each for each in found)
+
+
+def test_a_hold_after_a_cut_sets_the_rest_aside_and_a_release_by_hand_brings_back_no_tail():
+    (fleet := Late(5)).night("right")
+    fleet.train_with_a_tail()
+    assert fleet.end(*[(UNTRAINED, BAD)] * 5)
+    review = fleet.review()
+    assert (review.outcome, review.set_aside, fleet.cluster.set_aside) == ("held", 40, 80)
+    fleet.propose(r.Release("c1", review.version))
+    assert fleet.cluster.released.weights == fleet.before.weights and fleet.cluster.set_aside == 40
+
+
+@pytest.mark.parametrize(
+    "reports",
+    [[UNHARMED] * 5, [(1e5, 0.0), *[UNHARMED] * 4], [(1e5, 0.0), UNHARMED, UNHARMED], [HARMED] * 2],
+    ids=["no harm", "a liar among five", "a liar among three", "too few have measured"],
+)
+def test_a_tail_stays_unless_the_witnesses_show_harm(reports):
+    (fleet := Late(5)).train_with_a_tail()
+    last = fleet.cluster.head.weights
+    assert not fleet.end(*reports)
+    assert to_measure(fleet.cluster, "d2")[-1] == fleet.before
+    fleet.review()
+    assert fleet.cluster.head.weights == last and not fleet.cluster.set_aside
+    assert fleet.before.weights not in needed_blobs(fleet.state)
+
+
+def test_the_evaluation_set_decides_whether_a_tail_did_harm():
+    (fleet := Late(5)).train_with_a_tail()
+    good, bad = (Marks(np.full(50, loss), np.ones(50)) for loss in (GOOD, BAD))
+    fleet.close()
+    assert judging.harm_of_tail(fleet.state, "c1", [bad, good])
+    for name in fleet.kinds:
+        fleet.report(name, *HARMED)
+    assert not judging.harm_of_tail(fleet.state, "c1", [good, good])
+
+
+def test_a_tail_outlasts_a_revocation_and_is_cut_off_only_once():
+    (fleet := Late(5)).train_with_a_tail()
+    last = fleet.cluster.head.weights
+    assert isinstance(fleet.propose(cut := r.CutTail("c1", 1, last, "too soon"))[0], lines.Rejected)
+    fleet.propose(r.Revoke("d0"))
+    assert fleet.end(THIEF, *[HARMED] * 4) and fleet.cluster.head.weights == fleet.before.weights
+    assert isinstance(fleet.propose(cut)[0], lines.Rejected)
+
+
+def test_there_is_no_tail_once_the_fleet_has_trained_again():
+    (fleet := Late(5)).train_with_a_tail()
+    fleet.report_backlog("d2", 8, "c1", measures=True), fleet.leg("d2", "c1", 8)
+    assert fleet.cluster.tail is None
