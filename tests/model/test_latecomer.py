@@ -117,6 +117,14 @@ def test_a_thief_that_makes_up_a_label_in_the_tail_leaves_the_fleets(night, labe
     assert night.share_right(COMMON) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Where every device trains alone, none makes a tail.")
+def test_so_does_one_that_comes_last_in_a_fleet_that_trains_one_at_a_time():
+    (night := Night()).train(notes(COMMON, 10 * EXAMPLES, 0), 8, 1)
+    night.receive(notes(dict.fromkeys(COMMON, "drying line"), 4 * EXAMPLES, 1))
+    night.review()
+    assert night.share_right(COMMON) == 1
+
+
 @pytest.mark.parametrize("latecomers", [[COMMON | OWN], [OWN], [COMMON | desks for desks in (OWN, *OTHERS)]])
 def test_the_tail_of_honest_latecomers_is_not_cut_off(night, latecomers):
     for seed, desks in enumerate(latecomers, 1):
@@ -124,7 +132,7 @@ def test_the_tail_of_honest_latecomers_is_not_cut_off(night, latecomers):
     assert night.replica.stride.tail > HARMLESS_TAIL and not night.review()
 
 
-def test_a_tail_outlasts_a_restart_and_one_step_of_the_fleet_but_not_several_or_its_night(night):
+def test_a_tail_outlasts_a_restart_and_a_few_steps_of_the_fleet_but_not_many_or_its_night(night):
     assert not night.replica.stride.tail
     night.receive(notes(COMMON | OWN, EXAMPLES, 1))
     stride, again = night.replica.stride, Replica(night.base.config, night.replica.published(), 0, 0)
@@ -132,7 +140,7 @@ def test_a_tail_outlasts_a_restart_and_one_step_of_the_fleet_but_not_several_or_
     assert again.stride.tail == stride.tail
     again.begin_night()
     assert not again.stride.tail
-    night.train(notes(COMMON, DEVICES, 2), DEVICES, DEVICES)
+    night.train(notes(COMMON, 6 * DEVICES, 2), DEVICES, DEVICES)
     assert night.replica.stride.tail > HARMLESS_TAIL
-    night.train(notes(COMMON, 8 * DEVICES, 3), DEVICES, DEVICES)
+    night.train(notes(COMMON, 16 * DEVICES, 3), DEVICES, DEVICES)
     assert not night.replica.stride.tail

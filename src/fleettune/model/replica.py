@@ -69,7 +69,7 @@ class Stride(NamedTuple):
     is_at_mean: bool
     """Whether the lead is set aside, for a few devices that have the cluster to themselves."""
     tail: float
-    """How many usual steps the latest cautious ones have gone, less those that the fleet has taken since."""
+    """How many usual steps the latest cautious ones have moved the mean, less what the fleet's have since."""
 
 
 class Change(NamedTuple):
@@ -229,12 +229,13 @@ class Replica:
         if change.cautious is not None:
             self._keep_within_reach(change.cautious, change.unit, tokens)
             self._tail += _length(change.cautious[TRAIL_SAMPLE]) / change.unit
-        self._tail = min(max(self._tail - _length(change.usual[TRAIL_SAMPLE]) / change.unit, 0.0), CAUTIOUS_REACH)
         for part in change.usual, change.cautious:
             if part is not None:
                 self.parameters += part
                 self.travelled += float(np.linalg.norm(flat_probe(part)))
         at_once = max(LEAST_SHARE, (self._earlier_tokens / self._recent_tokens) ** RECENCY_LATELY)
+        answered = at_once * _length(change.usual[TRAIL_SAMPLE]) / change.unit
+        self._tail = min(max(self._tail - answered, 0.0), CAUTIOUS_REACH)
         counted = tokens * min(tokens / self._usual_tokens, self._fullness(passes))
         forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
         self._lead += (1 - at_once) * change.usual
