@@ -54,5 +54,5 @@ A lesson further off than the reach, or taught in only seven large steps (8 of 1
 **Test.** `tests/model/test_replica.py`, and `test_latecomer.py`, where what is open is expected to fail. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
 The second fix had the ledger take the replica's word for its lead, so a version that lagged further was no longer seen. It is probed from the weights again (`tests/aggregator/test_stepper.py`).
 
-**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). One that [makes up labels](145-made-up-labels-spoil-a-tail.md) is taught as a latecomer is.
+**Cost.** Thieves in the tail now count, so they cost something: see [the runs](../../benchmarks/results/late-work.md). One that [makes up labels](145-made-up-labels-spoil-a-tail.md) is taught as a latecomer is, until the witnesses cut its tail off.
 A step of few devices takes a second direction to be worked out, and a newcomer's first a refresh of all the correlations, which are then stored again.

@@ -1,6 +1,6 @@
 # 145. A thief that makes up labels spoils a night's tail
 
-**Open.** [Bug 2's fixes](02-the-mean-left-out-late-work.md) caused it, and the second made it worse.
+**Open** in part: where devices train one at a time, there is no tail to cut off. [Bug 2's fixes](02-the-mean-left-out-late-work.md) caused it, and the second made it worse.
 
 **Showed.** In simulation, 1% of the damage task's devices came last, and gave the fleet's prompts answers that the fleet never gives, up to their allowance. With the first fix, six such lies raised the held-out loss
 by 0.01 to 1.1 among 100 devices, and by 0.00 to 2.0 among 400. With the second, the lie that had cost 0.08 among 100 costs 2.0, and the test's, which had failed, succeeds.
@@ -13,20 +13,28 @@ With real servers and the gate as shipped, one thief with 480 examples came afte
 | The same, on a second night | 64 | 64 |
 | "drying line", half of a true label, on a first night | 50 | not run; 7 of 16 with either in simulation |
 
-So **a spoilt adapter reaches devices**, with either fix: a first release has only the base model to beat. Of six lies in simulation, one worked before the second fix, and five work now.
+So **a spoilt adapter reached devices**, with either fix: a first release has only the base model to beat. Of six lies in simulation, one worked before the second fix, and five after it.
 
 **Found by.** The author of bug 2's second fix.
 
 **Cause.** Such a gradient is as new to the fleet as that of a latecomer with labels of its own. Only the fleet's examples could tell which of the two harms them, and those are gone.
 
-**Fix.** None that works. A reach of 2 stopped four of the six lies, and left the test's honest latecomer with none of its labels. Moving only the factor that reads a layer's input, or dividing by higher powers of
+**Fix.** The witnesses hold those examples. The replica counts how far cautious steps have lately moved the mean. Beyond half a usual step the ledger keeps the version from before (`ledger/tails.py`), and devices measure that too.
+If the tail has made it clearly worse, a `CutTail` record makes it the night's last version, and the gate judges it as it would any other. A hold would have been shorter to write, but one thief would then have cost every device its night.
+A leg can span the cut, so examples that are set aside are now counted by their passes, in the audit and in check 1l too.
+
+With real servers and the gate as shipped, on fresh seeds, devices now got 64 of 64 after either lie. On the code before, "hazard cage" had left 37 and "drying line" none. The cuts set aside 405 to 528 examples, at most 472 of them the thief's.
+
+What failed, in the step rule. A reach of 2 stopped four of the six lies, and left the test's honest latecomer with none of its labels. Moving only the factor that reads a layer's input, or dividing by higher powers of
 the inputs' correlations, slowed both alike. Keeping that factor wholly out of the larger half of the inputs' directions, and the other factor still, came nearest. At a reach of 16 the latecomer got all its labels and one lie failed,
 but "drying line" still left 11 of 16. At 22 both lies worked, and at 8 nothing was taught.
 
 Bug 2's fix stays, because the old bugs were worse. They lost honest work in silence with no thief at all, and let eight thieves among 400 devices do more harm. And undoing it would not stop a thief, who chooses the lie.
 
-Not tried: have the witnesses also measure the last version from before the tail, and release that one if the tail has made it worse, setting only the tail's examples aside. They hold the examples that can tell.
+**Still open.** Where devices train one at a time, a thief's steps are usual ones: in simulation it left 0 of 16 right. Two at a time are enough for a tail. Keeping the version from before the last device would only have the thief come second last.
+A restore in the middle of a tail forgets the version from before it. And a tail is compared only with that version, so a thief may undo what the honest part of a long one had gained.
 
-**Test.** `tests/model/test_latecomer.py`: `test_a_thief_that_makes_up_a_label_in_the_tail_leaves_the_fleets`, expected to fail.
+**Test.** `tests/ops/operator/test_spoilt_tail.py` with real servers, `tests/coordinator/test_tails.py` on the rules, and `tests/model/test_latecomer.py`, where what is open is expected to fail.
 
-**Cost.** None.
+**Cost.** On a night with a tail, which in clusters of under a dozen devices is most nights, each witness measures one more version, and an evaluation set is marked twice. The store keeps that version until the verdict.
+A cut sets aside the honest work in the tail too, and up to a few seconds of the fleet's before it. Two records and two messages have new fields.

@@ -149,7 +149,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 142 | [A fetch could fail beside another, or after a kill or a power cut](142-fetches-broke-one-another.md) | mended |
 | 143 | [Examples that `forget` erased could be written back](143-forgotten-examples-could-come-back.md) | mended |
 | 144 | [After a lost disk, held-back lines counted as saved, and hid missing ones](144-held-back-lines-hid-missing-ones.md) | mended |
-| 145 | [A thief that makes up labels spoils a night's tail](145-made-up-labels-spoil-a-tail.md) | open |
+| 145 | [A thief that makes up labels spoils a night's tail](145-made-up-labels-spoil-a-tail.md) | open in part |
 | 146 | [Among hundreds of old files, new ones were unsure after a lost disk](146-new-files-are-unsure-among-hundreds-of-old-ones.md) | mended |
 | 147 | [Passes beyond a receipt counted twice](147-passes-beyond-a-receipt-counted-twice.md) | open in part |
 | 148 | [`plan` did not know what a version takes in the store](148-plan-did-not-know-what-a-version-takes.md) | mended |
