@@ -194,6 +194,16 @@ def test_thieves_take_nothing_from_a_lone_device_whose_lesson_is_like_the_fleets
     assert moved_by(robbed, honest, 4) > 0.9 * moved_by(whole, honest, 4) > 0.4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The reach is along each step's own, noisy direction.")
+def test_a_thief_does_not_zigzag_past_the_reach_with_small_noisy_passes():
+    (replica, spreads), rng = trained_on_uneven_columns(), np.random.default_rng(2)
+    before, pull = flatten(replica.published()), noise(rng) * (spreads < 1)
+    for _ in range(200):
+        replica.add_slow_step(pull + 3 * noise(rng) * (spreads < 1), TOKENS / 25, 1)
+    along = (before - flatten(replica.published())) @ pull / np.std(pull) / len(pull)
+    assert along / (replica.rate * TOKENS) < 8
+
+
 def test_a_lone_pass_that_was_answered_well_is_not_blown_up_to_a_whole_step():
     pull = noise(np.random.default_rng(2))
     well, badly = (moved_by(trained_towards(flatten(UPPER), 50), error * pull, 1) for error in (1e-4, 1))
