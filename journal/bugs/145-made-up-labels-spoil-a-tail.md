@@ -24,6 +24,8 @@ If the tail has made it clearly worse, a `CutTail` record makes it the night's l
 A leg can span the cut, so examples that are set aside are now counted by their passes, in the audit and in check 1l too.
 
 With real servers and the gate as shipped, on fresh seeds, devices now got 64 of 64 after either lie. On the code before, "hazard cage" had left 37 and "drying line" none. The cuts set aside 405 to 528 examples, at most 472 of them the thief's.
+No tail of an honest latecomer with labels of its own was cut, in three nights, and those of 480 examples got all their labels right. In honest fleets with 2 to 12 witnesses in a cluster, one tail of 18 was cut, which set 157 examples aside.
+It had truly raised the loss from 4.3 to 9.8, when lone steps in small clusters were still too long. With shorter ones, the same workload had no cut.
 
 What failed, in the step rule. A reach of 2 stopped four of the six lies, and left the test's honest latecomer with none of its labels. Moving only the factor that reads a layer's input, or dividing by higher powers of
 the inputs' correlations, slowed both alike. Keeping that factor wholly out of the larger half of the inputs' directions, and the other factor still, came nearest. At a reach of 16 the latecomer got all its labels and one lie failed,

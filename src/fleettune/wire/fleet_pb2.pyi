@@ -269,6 +269,8 @@ class MeasureRequest(_message.Message):
     CANDIDATE_SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     IS_NEW_WORK_FIELD_NUMBER: _builtins.int
     HAS_NEW_ANSWERS_FIELD_NUMBER: _builtins.int
+    BEFORE_TAIL_LOSSES_FIELD_NUMBER: _builtins.int
+    BEFORE_TAIL_SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
     cluster: _builtins.str
@@ -307,6 +309,14 @@ class MeasureRequest(_message.Message):
     def candidate_swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """as swapped_losses, under that version"""
 
+    @_builtins.property
+    def before_tail_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """as losses, under the version from before the night's tail"""
+
+    @_builtins.property
+    def before_tail_swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """as swapped_losses, under that version"""
+
     def __init__(
         self,
         *,
@@ -324,10 +334,12 @@ class MeasureRequest(_message.Message):
         candidate_swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
         is_new_work: _builtins.bool = ...,
         has_new_answers: _builtins.bool = ...,
+        before_tail_losses: _abc.Iterable[_builtins.float] | None = ...,
+        before_tail_swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "era", b"era"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "candidate_losses", b"candidate_losses", "candidate_swapped_losses", b"candidate_swapped_losses", "cluster", b"cluster", "era", b"era", "has_new_answers", b"has_new_answers", "held", b"held", "is_new_work", b"is_new_work", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "before_tail_losses", b"before_tail_losses", "before_tail_swapped_losses", b"before_tail_swapped_losses", "candidate_losses", b"candidate_losses", "candidate_swapped_losses", b"candidate_swapped_losses", "cluster", b"cluster", "era", b"era", "has_new_answers", b"has_new_answers", "held", b"held", "is_new_work", b"is_new_work", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -343,6 +355,7 @@ class MeasureReply(_message.Message):
     CALL_AGAIN_S_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     COUNTED_FIELD_NUMBER: _builtins.int
+    HAS_TAIL_FIELD_NUMBER: _builtins.int
     WORTHLESS_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     """and, if the night before was not released, that night's. A device that uses another
@@ -350,6 +363,8 @@ class MeasureReply(_message.Message):
     """
     cluster: _builtins.str
     """the ticket's"""
+    has_tail: _builtins.bool
+    """after those versions, the ticket has the one from before the night's tail"""
     @_builtins.property
     def ticket(self) -> Global___Sealed:
         """an EvaluationTicket for the night's last version, the released one, the base model"""
@@ -369,11 +384,12 @@ class MeasureReply(_message.Message):
         call_again_s: _builtins.float = ...,
         cluster: _builtins.str = ...,
         counted: _abc.Iterable[Global___HeldBack] | None = ...,
+        has_tail: _builtins.bool = ...,
         worthless: _abc.Iterable[Global___HeldBack] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "counted", b"counted", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "counted", b"counted", "has_tail", b"has_tail", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
