@@ -131,6 +131,36 @@ def test_a_file_that_is_filtered_or_comes_back_is_not_trained_again_and_a_copy_i
     assert (machine.night(), machine.counts["unsure"]) == ([], 100)
 
 
+NEAR_COPIES = {
+    "less one line": run(0, 3) + run(4, 200),
+    "filtered": run(0, 200)[1::3],
+    "sorted": random.Random(0).sample(run(0, 200), 200),
+    "shuffled among new lines": random.Random(0).sample(run(0, 200) + NEW, 250),
+}
+
+
+@pytest.mark.parametrize("original", ["saved", "new", "saved before a loss"])
+@pytest.mark.parametrize("kind", NEAR_COPIES)
+def test_a_near_copy_beside_its_original_is_unsure(kind, original):
+    machine = Machine(day=run(0, 200))
+    if original != "new":
+        machine.night()
+    if original == "saved before a loss":
+        machine.wipe()
+    machine.files["copy"] = NEAR_COPIES[kind]
+    machine.night()
+    assert sorted(machine.ledger.trained) == sorted({*run(0, 200), *NEAR_COPIES[kind]})
+    assert machine.counts["unsure"] == sum(line < 200 for line in NEAR_COPIES[kind])
+
+
+@pytest.mark.parametrize("kinds", [5, 100, 1000, 10**4, 10**5])
+def test_honest_repeats_of_files_that_are_still_there_are_trained(kinds):
+    rng, machine = random.Random(kinds), Machine()
+    for day, size in enumerate([10, 300, 20, 1000, 300, 50, 300]):
+        machine.files[f"day{day}"] = rng.choices(range(kinds), k=size)
+        assert machine.night() == machine.files[f"day{day}"]
+
+
 @pytest.mark.parametrize("kinds", [1, 5, 300, 3000])
 @pytest.mark.parametrize("keeps_files", [False, True])
 def test_honest_repeats_are_all_trained(kinds, keeps_files):

@@ -42,6 +42,7 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines]) -> Match:
     repeated = sum(known.claim_scattered(file, is_free) for file, is_free in unmatched)
     if unmatched:
         _doubt_twins(files, np.concatenate(free))
+        _doubt_near_copies(files, free)
     return Match(files, known.unclaimed(), repeated)
 
 
@@ -50,6 +51,36 @@ def _doubt_twins(files: list[Lines], is_new: np.ndarray) -> None:
     doubted = np.split(_Known(files).twins(is_new), np.cumsum([len(file) for file in files[:-1]], dtype=int))
     for file, rows in zip(files, doubted, strict=True):
         file["status"][rows] = Status.UNSURE
+
+
+def _doubt_near_copies(files: list[Lines], are_new: list[np.ndarray]) -> None:
+    """Most of a file's new lines may be other files' too, as in a sorted or filtered copy. The later is the copy."""
+    lines, is_new = joined(files), np.concatenate(are_new)
+    digests, kinds = np.unique(lines["digest"], return_inverse=True)
+    if len(digests) == len(lines):
+        return
+    copies = np.bincount(kinds[~is_new], minlength=len(digests))
+    sure_copies = np.bincount(kinds[~is_new & (lines["status"] != Status.UNSURE)], minlength=len(digests))
+    for file, new, own in zip(
+        files, are_new, np.split(kinds, np.cumsum([*map(len, files[:-1])], dtype=int)), strict=True
+    ):
+        rows = np.flatnonzero(new & (file["status"] != Status.UNSURE))
+        matched = rows[(copies[own[rows]] > 0) & ~np.isin(own[rows], own[~new])]
+        if len(matched) >= FEW and 2 * len(matched) > len(rows):
+            usual = max(_share_repeated(sure_copies), _share_repeated(np.unique(own[rows], return_counts=True)[1]))
+            if not _is_chance(len(matched), usual * len(rows)):
+                file["status"][matched] = Status.UNSURE
+        for counts in (copies, sure_copies):
+            np.add.at(counts, own[new & (file["status"] != Status.UNSURE)], 1)
+
+
+def _share_repeated(copies: np.ndarray) -> float:
+    """Good-Turing: a new line equals some known one about as often as a known line has a twin."""
+    return float(copies[copies > 1].sum() / max(1, copies.sum()))
+
+
+def _is_chance(matches: int, expected: float) -> bool:
+    return matches <= 1.5 * expected + 4 * math.sqrt(expected)
 
 
 def _whole_files(files: list[Lines], before: list[Lines]) -> list[tuple[int, int, int]]:
@@ -105,10 +136,8 @@ class _Known:
         rows, known_rows = _pairs(file["digest"], is_free, self._digests, available)
         if not len(rows):
             return 0
-        # Good-Turing: a new line equals some known one about as often as a known line has a twin.
         _, copies = np.unique(self._digests[self._lines["status"] != Status.UNSURE], return_counts=True)
-        expected = is_free.sum() * copies[copies > 1].sum() / max(1, copies.sum())
-        if len(rows) <= 1.5 * expected + 4 * math.sqrt(expected):
+        if _is_chance(len(rows), is_free.sum() * _share_repeated(copies)):
             return len(rows)
         self.claim(file, is_free, rows, known_rows)
         if len(rows) < min(FEW, len(file)):
