@@ -89,6 +89,12 @@ def test_only_the_assistant_s_turns_are_scored_whether_or_not_the_template_marks
     assert ours(folder, {"prompt": CHAT[:4], "completion": CHAT[4:]}) == (ids, [0] * prompt + mask[prompt:])
 
 
+def test_a_turn_s_null_fields_are_not_shown_to_the_template(tmp_path):
+    folder = model(tmp_path / "m", HEADERS.replace("<{{ message.role }}>", "<{{ message.role }} {{ message | list }}>"))
+    messages = [turn | {"tool_calls": None, "name": None} for turn in say("Is it wet?", "Yes")]
+    assert ours(folder, {"messages": messages}) == theirs(folder, messages)
+
+
 def test_a_question_is_put_as_a_user_s_turn_and_the_answer_ends_with_the_template_s_token(tmp_path):
     encoder = Encoder(folder := model(tmp_path / "model", HEADERS.replace("eos_token", "bos_token")))
     assert encoder.prompt("Wet?") == theirs(folder, say("Wet?"), add_generation_prompt=True)[0]

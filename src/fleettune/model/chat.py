@@ -102,7 +102,8 @@ class ChatTemplate:
 
     def _render(self, messages: Sequence[Message], options: Mapping[str, Any], **more: bool) -> str:
         template = self._template if options.get("tools") is None else self._template_with_tools
-        turns = list(map(_with_reasoning_by_any_name, messages))
+        given = ({key: value for key, value in turn.items() if value is not None} for turn in messages)
+        turns = list(map(_with_reasoning_by_any_name, given))
         return template.render({"add_generation_prompt": False, **options, **more}, messages=turns)
 
 
@@ -120,7 +121,7 @@ class _GenerationMarks(Extension):
 def _with_reasoning_by_any_name(turn: Message) -> Message:
     """Applications and templates differ in what they call it, and transformers makes up for that."""
     for name in ("reasoning_content", "thinking", "reasoning"):
-        if turn.get(name) is not None:
+        if name in turn:
             return {"thinking": turn[name]} | dict(turn) | {"reasoning_content": turn[name]}
     return turn
 
