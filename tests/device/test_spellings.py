@@ -106,6 +106,11 @@ def test_what_touches_a_secret_stays(before, secret, after):
     assert text.startswith(before) and text.endswith(after) and secret[-4:] not in text
 
 
+@pytest.mark.parametrize("card", ["4111222233334444", "4111 2222 3333 4444"])
+def test_a_card_straight_after_a_word_is_hidden(card):
+    assert "2222" not in replaced(f"card no{card}", rules=["card"])[0]
+
+
 def test_no_part_of_a_card_is_left_beside_another_number():
     assert "4444" not in replaced("Order 23456 4111 2222 3333 4444", rules=["card"])[0]
 

@@ -23,7 +23,7 @@ _PHONE = re.compile(
 )
 # Where a run of digits goes on, any part of it may be the card.
 _CARD = re.compile(
-    rf"{_START}(?:(?P<whole>[2-6]\d{{12,18}})\.\d++(?!{_NEXT_DIGIT})|{_DECIMALS}"
+    rf"(?:{_START}|(?<=[A-Za-z])(?=\d{{4}}))(?:(?P<whole>[2-6]\d{{12,18}})\.\d++(?!{_NEXT_DIGIT})|{_START}{_DECIMALS}"
     rf"|(?P<run>[2-6]{_NEXT_DIGIT}{{12,18}}(?!\d){_NEXT_DIGIT}*+))"
 )
 
