@@ -201,3 +201,9 @@ def test_a_device_without_an_adapter_waits_for_it_in_the_first_round_that_follow
     assert subscription.is_left_without(hello)
     disk.train_in(7, 0, 0)
     assert not subscription.is_left_without(hello)
+
+
+def test_an_inventory_of_another_format_counts_as_lost(tmp_path):
+    (disk := Disk(tmp_path)).inventory = Mock(to_bytes=lambda: b"[40, [0], 0, []]\n")
+    disk.save_inventory()
+    assert Disk(tmp_path).inventory.position == 0

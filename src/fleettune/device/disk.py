@@ -93,12 +93,15 @@ class Disk:
         self.inventory.advance(position)
 
     def _load_inventory(self) -> Inventory:
-        """A damaged inventory is treated as missing, and is rebuilt from the bookmark."""
+        """An inventory that is damaged, or of another format, is treated as missing, and is rebuilt from the bookmark."""
         stored = self._inventory.read_bytes() if self._inventory.exists() else b""
         end = 40 + int.from_bytes(stored[:8])
         if hashlib.sha256(stored[40:end]).digest() != stored[8:40]:
             return Inventory()
-        inventory = Inventory.from_bytes(stored[40:end])
+        try:
+            inventory = Inventory.from_bytes(stored[40:end])
+        except (ValueError, TypeError):
+            return Inventory()
         inventory.advance(max([inventory.position, *map(int, re.findall(rb"\n(\d+)\.", stored[end:]))]))
         return inventory
 
