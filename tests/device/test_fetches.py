@@ -73,6 +73,17 @@ def test_a_fetch_by_root_leaves_the_device_able_to_fetch_the_next_release(coordi
     assert elsewhere.stat().st_uid == elsewhere.parent.stat().st_uid == 0
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_a_fetch_by_root_that_is_killed_between_pieces_leaves_nothing_of_root_s(coordinator):  # noqa: F811
+    coordinator.release("c1", 5)
+    os.chown(coordinator.folder, 12345, 12345)
+    coordinator.meddle = Mock(side_effect=[None, None, KeyboardInterrupt])
+    with pytest.raises(KeyboardInterrupt):
+        coordinator.fetch()  # which has no step after the download to hand its files over
+    left = [*coordinator.folder.glob("adapters/*"), coordinator.folder / "adapters"]
+    assert any(path.suffix == ".draft" for path in left) and {path.stat().st_uid for path in left} == {12345}
+
+
 def test_a_draft_that_a_power_cut_has_zeroed_is_fetched_again_at_once(coordinator):  # noqa: F811
     coordinator.release("c1", 5)
     coordinator.meddle = Mock(side_effect=[None, None, KeyboardInterrupt])

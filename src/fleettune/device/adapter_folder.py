@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fleettune.device.servers import Servers
+from fleettune.device.state_folder import give_to_the_device
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file, sync_folder_of
@@ -133,6 +134,7 @@ class AdapterFolder:
         with (self._copies / "lock").open("a") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             yield
+        give_to_the_device(self._copies.parent, "adapters", "history.jsonl")  # now, since a long fetch may be killed
 
     def _drop(self, cluster: str) -> None:
         """Call `alone`. The links go first, so that none leads to half of an adapter."""
