@@ -93,7 +93,7 @@ class Disk:
         self.inventory.advance(position)
 
     def _load_inventory(self) -> Inventory:
-        """An inventory that is damaged, or of another format, is treated as missing, and is rebuilt from the bookmark."""
+        """An inventory that is damaged, or of another format, is rebuilt from the bookmark, as a lost one is."""
         stored = self._inventory.read_bytes() if self._inventory.exists() else b""
         end = 40 + int.from_bytes(stored[:8])
         if hashlib.sha256(stored[40:end]).digest() != stored[8:40]:
