@@ -27,6 +27,9 @@ With real servers and the gate as shipped, on fresh seeds, devices now got 64 of
 No tail of an honest latecomer with labels of its own was cut, in three nights, and those of 480 examples got all their labels right. In honest fleets with 2 to 12 witnesses in a cluster, one tail of 18 was cut, which set 157 examples aside.
 It had truly raised the loss from 4.3 to 9.8, when lone steps in small clusters were still too long. With shorter ones, the same workload had no cut.
 
+At first partly cautious steps counted too, and the mean's forgetting did not. One night in four of six devices and a thief was then released spoilt, probably because its tail had begun before the fleet had learnt much.
+The figures above are from before that was changed.
+
 What failed, in the step rule. A reach of 2 stopped four of the six lies, and left the test's honest latecomer with none of its labels. Moving only the factor that reads a layer's input, or dividing by higher powers of
 the inputs' correlations, slowed both alike. Keeping that factor wholly out of the larger half of the inputs' directions, and the other factor still, came nearest. At a reach of 16 the latecomer got all its labels and one lie failed,
 but "drying line" still left 11 of 16. At 22 both lies worked, and at 8 nothing was taught.
@@ -38,5 +41,5 @@ A restore in the middle of a tail forgets the version from before it. And a tail
 
 **Test.** `tests/ops/operator/test_spoilt_tail.py` with real servers, `tests/coordinator/test_tails.py` on the rules, and `tests/model/test_latecomer.py`, where what is open is expected to fail.
 
-**Cost.** On a night with a tail, which in clusters of under a dozen devices is most nights, each witness measures one more version, and an evaluation set is marked twice. The store keeps that version until the verdict.
+**Cost.** On a night with a tail, which is common in clusters of under a dozen devices, each witness measures one more version, and an evaluation set is marked twice. The store keeps that version until the verdict.
 A cut sets aside the honest work in the tail too, and up to a few seconds of the fleet's before it. Two records and two messages have new fields.

@@ -228,21 +228,27 @@ class Replica:
         self._recent_tokens += tokens
         if change.cautious is not None:
             self._keep_within_reach(change.cautious, change.unit, tokens)
-            self._tail += _length(change.cautious[TRAIL_SAMPLE]) / change.unit
         for part in change.usual, change.cautious:
             if part is not None:
                 self.parameters += part
                 self.travelled += float(np.linalg.norm(flat_probe(part)))
         at_once = max(LEAST_SHARE, (self._earlier_tokens / self._recent_tokens) ** RECENCY_LATELY)
-        answered = at_once * _length(change.usual[TRAIL_SAMPLE]) / change.unit
-        self._tail = min(max(self._tail - answered, 0.0), CAUTIOUS_REACH)
         counted = tokens * min(tokens / self._usual_tokens, self._fullness(passes))
         forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
         self._lead += (1 - at_once) * change.usual
         self._lead *= math.exp(-forgetting)
         self.travelled *= math.exp(-forgetting)
         self.faded += forgetting
+        self._follow_tail(change, at_once, forgetting)
         self._stand_at_mean(self.devices_at_work > 0 and not self._mixing(max(self.devices_at_work, passes)))
+
+    def _follow_tail(self, change: Change, at_once: float, forgetting: float) -> None:
+        """Only wholly cautious steps lengthen it, or a small fleet's uneven steps would make a tail of its night."""
+        if change.cautious is not None and not change.usual.any():
+            self._tail = min(self._tail + _length(change.cautious[TRAIL_SAMPLE]) / change.unit, CAUTIOUS_REACH)
+        else:
+            answered = at_once * _length(change.usual[TRAIL_SAMPLE]) / change.unit
+            self._tail = max(self._tail * math.exp(-forgetting) - answered, 0.0)
 
     def _keep_within_reach(self, cautious: Floats, unit: float, tokens: float) -> None:
         """Thieves push one way for as long as they may. Each direction has a reach of its own."""
