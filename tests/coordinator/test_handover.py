@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
+from fleettune.coordinator.releases.measurements import to_measure
 from fleettune.ledger import records as r
+from fleettune.ledger.state import Version
 from fleettune.wire import fleet_pb2 as pb
 from tests.coordinator.test_releases import BAD, GOOD, UNTRAINED, Fleet
 from tests.coordinator.test_witnesses import marks
@@ -43,6 +45,16 @@ def night_with(fleet: Fleet, labels: str, device: str, off=(), **tonights: float
     for name in fleet.cluster.measuring.awaited[:]:
         own = {key: [loss] * 8 for key, loss in tonights.items()} if name == device else {}
         fleet.measure(name, is_new=bool(own), **own)
+    return fleet.review().outcome
+
+
+def night_that_fails_d0(fleet: Fleet, good: Version, labels: str = "right", **absent) -> str:
+    """Of all versions, only that one does d0's work."""
+    fleet.work(labels, **absent)
+    before = GOOD if to_measure(fleet.cluster, "d0")[1].weights == good.weights else BAD
+    own = {"losses": [BAD] * 8, "released_losses": [before] * 8, "swapped_losses": [UNTRAINED] * 8}
+    for name in fleet.cluster.measuring.awaited[:]:
+        fleet.measure(name, is_new=True, **own) if name == "d0" else fleet.measure(name)
     return fleet.review().outcome
 
 
@@ -178,10 +190,8 @@ def test_a_device_keeps_its_release_for_as_long_as_later_ones_are_worse_at_its_w
     fleet = Fleet(6)
     fleet.night("right")
     good = fleet.cluster.released
-    for before in GOOD, BAD:
-        assert (
-            night_with(fleet, "right", "d0", losses=BAD, released_losses=before, swapped_losses=UNTRAINED) == "released"
-        )
+    for _ in range(2):
+        assert night_that_fails_d0(fleet, good) == "released"
         assert told(fleet) == "c1" and not is_offered(fleet, "d0") and is_offered(fleet, "d1")
     fleet.night("right") if end == "a better night" else fleet.propose(r.Rollback("c1", good.number))
     assert is_offered(fleet, "d0")

@@ -98,6 +98,6 @@ def test_in_a_large_cluster_those_that_await_its_release_are_asked_though_not_dr
     fleet.home = fleet.found("c1")
     fleet.night("other", off=[*fleet.kinds][:4])
     left_out = next(each for each in fleet.cluster.served if not witnesses.is_drawn(0, each, fleet.cluster.served))
-    fleet.cluster.withheld[left_out] = GOOD
+    fleet.cluster.withheld[left_out] = fleet.cluster.released
     assert fleet.night("other") == "released"
     assert {told(fleet, f"d{number}") for number in range(4)} == {"c2"} and is_offered(fleet, left_out)

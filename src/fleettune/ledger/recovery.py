@@ -15,6 +15,7 @@ def needed_blobs(state: State) -> set[str]:
     keys |= {key for each in state.clusters.values() if each.tail for key in each.tail.before.blobs}
     for cluster in state.clusters.values():
         keys |= {cluster.evaluation_set, *(key for version in cluster.versions for key in version.blobs)}
+        keys |= {version.weights for version in cluster.withheld.values()}
         keys |= {saved.update.factors for saved in cluster.pending.values()}
     return keys - {""}
 
@@ -30,6 +31,7 @@ def do_without(state: State, missing: set[str]) -> None:
             _give_up(state, cluster, saved)
         _keep_bare_weights(cluster, missing)
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
+        cluster.withheld |= {each: Version(0, 0) for each, kept in cluster.withheld.items() if kept.weights in missing}
         if cluster.evaluation_set in missing:
             cluster.evaluation_set = ""
         if cluster.released.weights in missing:

@@ -138,7 +138,7 @@ def roll_back(state: State, record: Rollback) -> str | None:
         elif each.version > (verdict.version if verdict else target.number) and each.outcome != "held":
             cluster.reviews[index] = replace(each, outcome="withdrawn")
     cluster.unreviewed, cluster.is_rolled_back = {}, True
-    for device in cluster.served.keys() - (verdict.withheld if verdict else {}).keys():
+    for device in cluster.served.keys() - (verdict.withheld if verdict else []):
         cluster.withheld.pop(device, None)
     withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
     for other in state.clusters.values():

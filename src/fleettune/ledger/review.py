@@ -54,8 +54,8 @@ class Review(msgspec.Struct, frozen=True):
     """The devices whose own examples the release gets wrong."""
     strays: list[str] = []
     """Those that came from another cluster, and keep its release. The rules move these to `Cluster.waiting`."""
-    withheld: dict[str, float] = {}
-    """`Cluster.withheld` as this verdict left it."""
+    withheld: list[str] = []
+    """The devices of `Cluster.withheld`, as this verdict left it."""
     is_base_better: bool = False
     """Whether the base model does tonight's work better than the version in use, which is then no stand-in."""
     may_be_spoilt: bool = False

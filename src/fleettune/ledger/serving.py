@@ -5,14 +5,17 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from fleettune.ledger.review import Review
-from fleettune.ledger.state import Cluster, State
+from fleettune.ledger.state import Cluster, State, Version
 
 
 def is_offered(state: State, device: str, cluster: Cluster) -> bool:
     """Nothing is known of a stand-in on a device that was not using it already."""
     if cluster.stands_in:
-        uses = state.devices[device].uses
-        return bool(uses and cluster.released.weights in {each.weights for each in state.clusters[uses].versions})
+        if not (uses := state.devices[device].uses):
+            return False
+        own = state.clusters[uses]
+        suitable = [own.withheld[device]] if device in own.withheld else own.versions
+        return cluster.released.weights in {each.weights for each in suitable}
     return device not in cluster.withheld
 
 
@@ -28,13 +31,13 @@ def hand_out(state: State, record: Review) -> None:
     """Called at each verdict. One that only passed through has nothing to measure the next version on."""
     cluster = state.clusters[record.cluster]
     assert cluster.measuring
-    cluster.withheld = record.withheld
+    cluster.withheld = {each: _kept_by(state, each, record.cluster) for each in record.withheld}
     cluster.waiting = {
         each: cluster.waiting.get(each, True) or record.cluster in state.devices[each].pulls for each in record.strays
     }
     if record.is_release:
         measured = {report.device for _, report in cluster.measuring.reports if report.nights}
-        trainers = (each for each in cluster.unreviewed if each not in record.withheld)
+        trainers = (each for each in cluster.unreviewed if each not in cluster.withheld)
         _serve(state, cluster, [e for e in trainers if e in measured or state.devices[e].cluster == record.cluster])
     if record.is_release or cluster.has_own_release:
         _move(state, record.cluster, has_new_number=record.outcome != "unmeasured")
@@ -53,6 +56,14 @@ def former_cluster(state: State, device: str) -> str | None:
     live = ((name, each) for name, each in state.clusters.items() if not each.ended)
     seen = {name: each.served[device] for name, each in live if device in each.served and device not in each.waiting}
     return max(seen, key=seen.__getitem__, default=None)
+
+
+def _kept_by(state: State, device: str, name: str) -> Version:
+    """A newcomer has only the base model, whatever it was compared with."""
+    cluster = state.clusters[name]
+    assert cluster.measuring
+    has_one = device in cluster.served or device in cluster.measuring.guests or state.devices[device].uses == name
+    return cluster.compared_on(device) if has_one else Version(0, 0)
 
 
 def _serve(state: State, cluster: Cluster, devices: Collection[str]) -> None:

@@ -194,8 +194,8 @@ class Cluster(Struct):
     """A blob of the operator's examples, if there is one."""
     served: dict[str, int] = {}
     """The devices that rely on its release, each with the last round in which it was seen to."""
-    withheld: dict[str, float] = {}
-    """The devices that its release fails, each with the `badness` on its work of what it keeps."""
+    withheld: dict[str, Version] = {}
+    """The devices that its release fails, each with the version that it keeps."""
     waiting: dict[str, bool] = {}
     """Those that still use another cluster's release, each with whether its last night's work was here."""
     stands_in: bool = False
@@ -231,8 +231,13 @@ class Cluster(Struct):
 
     @property
     def versions(self) -> list[Version]:
-        """All whose weights the store must keep."""
+        """All that can be released or rolled back to."""
         return [self.head, self.released, *self.kept.values()]
+
+    def compared_on(self, device: str) -> Version:
+        """What that device has, and measures the night's version against."""
+        assert self.measuring
+        return self.measuring.guests.get(device) or self.withheld.get(device) or self.measuring.released
 
     def review_of(self, version: Version) -> Review | None:
         """The review of the night which made these weights, whatever number they have now."""

@@ -71,6 +71,8 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
 
     among = cluster.served or trainers
     drawn = [each for each in among if is_drawn(secret, each, among) and not state.devices[each].revoked]
+    apart = [each for each in drawn if each in cluster.withheld and is_here(each)]  # they do not use the release
+    drawn = [each for each in drawn if each not in cluster.withheld]
     here = [*filter(is_here, drawn)]
     witnesses = here if len(here) > 1 or len(drawn) < 3 or not cluster.served else drawn  # never one for many
     newcomers = [each for each in trainers if each not in among and is_drawn(secret, each, trainers)]
@@ -80,7 +82,7 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
     # cluster are compared with the whole fleet, since they may be all that it had.
     asked = [
         each
-        for each in dict.fromkeys((*witnesses, *newcomers))
+        for each in dict.fromkeys((*witnesses, *apart, *newcomers))
         if measures(each)
         and not (device := state.devices[each]).revoked
         and device.excuse in (None, Reason.ALLOWANCE_SPENT, Reason.FITS_NO_CLUSTER, Reason.TOO_FEW_EXAMPLES)
@@ -89,7 +91,7 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
     done = [each for each in asked if state.devices[each].done]
     released = in_use(state, state.clusters[home] if home and not cluster.released.number else cluster)
     guests = {
-        each: released if uses == home else state.clusters[uses].released
+        each: state.clusters[uses].withheld.get(each, released if uses == home else state.clusters[uses].released)
         for each in trainers
         if (uses := state.devices[each].uses) and uses != name and each not in cluster.served
         if cluster.served or not cluster.has_own_release  # or else they are all that can guard its release

@@ -31,16 +31,17 @@ class Handover:
         self._reports = {each.device: each for _, each in self._measuring.reports if each.nights}
         self._users = {*cluster.served, *(each for each, device in state.devices.items() if device.uses == name)}
         has_release = is_gated and (self._is_released or cluster.has_own_release)
-        measured = [each for each in self._reports.values() if has_release and len(self._served(each))]
+        measured = [each for each in self._reports.values() if has_release and self._has_measured_the_release(each)]
         self._usual = float(np.median([self._served(each).mean() for each in measured] or 0))
-        stale = cluster.served if outcome == "changed" else ()  # what they keep gives the old answers
-        self.withheld = {each: kept for each, kept in cluster.withheld.items() if is_gated and each not in stale}
+        stale = cluster.served.keys() - self._reports.keys() if outcome == "changed" else ()  # they give old answers
+        self.withheld = {each for each in cluster.withheld if is_gated and each not in stale}
         self.failed = sorted(each.device for each in measured if self._judge(each))
         self._is_linked = evidence.is_linked([(each.new_E, each.swapped_E) for each in evidence.tonight])
         told = [report for each in self._measuring.guests if (report := self._telling(each))]
         self.is_new_task = self._is_linked and 2 * sum(each.has_new_answers for each in told) > len(told)
-        guests = self._measuring.guests.keys() - self.withheld.keys() if self._is_released else ()
-        self.strays = sorted(each for each in {*cluster.waiting, *guests} if not self._may_move(each, is_gated))
+        guests = self._measuring.guests.keys() - self.withheld if self._is_released else ()
+        movers = {*cluster.waiting, *guests, *(each.device for each in measured if self._is_strange_return(each))}
+        self.strays = sorted(each for each in movers if not self._may_move(each, is_gated))
 
     @property
     def notice(self) -> str:
@@ -59,25 +60,54 @@ class Handover:
         )
         return "; and ".join([fails] * bool(self.failed) + [keeps] * bool(kept))
 
+    def _has_measured_the_release(self, report: Measurement) -> bool:
+        """One that is withheld measures only the night's version and its own."""
+        return (self._is_released or report.device not in self._cluster.withheld) and bool(len(self._served(report)))
+
     def _judge(self, report: Measurement) -> bool:
-        """Whether the release fails this device. It is withheld if worse than what that has, or if another task's."""
-        served_E, rows_E, name = self._served(report), self._rows(report), report.device
+        """Whether the release fails this device. It takes evidence to withhold it, and evidence to end that."""
+        served_E, name = self._served(report), report.device
         is_enough, is_first = len(served_E) >= FEWEST_EXAMPLES, name not in self._users
-        if not (is_enough or is_first or name in self.withheld):
-            return False
-        has_none = is_first and name not in self._measuring.guests
-        had_E = badness(report.base_losses) if has_none else badness(report.released_losses)[rows_E]
-        if name in self.withheld and not is_first:  # it has an older release than the one that it measured
-            had_E = np.full(len(served_E), max(self.withheld[name], self._usual))
-        is_worse = rise([served_E - had_E], TOLERANCE if is_first and is_enough else MARGIN) == Rise.CLEAR
-        is_odd = is_enough and self._usual < MARGIN and not self._is_usual(served_E)
-        tonight_E = badness(report.losses)[np.equal(report.nights, self._night)]
-        is_linked = not report.swapped_losses or rise([badness(report.swapped_losses) - tonight_E]) == Rise.CLEAR
-        if is_worse or (is_odd and not is_linked):
-            self.withheld.setdefault(name, float(had_E.mean()))
-        elif np.mean(served_E - had_E) <= MARGIN:
-            self.withheld.pop(name, None)
+        is_withheld = name in self.withheld
+        has_none = is_first and not is_withheld and name not in self._measuring.guests
+        had_E = badness(report.base_losses) if has_none else badness(report.released_losses)[self._rows(report)]
+        allowed = TOLERANCE if is_first and is_enough else MARGIN
+        is_worse = (is_enough or is_first or is_withheld) and rise([served_E - had_E], allowed) == Rise.CLEAR
+        if self._is_released and not is_first and np.mean(had_E - served_E) <= MARGIN:
+            is_worse = is_worse or self._forgets_its_earlier_work(report)
+        is_others = self._usual < MARGIN < served_E.mean() - self._usual
+        is_odd = is_others and (is_withheld or (is_enough and not self._is_usual(served_E)))
+        if is_worse or (is_odd and not self._fits_its_prompts(report, if_untold=not is_withheld)):
+            if self._is_released or is_first:  # or else it has those weights already
+                self.withheld.add(name)
+        elif np.mean(served_E - had_E) <= allowed:
+            self.withheld.discard(name)
         return is_worse or is_odd
+
+    def _forgets_its_earlier_work(self, report: Measurement) -> bool:
+        """On a night whose answers its adapter knows, and which were therefore not spoilt."""
+        new_E, had_E = badness(report.losses), badness(report.released_losses)
+        nights = [np.equal(report.nights, each) for each in {*report.nights} - {self._night}]
+        return self._outcome != "changed" and any(
+            rows_E.sum() >= FEWEST_EXAMPLES
+            and had_E[rows_E].mean() - self._usual <= MARGIN
+            and rise([(new_E - had_E)[rows_E]], MARGIN) == Rise.CLEAR
+            for rows_E in (*nights, np.not_equal(report.nights, self._night))
+        )
+
+    def _fits_its_prompts(self, report: Measurement, if_untold: bool) -> bool:
+        """Whether tonight's answers fit their own prompts better than others, as those of a half-learnt task do."""
+        if len(report.swapped_losses) < (1 if if_untold else FEWEST_EXAMPLES):
+            return if_untold
+        tonight_E = badness(report.losses)[np.equal(report.nights, self._night)]
+        return rise([badness(report.swapped_losses) - tonight_E]) == Rise.CLEAR
+
+    def _is_strange_return(self, report: Measurement) -> bool:
+        """Whether it has left its adapter's work for a cluster that once served it, and does not know its answers."""
+        device = self._state.devices[report.device]
+        is_back = report.device in self._cluster.served and device.uses not in (None, self._name, *device.pulls)
+        tonight_E = badness(report.released_losses)[np.equal(report.nights, self._night)]
+        return is_back and bool(len(tonight_E)) and not self._is_usual(tonight_E)
 
     def _may_move(self, name: str, is_gated: bool) -> bool:
         """One night of spoilt answers looks just like a change of task, so where both could be, it takes two."""
@@ -136,6 +166,8 @@ class Handover:
 
     def _rows(self, report: Measurement) -> np.ndarray:
         """Tonight's examples. If those are few, earlier ones too, unless they may be of other answers."""
-        is_tonight_E = np.equal(report.nights, self._night)
-        is_changed = self._outcome == "changed" or report.device not in self._users
-        return is_tonight_E | (is_tonight_E.sum() < FEWEST_EXAMPLES and not is_changed)
+        name, is_changed = report.device, self._outcome == "changed"
+        is_withheld = name in self._cluster.withheld and name not in self._measuring.guests
+        is_latest_E = np.equal(report.nights, max(report.nights) if is_withheld and is_changed else self._night)
+        is_own = is_withheld or name in self._users
+        return is_latest_E | (is_latest_E.sum() < FEWEST_EXAMPLES and is_own and not is_changed)

@@ -95,7 +95,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     handover = Handover(state, name, evidence, outcome, is_gated=bool(settings.held_back))
     dissent = "; and ".join(filter(None, [measuring.notice, dissent, handover.notice]))
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
-    each_device = handover.failed, handover.strays, handover.withheld
+    each_device = handover.failed, handover.strays, sorted(handover.withheld)
     findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task
     return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings)
 

@@ -83,7 +83,7 @@ def to_measure(cluster: Cluster, device: str) -> list[Version]:
     assert measuring
     fourth = cluster.released if device in measuring.guests and cluster.has_own_release else measuring.candidate
     others = filter(None, [fourth, cluster.tail.before if cluster.tail else None])
-    return [cluster.head, measuring.guests.get(device, measuring.released), Version(0, 0), *others]
+    return [cluster.head, cluster.compared_on(device), Version(0, 0), *others]
 
 
 def counts(state: State, held: pb.HeldBack, name: str, device: str = "") -> bool:
