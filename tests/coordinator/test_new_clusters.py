@@ -19,16 +19,17 @@ def after_a_change_of_task() -> Fleet:
     return fleet
 
 
-@pytest.mark.parametrize(("labels", "second"), [("wrong", "c2"), ("shuffled", "c1"), ("constant", "c1")])
+@pytest.mark.parametrize(("labels", "second"), [("wrong", "wrong"), ("shuffled", "right"), ("constant", "right")])
 def test_devices_that_have_lost_their_earlier_examples_keep_their_adapter_until_two_nights_agree(labels, second):
     fleet = Fleet()
     fleet.night("right")
     fleet.home = fleet.found("c1")
     fleet.held = {name: [] for name in fleet.kinds}
-    assert [(fleet.night(labels), told(fleet))[1] for _ in range(2)] == ["c1", second]
+    for known in "right", second:
+        fleet.night(labels)
+        assert fleet.knows[fleet.state.clusters[told(fleet)].released.weights] == known
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a first version is judged on its own night alone")
 @pytest.mark.parametrize("labels", ["wrong", "shuffled", "constant"])
 def test_devices_that_have_lost_their_earlier_examples_found_no_new_task(labels):
     fleet = Fleet()
@@ -42,7 +43,7 @@ def test_it_is_compared_with_the_adapter_in_use_and_not_with_one_that_its_device
     fleet = after_a_change_of_task()
     good, fleet.home = fleet.cluster.released, fleet.found("c2")
     fleet.work("wrong")
-    assert fleet.cluster.measuring.released == good
+    assert fleet.cluster.measuring.released.weights == good.weights
     fleet.review()
     assert fleet.cluster.released.weights == good.weights
     fleet.propose(r.Retire("c3", "", "c1"))

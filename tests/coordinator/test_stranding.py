@@ -1,11 +1,14 @@
 """The gate leaves no honest device on another task's adapter, and none slips through it by waiting."""
 
+import asyncio
+
 import pytest
 
 from fleettune.coordinator.clusters.regrouping import EMPTY_ROUNDS, Regrouper
 from fleettune.ledger import records as r
 from fleettune.ledger import witnesses
-from tests.coordinator.test_handover import is_offered, night_with, told, two_tasks, visit
+from fleettune.wire import fleet_pb2 as pb
+from tests.coordinator.test_handover import downloads, is_offered, night_with, told, two_tasks, visit
 from tests.coordinator.test_releases import BAD, GOOD, UNTRAINED, Fleet
 
 
@@ -101,3 +104,25 @@ def test_in_a_large_cluster_those_that_await_its_release_are_asked_though_not_dr
     fleet.cluster.withheld[left_out] = fleet.cluster.released
     assert fleet.night("other") == "released"
     assert {told(fleet, f"d{number}") for number in range(4)} == {"c2"} and is_offered(fleet, left_out)
+
+
+def test_a_device_that_missed_one_tasks_release_can_fetch_it_after_it_has_trained_another(tmp_path):
+    fleet = Fleet()
+    fleet.night("right")
+    missed, fleet.home = fleet.cluster.released, fleet.found("c1")
+    fleet.night("other")
+    fleet.home = "c1"
+    offer = asyncio.run(downloads(fleet).fetch("d0", pb.AdapterRequest(cluster="c1")))
+    assert offer.version and fleet.cluster.released.weights == missed.weights and not fleet.breaches(tmp_path)
+
+
+@pytest.mark.parametrize("is_measuring", [False, True])
+def test_a_revoked_guest_does_not_wait_for_a_release(is_measuring):
+    fleet = two_tasks("wrong")
+    if not is_measuring:
+        fleet.close, close = lambda: (fleet.propose(r.Revoke("d0")), close()), fleet.close
+    fleet.work("wrong", off=["d1"])
+    if is_measuring:
+        fleet.propose(r.Revoke("d0"))
+    measure_all(fleet)
+    assert not fleet.cluster.waiting

@@ -2,6 +2,8 @@
 
 import pytest
 
+from fleettune.coordinator.releases.measurements import to_measure
+from fleettune.ledger import records as r
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import Version
 from tests.coordinator.test_handover import is_offered, night_that_fails_d0, night_with, told, two_tasks, visit
@@ -104,3 +106,15 @@ def test_a_spoilt_night_does_not_take_a_device_back_to_the_task_that_it_left(kno
     fleet.work("right", off=["d2", "d3", "d4"]), fleet.measure("d1")
     fleet.measure("d0", is_new=True, is_new_work=False, released_losses=[known] * 8)
     assert fleet.review().outcome == "released" and told(fleet) == used
+
+
+@pytest.mark.parametrize(("loss", "is_given"), [(BAD, True), (3 * UNTRAINED, False)])
+def test_once_it_has_lost_what_it_kept_it_is_compared_with_the_base_model(loss, is_given):
+    fleet, good = with_d0_withheld()
+    fleet.propose(r.Invite("token", "d0", False, 1, 60.0)), fleet.propose(r.Join("token", "d0", "another key"))
+    fleet.work("right")
+    had = GOOD if to_measure(fleet.cluster, "d0")[1] == good else UNTRAINED
+    fleet.measure("d0", is_new=True, losses=[loss] * 8, released_losses=[had] * 8, swapped_losses=[UNTRAINED] * 8)
+    for name in fleet.cluster.measuring.awaited[:]:
+        fleet.measure(name)
+    assert ("no adapter on d0" in fleet.review().dissent) != is_given and is_offered(fleet, "d0") == is_given

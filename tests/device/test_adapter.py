@@ -155,6 +155,13 @@ def test_a_device_fetches_each_of_its_clusters_in_16_bits_and_a_hold_costs_no_do
     assert in_use(coordinator) == 9 and not coordinator.offsets
 
 
+def test_a_release_that_was_missed_is_fetched_after_a_later_one_of_another_task(coordinator):
+    wake = subscribed(coordinator, Limits(), "c1", "c2")
+    coordinator.release("c2", 6), wake()
+    coordinator.release("c1", 5), wake()
+    assert in_use(coordinator) == 5
+
+
 def test_a_download_that_would_pass_the_cap_is_not_begun_until_the_next_rounds_allowance(coordinator):
     limits = Limits(bytes_a_night=1 << 20)
     limits.count_from(1, spent=1_000_000)

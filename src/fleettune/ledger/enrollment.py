@@ -1,5 +1,6 @@
 """The rules for tokens, and for the devices that join with them. Each returns a reason to reject, or None."""
 
+from fleettune.ledger import serving
 from fleettune.ledger.records import Invite, Join, Withdraw
 from fleettune.ledger.state import Device, Invitation, State
 
@@ -49,6 +50,7 @@ def join(state: State, record: Join) -> str | None:
         return why
     state.invitations[record.token].used_by[record.key] = record.device
     replace_key(state, state.devices.setdefault(record.device, Device(joined=state.number)), record.key)
+    serving.note_lost_adapters(state, record.device)
     return None
 
 

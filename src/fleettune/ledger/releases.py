@@ -36,7 +36,7 @@ def begin_measuring(state: State) -> None:
             cluster.measuring = witnesses.summon(state, name, most_are_done)
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
-        elif cluster.is_rolled_back and cluster.released.number < highest:
+        elif _is_out_of_reach(state, cluster, highest):
             _renumber_release(state, cluster)
 
 
@@ -48,6 +48,7 @@ def strike_off(state: State, device: str) -> None:
         if measuring := cluster.measuring:
             measuring.awaited = [each for each in measuring.awaited if each != device]
             measuring.witnesses = [each for each in measuring.witnesses if each != device]
+            measuring.guests.pop(device, None)
             measuring.reports = [(at, report) for at, report in measuring.reports if report.device != device]
 
 
@@ -166,8 +167,16 @@ def _release_head(state: State, cluster: Cluster) -> None:
     cluster.released, cluster.measuring, state.released_at = cluster.head, None, state.time
 
 
+def _is_out_of_reach(state: State, cluster: Cluster, highest: int) -> bool:
+    """Whether a device may have missed its release, and has since trained on a later version of another task."""
+    if not cluster.is_rolled_back:
+        served = () if cluster.ended else cluster.served
+        highest = max((state.devices[each].highest_version for each in served), default=0)
+    return cluster.released.number < highest
+
+
 def _renumber_release(state: State, cluster: Cluster) -> None:
-    """A device that has trained since a rollback may not fetch it under its old number, and would keep what it had."""
+    """A device that has trained since may not fetch it under its old number, and would keep what it had."""
     if cluster.released.weights:
         is_head = cluster.released == cluster.head
         cluster.released, state.released_at = replace(cluster.released, number=state.number), state.time

@@ -31,7 +31,7 @@ def hand_out(state: State, record: Review) -> None:
     """Called at each verdict. One that only passed through has nothing to measure the next version on."""
     cluster = state.clusters[record.cluster]
     assert cluster.measuring
-    cluster.withheld = {each: _kept_by(state, each, record.cluster) for each in record.withheld}
+    cluster.withheld = {each: kept_by(state, each, record.cluster) for each in record.withheld}
     cluster.waiting = {
         each: cluster.waiting.get(each, True) or record.cluster in state.devices[each].pulls for each in record.strays
     }
@@ -51,6 +51,13 @@ def hand_to_all(state: State, name: str) -> None:
     _move(state, name)
 
 
+def note_lost_adapters(state: State, device: str) -> None:
+    """One that joins again has lost its state folder or its servers' keys, and with those what it had kept."""
+    for cluster in state.clusters.values():
+        if device in cluster.withheld:
+            cluster.withheld[device] = Version(0, 0)
+
+
 def former_cluster(state: State, device: str) -> str | None:
     """The live cluster whose release served this device last."""
     live = ((name, each) for name, each in state.clusters.items() if not each.ended)
@@ -58,7 +65,7 @@ def former_cluster(state: State, device: str) -> str | None:
     return max(seen, key=seen.__getitem__, default=None)
 
 
-def _kept_by(state: State, device: str, name: str) -> Version:
+def kept_by(state: State, device: str, name: str) -> Version:
     """A newcomer has only the base model, whatever it was compared with."""
     cluster = state.clusters[name]
     assert cluster.measuring

@@ -93,6 +93,7 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
     guests = {
         each: state.clusters[uses].withheld.get(each, released if uses == home else state.clusters[uses].released)
         for each in trainers
+        if not state.devices[each].revoked
         if (uses := state.devices[each].uses) and uses != name and each not in cluster.served
         if cluster.served or not cluster.has_own_release  # or else they are all that can guard its release
     }

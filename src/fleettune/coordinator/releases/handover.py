@@ -13,6 +13,7 @@ from fleettune.coordinator.releases.evidence import Evidence
 from fleettune.coordinator.releases.votes import TOLERANCE, Rise, badness, rise
 from fleettune.ledger.records import Measurement
 from fleettune.ledger.review import Outcome
+from fleettune.ledger.serving import kept_by
 from fleettune.ledger.state import State
 
 MARGIN = 0.5
@@ -58,7 +59,9 @@ class Handover:
             f"nothing changes on {some(kept)} until it is shown to suit the work there, "
             f"or you run `fleettune release {self._state.title(self._name)}`"
         )
-        return "; and ".join([fails] * bool(self.failed) + [keeps] * bool(kept))
+        bare = [each for each in kept if each in self.withheld and not kept_by(self._state, each, self._name).weights]
+        lacks = f"there is no adapter on {some(bare)} meanwhile"
+        return "; and ".join([fails] * bool(self.failed) + [keeps] * bool(kept) + [lacks] * bool(bare))
 
     def _has_measured_the_release(self, report: Measurement) -> bool:
         """One that is withheld measures only the night's version and its own."""

@@ -12,7 +12,7 @@ from fleettune.coordinator.releases.handover import Handover
 from fleettune.coordinator.releases.votes import TOLERANCE, Rise, badness, consensus, rise
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.review import Outcome, Review, Scores
-from fleettune.ledger.state import Measuring, State
+from fleettune.ledger.state import Cluster, Measuring, State
 
 MATCH_TOLERANCE = 0.02
 UNLEARNT = 0.5
@@ -73,7 +73,8 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     evidence = Evidence(measuring, night, cluster.fresh_nights(night), {*cluster.withheld, *cluster.waiting})
     trusted = cluster.trusted_reviews
     if settings.held_back:
-        verdict = _by_devices(evidence, not cluster.has_own_release, trusted[0].drift if trusted else 0.0)
+        is_first = not (cluster.has_own_release or _may_be_old_work(state, cluster, evidence))
+        verdict = _by_devices(evidence, is_first, trusted[0].drift if trusted else 0.0)
     else:
         verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     scores, dissent = None, ""
@@ -98,6 +99,18 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     each_device = handover.failed, handover.strays, sorted(handover.withheld)
     findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task
     return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings)
+
+
+def _may_be_old_work(state: State, cluster: Cluster, evidence: Evidence) -> bool:
+    """Whether most of a new cluster's devices have an adapter, and cannot say that they are now asked other things.
+
+    That they have no earlier examples does not show it. A name is the operator's word that it is another task.
+    """
+    home = cluster.measuring and cluster.measuring.home
+    if not home or cluster.label:
+        return False
+    movers = [each for each in evidence.reports if state.devices[each.device].uses == home]
+    return 2 * len(movers) > len(evidence.reports) and 2 * sum(each.is_new_work for each in movers) < len(movers)
 
 
 def _by_evaluation_set(evaluated: Evaluated, trusted: Sequence[Review]) -> Verdict:

@@ -1,0 +1,13 @@
+# NN. One spoilt night took a device back to the task that it had left
+
+**Showed.** A device did damage for a night and route for two. Then its route prompts got damage labels, and in the morning its `adapter` answered them with "claims desk".
+
+**Found by.** A tester of the core.
+
+**Cause.** A cluster goes on serving a device for seven rounds, and such a device moved there with no comparison, as one of two tasks does.
+
+**Fix.** If it did none of its adapter's work that night, and the release there did not know its answers, it moves only as a newcomer from another cluster does.
+
+**Test.** `test_a_spoilt_night_does_not_take_a_device_back_to_the_task_that_it_left`.
+
+**Cost.** A true return to a task that has changed meanwhile takes a second night. A device that does not measure still moves at once, or one of two tasks could never change its `adapter`.
