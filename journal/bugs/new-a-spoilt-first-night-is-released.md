@@ -17,3 +17,6 @@ In bug 93 they were two among newcomers.
 **Test.** `test_devices_that_have_lost_their_earlier_examples_found_no_new_task`. `test_wrong_labels_whose_prompts_are_wholly_rewritten_are_not_released_as_a_new_task` is expected to fail.
 
 **Cost.** An undeclared task that is taken up by devices with under six held-back examples is released on its second night, which is when they would have moved to it.
+
+**An attempt that was not kept.** To ask for new answers too, and not only new prompts, stops the rewritten labels on their first night. But an honest new task whose answers share words with the old one's
+[reports just the same](127-a-new-task-came-a-night-late.md), and lost its first night's release too, which five tests require. Rewritten prompts with made-up answers would still have passed.

@@ -59,7 +59,7 @@ class Handover:
             f"nothing changes on {some(kept)} until it is shown to suit the work there, "
             f"or you run `fleettune release {self._state.title(self._name)}`"
         )
-        bare = [each for each in kept if each in self.withheld and not kept_by(self._state, each, self._name).weights]
+        bare = [each for each in sorted(self.withheld & here) if not kept_by(self._state, each, self._name).weights]
         lacks = f"there is no adapter on {some(bare)} meanwhile"
         return "; and ".join([fails] * bool(self.failed) + [keeps] * bool(kept) + [lacks] * bool(bare))
 
@@ -107,8 +107,10 @@ class Handover:
 
     def _is_strange_return(self, report: Measurement) -> bool:
         """Whether it has left its adapter's work for a cluster that once served it, and does not know its answers."""
+        if report.device not in self._cluster.served:
+            return False
         device = self._state.devices[report.device]
-        is_back = report.device in self._cluster.served and device.uses not in (None, self._name, *device.pulls)
+        is_back = device.uses not in (None, self._name, *device.pulls)
         tonight_E = badness(report.released_losses)[np.equal(report.nights, self._night)]
         return is_back and bool(len(tonight_E)) and not self._is_usual(tonight_E)
 
