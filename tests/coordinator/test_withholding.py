@@ -118,3 +118,14 @@ def test_once_it_has_lost_what_it_kept_it_is_compared_with_the_base_model(loss, 
     for name in fleet.cluster.measuring.awaited[:]:
         fleet.measure(name)
     assert ("no adapter on d0" in fleet.review().dissent) != is_given and is_offered(fleet, "d0") == is_given
+
+
+def test_a_retirement_does_not_hand_a_device_the_release_of_a_cluster_that_it_had_left():
+    fleet = two_tasks("other")
+    assert visit(fleet, "other") == "c2"
+    good, fleet.home = fleet.cluster.released, "c1"
+    fleet.propose(r.Retire("c2", "", "c1"))
+    fleet.work("right", off=["d2", "d3", "d4"]), fleet.measure("d1")
+    had = GOOD if to_measure(fleet.cluster, "d0")[1].weights == good.weights else BAD
+    fleet.measure("d0", is_new=True, losses=[BAD] * 8, released_losses=[had] * 8, swapped_losses=[UNTRAINED] * 8)
+    assert fleet.review().outcome == "released" and told(fleet) == "c2"

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from fleettune.ledger.records import Declare, Regroup, Retire
-from fleettune.ledger.serving import former_cluster
+from fleettune.ledger.serving import forget_former_clusters, former_cluster
 from fleettune.ledger.state import Cluster, Device, State, Version
 
 
@@ -81,5 +81,7 @@ def retire(state: State, record: Retire) -> str | None:
             device.cluster = None if keeps_it else former_cluster(state, name)
             if device.uses in (None, record.cluster):
                 device.uses = device.cluster or device.uses
+            if keeps_it:
+                forget_former_clusters(state, name, cluster)
     state.grouping += 1
     return None

@@ -65,6 +65,15 @@ def former_cluster(state: State, device: str) -> str | None:
     return max(seen, key=seen.__getitem__, default=None)
 
 
+def forget_former_clusters(state: State, device: str, retired: Cluster) -> None:
+    """It comes to those that it had left as a guest, and so compares their releases with the retired one's."""
+    pulls, night = state.devices[device].pulls, state.round
+    for name, cluster in state.clusters.items():
+        was_elsewhere = bool(pulls) and not night.open and name not in pulls and cluster is not retired
+        if was_elsewhere or cluster.served.get(device, night.number) < retired.served.get(device, 0):
+            cluster.served.pop(device, None)
+
+
 def kept_by(state: State, device: str, name: str) -> Version:
     """A newcomer has only the base model, whatever it was compared with."""
     cluster = state.clusters[name]
