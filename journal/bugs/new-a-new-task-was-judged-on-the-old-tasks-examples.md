@@ -12,4 +12,4 @@ And a device with no examples of a cluster took its others to be of the same tas
 
 **Test.** `tests/device/test_strays.py::test_a_task_that_was_put_off_is_measured_on_its_own_examples_alone`.
 
-**Cost.** Lines that wait for a later night lose up to four of their number to that. Their cluster is then `unmeasured` until a night with new lines, or a `release`.
+**Cost.** Lines that are put off lose up to four of their number to that. [Those wait with them](new-held-back-examples-went-to-another-task.md).

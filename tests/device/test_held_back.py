@@ -5,7 +5,7 @@ import shutil
 
 import numpy as np
 
-from fleettune.device.examples.held_back import HeldBack, places_in_runs
+from fleettune.device.examples.held_back import HeldBack, neighbours_in, places_in_runs
 from fleettune.model.tokens import Encoder
 from tests.support.servers import running_servers, sums
 
@@ -38,8 +38,8 @@ async def test_the_newest_few_are_kept_out_of_training_through_nights_and_a_wipe
 def test_it_keeps_tonights_and_the_last_three_trusted_nights(tmp_path):
     held = HeldBack(tmp_path / "held")
     for night in range(1, 8):
-        held.add(night, night, [(np.arange(night + 1), 1)])
-        held.note_leg(night, range(night, night + 1), "c1")
+        held.add(night, night, [(np.arange(night + 1), 1)], [night])
+        held.note_leg(night, night, {night}, "c1")
         held.drop([(earlier, "c1") for earlier in (4, 5) if earlier < night])
     every = [(night, "c1") for night in range(1, 8)]
     assert [night for night, _ in HeldBack(tmp_path / "held").within(99, every)] == [2, 3, 6, 7]
@@ -50,3 +50,23 @@ def test_each_of_a_nights_tasks_has_its_share():
     runs = [range(200), range(200, 209), range(209, 400), range(400, 600)]
     assert places_in_runs(runs, 8) == {runs[0]: range(100, 102), runs[2]: range(304, 306), runs[3]: range(500, 502)}
     assert places_in_runs([runs[0], range(200, 204)], 8) == {runs[0]: range(100, 108)}
+
+
+def test_lines_that_two_tasks_share_tie_no_examples_to_the_other(tmp_path):
+    held, queue = HeldBack(tmp_path / "held"), [1, 2, 3, 2, 4, 2**64 - 1]
+    held.add(1, 0, [([1, 2], 1)], neighbours_in(queue, range(3, 6), range(3, 6)))
+    held.note_leg(1, 0, {1, 2, 3}, "c1")
+    assert not held.nights[0].cluster
+    held.note_leg(1, 3, {2, 4, 2**64 - 1}, "c2")
+    held.note_leg(1, 6, {4}, "c3")
+    assert held.nights[0].cluster == "c2"
+
+
+def test_examples_wait_with_their_run_for_as_long_as_its_lines_are_there(tmp_path):
+    held = HeldBack(tmp_path / "held")
+    for neighbour in (7, 8):
+        held.add(1, 0, [([neighbour, 2], 1)], [neighbour])
+    held.drop_forsaken([7, 9])
+    assert held.waits_for([7]) and not held.waits_for([8])
+    held.note_leg(3, 50, {7}, "c2")
+    assert [(each.number, each.position, each.cluster) for each in held.nights] == [(3, 50, "c2")]

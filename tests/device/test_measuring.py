@@ -26,8 +26,8 @@ def test_a_long_answer_reports_its_whole_loss(tmp_path, monkeypatch):
     monkeypatch.setattr(measuring, "losses_under", a_tenth_a_token)
     monkeypatch.setattr(measuring, "measuring_bytes", Mock())
     disk = Mock(held_back=HeldBack(tmp_path / "held"))
-    disk.held_back.add(1, 0, [(np.arange(50), 40), (np.arange(1, 9), 2)])
-    disk.held_back.note_leg(1, range(1), "c1")
+    disk.held_back.add(1, 0, [(np.arange(50), 40), (np.arange(1, 9), 2)], [7])
+    disk.held_back.note_leg(1, 0, {7}, "c1")
     ticket = pb.Sealed(body=pb.EvaluationTicket(versions=[pb.FixedVersion(number=5)] * 3).SerializeToString())
     asked = pb.MeasureReply(ticket=ticket, cluster="c1", counted=[pb.HeldBack(night=1, cluster="c1")])
     servers = Mock(measure=Mock(side_effect=[asked, pb.MeasureReply()]))
@@ -69,8 +69,9 @@ def report_on_a_new_cluster(tonight, reformat, tmp_path, monkeypatch, respell=st
     disk, encoder = Mock(held_back=HeldBack(tmp_path / "held")), Encoder(SMALL_MODEL)
     for night, task, form, spell in (1, "damage", str, str), (2, tonight, reformat, respell):
         pairs = kestrel.load(task, 0, 1).examples(Random(night), 0, 8)
-        disk.held_back.add(night, 0, [encoder.encode(form(prompt), spell(answer))[:2] for prompt, answer in pairs])
-        disk.held_back.note_leg(night, range(1), f"c{night}")
+        examples = [encoder.encode(form(prompt), spell(answer))[:2] for prompt, answer in pairs]
+        disk.held_back.add(night, 0, examples, [night])
+        disk.held_back.note_leg(night, 0, {night}, f"c{night}")
     ticket = pb.Sealed(body=pb.EvaluationTicket(versions=[pb.FixedVersion(number=5)] * 3).SerializeToString())
     counted = [pb.HeldBack(night=night, cluster=f"c{night}") for night in (1, 2)]
     asked = pb.MeasureReply(ticket=ticket, cluster="c2", counted=counted)

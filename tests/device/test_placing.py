@@ -9,6 +9,8 @@ import pytest
 from fleettune.coordinator.clusters import clustering
 from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.legs import Legs
+from fleettune.device.limits import Stopped
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
 from fleettune.ledger import records
@@ -74,6 +76,31 @@ async def test_a_few_last_examples_of_another_task_are_not_held_back_as_the_firs
         assert held.cluster == servers.ledger.state.devices["van"].cluster == "c1" and len(held.examples) == 8
         assert all("kilos" in ENCODER.decode(ids) for ids, *_ in held.examples)
         assert count == 1 or trained == {"c1": 152, "c2": count}
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [(sums(160) + chats(160), chats(160) + sums(161)), (sums(160), chats(320) + sums(160))],
+    ids=["its tasks change places", "a second task turns up"],
+)
+async def test_held_back_examples_stay_their_own_tasks_over_a_restart_in_mid_round(
+    tmp_path, monkeypatch, before, after
+):
+    run = Legs.run
+
+    def a_short_leg_and_a_stop(self, night, base, reply, backlog, _, waited_s):
+        run(self, night, base, reply, backlog, lambda first, _: first + 16, waited_s)
+        raise Stopped
+
+    async with two_tasks(tmp_path, held_back=8) as servers:
+        await servers.open_round(["van"])
+        with monkeypatch.context() as restart, pytest.raises(Stopped):
+            restart.setattr(Legs, "run", a_short_leg_and_a_stop)
+            await asyncio.to_thread(servers.device("van", before).night)
+        await asyncio.to_thread(servers.device("van", after).night)
+    nights = Disk(tmp_path / "van").held_back.nights
+    held = [(each.cluster, "kilos" in ENCODER.decode(ids)) for each in nights for ids, *_ in each.examples]
+    assert len(held) == 8 and set(held) <= {("c1", True), ("c2", False)}
 
 
 async def test_a_new_tasks_first_caller_waits_for_the_fleet_to_call_before_it_trains_in_another_task(

@@ -45,7 +45,9 @@ def enact(coordinator, record) -> None:
     assert rules.apply(state, state.sequence + 10, 0.0, r.Envelope(record, 0, 0.0)) is None
 
 
-@pytest.mark.parametrize("name", ["model/config.json", "adapter/notes.txt", "adapters/own/notes.txt", "notes.json"])
+@pytest.mark.parametrize(
+    "name", ["model/config.json", "adapter/notes.txt", "adapters/own/notes.txt", "notes.json", "strays"]
+)
 def test_a_folder_with_the_applications_files_under_its_names_is_refused(tmp_path, name):
     plant(tmp_path / name)
     with pytest.raises(UserError, match="is not this device's"):

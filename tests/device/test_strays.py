@@ -247,5 +247,5 @@ async def test_a_task_that_was_put_off_is_measured_on_its_own_examples_alone(tmp
             await declare(servers, "chats", chats(20, 900))
             await night()
         review = state.clusters["c2"].reviews[-1]
-        assert review.outcome == ("released" if is_founded == "that night" else "unmeasured")
+        assert review.outcome == "released"
         assert "earlier" not in review.losses

@@ -26,8 +26,8 @@ async def test_a_measurement_goes_on_where_anothers_revocation_stopped_it(bench:
         ticket=servers.seal.sign(ticket), cluster="c1", counted=[pb.HeldBack(night=1, cluster="c1")]
     )
     disk, link = Mock(held_back=HeldBack(tmp_path / "held")), servers.link("slow")
-    disk.held_back.add(1, 0, random_examples(servers.base.config, 24))
-    disk.held_back.note_leg(1, range(1), "c1")
+    disk.held_back.add(1, 0, random_examples(servers.base.config, 24), [7])
+    disk.held_back.note_leg(1, 0, {7}, "c1")
 
     def report(passes_a_ticket: int) -> pb.MeasureRequest:
         passes, requests = [], []

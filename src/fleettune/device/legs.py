@@ -119,8 +119,9 @@ class Legs:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
             self._subscription.follow(pending.cluster, pending.night)
-            trained = range(pending.position, pending.position + receipt.examples)
-            self._disk.held_back.note_leg(pending.night, trained, pending.cluster)
             if self._disk.inventory.is_next(pending.position, receipt.examples):
-                self._disk.advance(pending.position + receipt.examples)
+                end = pending.position + receipt.examples
+                trained = set(self._disk.inventory.queued_before(end).tolist())
+                self._disk.held_back.note_leg(pending.night, pending.position, trained, pending.cluster)
+                self._disk.advance(end)
         self._disk.clear_pending()

@@ -14,7 +14,7 @@ from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.held_back import places_in_runs
+from fleettune.device.examples.held_back import neighbours_in, places_in_runs
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
@@ -253,16 +253,19 @@ class Device:
         backlog = self._queue(sources, most)
         newest = backlog.held_back.some(0, most)
         runs = self._chooser.sure_runs(newest, backlog.held_back_tasks) if newest else []
-        if most and self._has_new_strays:  # a cluster may yet be founded for them, and they alone can measure it
-            runs += self._chooser.put_off_runs(after=len(newest))
+        for run in self._chooser.put_off_runs() if most else ():  # they alone can measure a cluster founded for them
+            if not held.waits_for(backlog.examples.digests[run.start : run.stop]):
+                runs.append(range(run.start + len(newest), run.stop + len(newest)))
         if runs and runs != [range(backlog.in_turn + len(newest))]:
             places = places_in_runs(runs, most)  # only a reading shows that the newest may be of another task
             del backlog, self._chooser
             backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
             self._disk.record(self._night, "held_back_from_runs", runs=len(places))
-            held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places)
+            held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places, backlog.examples.digests)
         else:
-            held.add(self._night, backlog.first, newest, (0, backlog.first + backlog.in_turn))
+            in_turn = range(backlog.in_turn)
+            held.add(self._night, backlog.first, newest, neighbours_in(backlog.examples.digests, in_turn, in_turn))
+        held.drop_forsaken(self._inventory.queued_before(backlog.total))
         self._disk.sketches.add(backlog.examples, self._chooser.latest_sketches(KEPT))
         self._disk.keep_strays(backlog.still_put_off(self._disk.strays))
         self._disk.save_inventory()
@@ -287,7 +290,7 @@ class Device:
         """Returns why there is no more to do."""
         self._disk.train_in(hello.era, hello.former_era, hello.era_position)
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
-        self._put_off, self._has_new_strays = array("Q"), False
+        self._put_off = array("Q")
         self._notes.began = self._night, self._inventory.position - self._saved
         backlog, fingerprints = self._read_as_heir(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
@@ -337,15 +340,12 @@ class Device:
         """Examples are acknowledged in one order, so those of a spent cluster would keep all others waiting."""
         indices = self._chooser.for_cluster(self._centres, self._inventory.position - backlog.first, cluster)
         self._put_off.extend(backlog.examples.digests[index] for index in indices)
-        self._disk.held_back.put_off(self._night, backlog.first + indices)
         self._disk.record(self._night, "put_off", cluster=cluster, examples=len(indices))
 
     def _put_off_strays(self, backlog: Backlog) -> bool:
         """They may wait for many nights, so the disk remembers them."""
         if indices := self._chooser.in_the_way(self._centres, self._inventory.position - backlog.first):
-            self._disk.held_back.put_off(self._night, backlog.first + np.array(indices))
             self._disk.keep_strays(backlog.digests_of(indices))
-            self._has_new_strays = True
         return bool(indices)
 
     def _leg_stop(self, first: int, cluster: str) -> int:

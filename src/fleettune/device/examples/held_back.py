@@ -2,11 +2,12 @@
 
 import json
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass, field, fields, replace
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from fleettune.device.state_folder import one_at_a_time
 from fleettune.wire.files import erase_file, replace_file
@@ -16,7 +17,7 @@ ONE_IN = 20
 FEWEST = 5
 """From so many new examples one is held back, since nothing is released that no device can measure."""
 MOST_RUNS = 3
-NO_END = 2**32
+NEIGHBOURS = 16
 
 
 def how_many(new_examples: int, most: int) -> int:
@@ -35,19 +36,29 @@ def places_in_runs(runs: Sequence[range], most: int) -> dict[range, range]:
     }
 
 
+def neighbours_in(queue: Sequence[int], run: range, beside: range) -> list[int]:
+    """Some of the queue's digests from all over the part `beside` of a run, if possible ones that no other run has."""
+    digests = np.asarray(queue, np.uint64)
+    near = digests[beside.start : beside.stop]
+    is_own = ~np.isin(near, np.concatenate([digests[: run.start], digests[run.stop :]]))
+    near = near[is_own] if is_own.any() else near
+    return near[np.linspace(0, len(near) - 1, min(NEIGHBOURS, len(near)), dtype=int)].tolist()
+
+
 @dataclass
 class Night:
     """What was held back in one round, from one run of examples."""
 
     number: int
+    """The round. If their run waited for a later one, it becomes that."""
     position: int
     """The device's, when they were chosen. The choice stands once an update has moved that."""
     examples: list[list[Any]]
     """Each as `Batch.of` takes it, with lists for arrays."""
     cluster: str = ""
     """Where that run was last trained. They say nothing of another cluster's task."""
-    run: Sequence[int] = (0, NO_END)
-    """The positions between which the run's examples are queued."""
+    neighbours: list[int] = field(default_factory=list)
+    """The digests of some lines of that run that are not trained yet. Each reading may queue them in another order."""
 
 
 class HeldBack:
@@ -58,7 +69,8 @@ class HeldBack:
     def nights(self) -> list[Night]:
         """Read each time, since another process may have erased them."""
         try:
-            return [Night(**night) for night in json.loads(self._path.read_bytes())]
+            stored, names = json.loads(self._path.read_bytes()), [each.name for each in fields(Night)]
+            return [Night(**{name: night[name] for name in names if name in night}) for night in stored]
         except (FileNotFoundError, ValueError, TypeError):
             return []
 
@@ -72,38 +84,45 @@ class HeldBack:
     def has(self, night: int) -> bool:
         return any(each.number == night for each in self.nights)
 
-    def add(
-        self, night: int, position: int, examples: list[tuple[Any, ...]], run: tuple[int, int] = (0, NO_END)
-    ) -> None:
+    def waits_for(self, digests: Sequence[int]) -> bool:
+        """Whether it has examples that will count for the cluster which comes to train these lines."""
+        return any(_is_among(each, digests) for each in self.nights if not each.cluster)
+
+    def add(self, night: int, position: int, examples: list[tuple[Any, ...]], neighbours: list[int]) -> None:
         if examples:
             plain = [[np.asarray(part).tolist() for part in example] for example in examples]
-            self._change(lambda nights: [*nights, Night(night, position, plain, "", list(run))])
+            self._change(lambda nights: [*nights, Night(night, position, plain, "", neighbours)])
 
-    def add_runs(self, night: int, position: int, examples: list[Any], places: dict[range, range]) -> None:
-        """`examples` are those at the `places`. Each belongs to the cluster in which its neighbours train."""
+    def add_runs(
+        self, night: int, position: int, examples: list[Any], places: dict[range, range], queue: Sequence[int]
+    ) -> None:
+        """`examples` are those at the `places`, and `queue` has the digests of all the others."""
         held = 0
         for run, place in places.items():
-            neighbours = position + run.start + len(run) // 4 - held, position + place.start + 1 - held
-            self.add(night, position, examples[held : held + len(place)], neighbours)
+            rest = range(run.start - held, run.stop - held - len(place))
+            beside = range(rest.start + len(run) // 4, place.start + 1 - held)
+            self.add(night, position, examples[held : held + len(place)], neighbours_in(queue, rest, beside))
             held += len(place)
 
     def drop_unconfirmed(self, position: int) -> None:
         """Drops examples whose holding back no update has confirmed. The inventory treats their lines as new again."""
         self._change(lambda nights: [night for night in nights if night.position < position])
 
-    def note_leg(self, tonight: int, positions: range, cluster: str) -> None:
-        def is_touched(night: Night) -> bool:
-            return night.number == tonight and max(night.run[0], positions.start) < min(night.run[1], positions.stop)
+    def drop_forsaken(self, untrained: ArrayLike) -> None:
+        """Drops those that are of no cluster, and whose neighbours are not among these lines any more."""
+        self._change(lambda nights: [each for each in nights if each.cluster or _is_among(each, untrained)])
 
-        self._change(lambda nights: [replace(each, cluster=cluster) if is_touched(each) else each for each in nights])
+    def note_leg(self, tonight: int, position: int, trained: Collection[int], cluster: str) -> None:
+        """The lines with these digests were trained from that position on, and their neighbours go with them."""
 
-    def put_off(self, tonight: int, positions: np.ndarray) -> None:
-        """The examples at these positions leave their runs, and those behind them move up."""
+        def noted(night: Night) -> Night:
+            left = [digest for digest in night.neighbours if digest not in trained]
+            if left == night.neighbours or (night.cluster and night.number != tonight):
+                return night
+            since = night.position if night.number == tonight else position
+            return replace(night, number=tonight, position=since, cluster=cluster, neighbours=left)
 
-        def moved(night: Night) -> Night:
-            return replace(night, run=(night.run - positions.searchsorted(night.run)).tolist())
-
-        self._change(lambda nights: [moved(each) if each.number == tonight else each for each in nights])
+        self._change(lambda nights: list(map(noted, nights)))
 
     def drop(self, worthless: Collection[tuple[int, str]]) -> None:
         """Those of these nights and clusters, and all but each cluster's latest few nights."""
@@ -130,3 +149,7 @@ class HeldBack:
         with one_at_a_time(self._path.parent):
             if (nights := change(before := self.nights)) != before:
                 replace_file(self._path, json.dumps(list(map(asdict, nights))).encode(), mode=0o600)
+
+
+def _is_among(night: Night, digests: ArrayLike) -> bool:
+    return bool(np.isin(np.asarray(digests, np.uint64), np.array(night.neighbours, np.uint64)).any())

@@ -94,6 +94,11 @@ class Inventory:
         """Whether an update covers the front of this queue. One from before the inventory was lost does not."""
         return position == self.position and examples <= self.count(Status.QUEUED)
 
+    def queued_before(self, position: int) -> np.ndarray:
+        """The digests of the queue's lines up to there."""
+        parts = [lines[(lines["status"] == Status.QUEUED) & (lines["position"] < position)] for lines in self.files]
+        return joined(parts)["digest"]
+
     def advance(self, position: int) -> None:
         """The queue has been acknowledged up to here."""
         for lines in self.files if position > self.position else ():

@@ -124,9 +124,9 @@ class Chooser:
         spans = {range(run.start, run.stop): run.task for run in runs}
         return [span for span, task in spans.items() if task or len(span) >= wire.TELLING] or [max(spans, key=len)]
 
-    def put_off_runs(self, after: int) -> list[range]:
-        """Those that are long enough to tell, if so many more examples came before them."""
-        spans = (range(max(run.start, self._in_turn) + after, run.stop + after) for run in self._runs)
+    def put_off_runs(self) -> list[range]:
+        """Those that are long enough to tell."""
+        spans = (range(max(run.start, self._in_turn), run.stop) for run in self._runs)
         return [span for span in spans if len(span) >= wire.TELLING]
 
     def latest_sketches(self, most: int) -> np.ndarray:

@@ -33,7 +33,8 @@ def measure(
     request, failures = pb.MeasureRequest(round=night), 0
     known: Known = {}
     while True:
-        request.held.extend(pb.HeldBack(night=each.number, cluster=each.cluster) for each in disk.held_back.nights)
+        placed = (each for each in disk.held_back.nights if each.cluster)
+        request.held.extend(pb.HeldBack(night=each.number, cluster=each.cluster) for each in placed)
         reply, request = servers.measure(request), pb.MeasureRequest(round=night)
         disk.held_back.drop([(each.night, each.cluster) for each in reply.worthless])
         if reply.HasField("call_again_s") and limits.affords(0):
