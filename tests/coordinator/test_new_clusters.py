@@ -5,7 +5,7 @@ import pytest
 from fleettune.coordinator.releases import judging
 from fleettune.ledger import records as r
 from tests.coordinator.test_handover import told
-from tests.coordinator.test_releases import UNTRAINED, Fleet
+from tests.coordinator.test_releases import BAD, GOOD, UNTRAINED, Fleet
 from tests.coordinator.test_witnesses import marks
 
 FAILED = judging.Evaluated("set", marks(20, 2.0), marks(0), marks(20, 7.0))
@@ -93,3 +93,42 @@ def test_a_stand_in_that_is_worse_than_the_base_model_is_not_served():
         fleet.measure(name, released_losses=[2 * UNTRAINED] * 8)
     fleet.review()
     assert fleet.cluster.released.weights != parents.weights
+
+
+def first_night_of_small_devices(fleet: Fleet, tonight: int, earlier: int, is_linked: bool, see_new: int = 0) -> None:
+    """The version has learnt tonight's work and forgotten the last cluster's. So many devices see that this is new."""
+    fleet.home = fleet.found("c1")
+    fleet.work("other")
+    for row, name in enumerate(fleet.kinds):
+        old = earlier * (row >= see_new)
+        fleet.measure(
+            name,
+            nights=[2] * tonight + [1] * old,
+            losses=[GOOD] * tonight + [BAD] * old,
+            released_losses=[UNTRAINED] * tonight + [GOOD] * old,
+            base_losses=[UNTRAINED] * tonight,
+            swapped_losses=[BAD if is_linked else GOOD] * tonight,
+            is_new_work=not old,
+        )
+
+
+@pytest.mark.parametrize("against", ["earlier examples", "noise", "an evaluation set"])
+@pytest.mark.parametrize(
+    ("devices", "tonight", "earlier", "see_new"),
+    [(12, 1, 5, 0), (12, 8, 1, 0), (12, 2, 3, 0), (3, 3, 8, 0), (16, 2, 8, 7)],
+)
+def test_a_new_task_is_not_held_by_devices_that_cannot_tell_it_from_the_old(
+    devices, tonight, earlier, see_new, against
+):
+    (fleet := Fleet(devices)).night("right")
+    if has_set := against == "an evaluation set":
+        fleet.propose(r.EvaluationSet("c1", "set"))
+    first_night_of_small_devices(fleet, tonight, earlier, against != "noise", see_new)
+    assert fleet.review(evaluated=FAILED if has_set else None).outcome == "unmeasured" and not fleet.cluster.set_aside
+
+
+@pytest.mark.parametrize(("devices", "tonight"), [(1, 8), (3, 4), (12, 2)])
+def test_enough_small_devices_that_find_the_prompts_unchanged_hold_it(devices, tonight):
+    (fleet := Fleet(devices)).night("right")
+    first_night_of_small_devices(fleet, tonight, 8, is_linked=True)
+    assert fleet.review().outcome == "held"

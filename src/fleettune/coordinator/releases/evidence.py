@@ -6,14 +6,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.coordinator.releases.votes import Rise, badness, consensus, rise
+from fleettune.coordinator.releases.votes import CLIPPED, Rise, badness, consensus, rise
 from fleettune.ledger.records import Measurement
 from fleettune.ledger.review import Loss
 from fleettune.ledger.state import Measuring
+from fleettune.wire.calls import can_compare
 
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the witnesses that must report, of those that are switched off or shut out too; or else so many."""
 MOST_KINDS = 8
+SURE_OF_PROMPTS = 7
+"""Examples beyond each device's first. One with two to four takes another task for its own a third of the time."""
 
 
 class Sample(NamedTuple):
@@ -48,6 +51,8 @@ class Evidence:
         earlier = {each for report in self.reports for each in report.nights} - set(fresh)
         self.earlier, self.unreleased = self._group(heard, earlier), self._group(heard, fresh)
         self.tonight = self._group(heard, [night])
+        self.is_same_work = bool(self.earlier) and _is_same_work(heard, earlier)
+        """Whether a new cluster's prompts are shown to be like those of the `earlier` examples."""
         voteless = {*measuring.guests, *apart} - witnesses
         own = [each for each in self.reports if each.device not in voteless]
         self.trainers = self._group(own, [night])
@@ -76,6 +81,15 @@ class Evidence:
     def _group(self, reports: Sequence[Measurement], nights: Collection[int]) -> list[Sample]:
         samples = [_sample(each, nights) for each in reports if set(each.nights) & set(nights)]
         return samples if self.heard and len(samples) >= max(1 + self._is_large, len(reports) / 2) else []
+
+
+def _is_same_work(reports: Sequence[Measurement], earlier: Collection[int]) -> bool:
+    """A device leaves out earlier examples that it finds to be of other work, and sends them if it cannot tell."""
+    olds = [sum(night in earlier for night in each.nights) for each in reports]
+    counts = [(len(each.nights) - old, old) for each, old in zip(reports, olds, strict=True)]
+    alike = [min(each) - 1 for each in counts if can_compare(*each)]
+    unlike = sum(each.is_new_work for each in reports)
+    return 2 * len(alike) >= len(reports) and sum(alike) >= SURE_OF_PROMPTS and unlike < CLIPPED * len(reports)
 
 
 def _sample(report: Measurement, nights: Collection[int]) -> Sample:

@@ -74,11 +74,12 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     trusted = cluster.trusted_reviews
     if settings.held_back:
         is_first = not (cluster.has_own_release or _may_be_old_work(state, cluster, evidence))
-        verdict = _by_devices(evidence, is_first, trusted[0].drift if trusted else 0.0)
+        may_be_other_work = bool(evidence.earlier) and not (cluster.has_own_release or evidence.is_same_work)
+        verdict = _by_devices(evidence, is_first, may_be_other_work, trusted[0].drift if trusted else 0.0)
     else:
         verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     scores, dissent = None, ""
-    is_same_task = measuring.examiner in (None, measuring.home) and (evidence.earlier or not settings.held_back)
+    is_same_task = measuring.examiner in (None, measuring.home) and (evidence.is_same_work or not settings.held_back)
     if evaluated and measuring.examiner and not (is_same_task or cluster.evaluation_set):
         # It may be a new task, or that one with its prompts in another form. Only the operator can tell.
         if verdict.outcome != "held" and _by_evaluation_set(evaluated, []).outcome != "released":
@@ -139,7 +140,7 @@ def _by_evaluation_set(evaluated: Evaluated, trusted: Sequence[Review]) -> Verdi
     return Verdict(OUTCOMES[worst], why + UNCLEAR * (worst == Rise.UNCLEAR))
 
 
-def _by_devices(evidence: Evidence, is_first: bool, drift: float) -> Verdict:
+def _by_devices(evidence: Evidence, is_first: bool, may_be_other_work: bool, drift: float) -> Verdict:
     def on(group: str, examples: str = "") -> str:
         loss = evidence.losses[group]
         return (
@@ -152,7 +153,7 @@ def _by_devices(evidence: Evidence, is_first: bool, drift: float) -> Verdict:
             return Verdict("held", "its loss on tonight's examples is higher than that of the base model")
         if evidence.rise([each.new_E - each.released_E for each in trainers]) == Rise.CLEAR:
             return Verdict("held", on("tonight", "of tonight's "))
-    if _is_noise(evidence) and not evidence.is_one_for_many:
+    if _is_noise(evidence) and not (evidence.is_one_for_many or may_be_other_work):
         why = "tonight's answers are unlike earlier ones, and fit other prompts as well as their own"
         return Verdict("held", why, is_noise=True)
 
@@ -168,6 +169,8 @@ def _by_devices(evidence: Evidence, is_first: bool, drift: float) -> Verdict:
         lacking = " on examples of released nights" if evidence.heard and not is_first else ""
         return Verdict("unmeasured", f"too few of its devices measured it{lacking}")
     why = on("earlier", "of earlier nights' ") if evidence.earlier else on("all")
+    if may_be_other_work:
+        return Verdict("unmeasured", f"{why}, but its devices hold back too few to tell whether this is another task")
     if evidence.rise(rises) != Rise.CLEAR or evidence.is_one_for_many:
         return Verdict("unmeasured", why + UNCLEAR)
     return Verdict("held", f"{why}. If the answers have changed, a second night that agrees will be released")

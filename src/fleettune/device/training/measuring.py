@@ -18,13 +18,13 @@ from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
 from fleettune.model.tokenizer_settings import open_tokenizer
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import MOST_MEASURED
+from fleettune.wire.calls import MOST_MEASURED, can_compare
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
-UNLIKE, FEWEST_PROMPTS = 0.7, 6
+UNLIKE = 0.7
 
 
 def measure(
@@ -134,7 +134,7 @@ def asks_otherwise(these: Sequence[Tokens], those: Sequence[Tokens]) -> bool:
     def overlap(couples: Iterable[tuple[set[Any], set[Any]]]) -> float:
         return fmean(len(one & other) for one, other in couples)
 
-    if min(len(these), len(those)) < 2 or len(these) + len(those) < FEWEST_PROMPTS:
+    if not can_compare(len(these), len(those)):
         return False
     ours, theirs = ([set(pairwise(_prompt(each).tolist())) for each in group] for group in (these, those))
     return overlap(product(ours, theirs)) < UNLIKE * min(overlap(combinations(group, 2)) for group in (ours, theirs))
