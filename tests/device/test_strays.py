@@ -249,3 +249,20 @@ async def test_a_task_that_was_put_off_is_measured_on_its_own_examples_alone(tmp
         review = state.clusters["c2"].reviews[-1]
         assert review.outcome == "released"
         assert "earlier" not in review.losses
+
+
+async def test_put_off_lines_do_not_move_a_device_whose_last_ones_still_fit_no_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
+    codes = [(f"{n}:", " ".join(f"#{n * k % 97}/{k};" for k in range(1, 9))) for n in range(40)]
+    async with running_servers(tmp_path) as servers:
+        state, day = servers.ledger.state, chats(40) + codes + sums(40)
+        await servers.start_all()
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["desk"])
+        await start(servers, "desk", day)
+        await servers.until(lambda: state.reviewed)
+        await declare(servers, "chats", chats(20, 900))
+        await servers.open_round([])
+        await start(servers, "desk", day + sums(40, 100))
+        assert trained(servers) == {"c1": 40, "c2": 40}
+        assert (state.devices["desk"].excuse, state.devices["desk"].cluster) == ("fits_no_cluster", "c1")

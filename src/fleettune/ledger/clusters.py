@@ -45,8 +45,9 @@ def declare(state: State, record: Declare) -> str | None:
 
 
 def go_home(state: State, device: Device) -> None:
-    """A few last examples of another task do not move a device. The round may close before it can call to say so."""
-    if (seen := device.backlog_report) and seen.home and not device.remaining and seen.home in state.centres:
+    """A few last examples of another task, or put-off ones, do not move a device. It may not call again to say so."""
+    seen = device.backlog_report
+    if seen and seen.home in state.centres and (seen.is_stray or not device.remaining):
         device.cluster = seen.home
 
 
