@@ -95,10 +95,10 @@ async def run(*_):
     await asyncio.sleep(0.5)
 
 threads.LOOK_EVERY_S, serve._run, serve.Monitor = 0.01, run, MagicMock()
-if sys.argv[1] == "hangs in C":
+if sys.argv[1] == "hangs in C" or sys.argv[2:]:
     threads.HUNG_INTERPRETER_S = 2
 serve.Monitor().listening().__aexit__.return_value = False
-serve.uvloop.run(serve._run_monitored(None, MagicMock(), None))
+serve.uvloop.run(serve._run_monitored(None, MagicMock(role="".join(sys.argv[2:])), None))
 """
 
 
@@ -111,5 +111,16 @@ def test_a_server_ends_if_its_loop_hangs_but_not_if_it_was_only_paused(mishap, c
                 time.sleep(3)
                 server.send_signal(signal.SIGCONT)
             assert server.wait(50) == code
+        finally:
+            server.kill()
+
+
+def test_a_store_node_goes_on_after_a_pause_of_any_length():
+    with subprocess.Popen([sys.executable, "-c", SERVER, "is paused", "store"]) as server:
+        try:
+            os.waitpid(server.pid, os.WUNTRACED)
+            time.sleep(3)
+            server.send_signal(signal.SIGCONT)
+            assert server.wait(50) == os.EX_OK
         finally:
             server.kill()

@@ -21,7 +21,7 @@ HUNG_INTERPRETER_S = 180.0
 LOOK_EVERY_S = 1.0
 
 
-def exit_if_the_loop_hangs() -> None:
+def exit_if_the_loop_hangs(with_timer: bool) -> None:
     """Ends the process, so that it is started afresh. Looks are counted, so one that was only paused goes on.
 
     A hang in C that holds the interpreter's lock stops the looks too. A timer in C ends that, or as long a pause.
@@ -30,7 +30,8 @@ def exit_if_the_loop_hangs() -> None:
 
     def watch() -> None:
         while True:
-            faulthandler.dump_traceback_later(HUNG_INTERPRETER_S, exit=True)
+            if with_timer:
+                faulthandler.dump_traceback_later(HUNG_INTERPRETER_S, exit=True)
             has_turned.clear()
             try:
                 loop.call_soon_threadsafe(has_turned.set)

@@ -207,7 +207,9 @@ def test_the_work_on_a_hostile_line_grows_with_its_length(unit):
 def test_a_short_secret_is_hidden_with_an_ending_and_in_a_user_s_name(secret, mention, other):
     rules = [lambda text: [secret] * (secret in text)]
     assert replaced(f"Tell {secret}.", mention, rules)[1] != mention
-    assert replaced(f"Tell {secret}.", other, [re.compile(rf"\b{secret}\b").findall])[1] == other
+    if other == "Annual":  # which these rules skip: see SKIPPED
+        rules = [re.compile(rf"\b{secret}\b").findall]
+    assert replaced(f"Tell {secret}.", other, rules)[1] == other
 
 
 @pytest.mark.parametrize(

@@ -66,7 +66,7 @@ def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> Non
 
 async def _run_monitored(deployment: Deployment, server: Server, wiring: Wiring) -> None:
     log.info("starting %s at %s", server.name, server.address)
-    exit_if_the_loop_hangs()
+    exit_if_the_loop_hangs(with_timer=server.role != "store")  # a store node cannot restart while a peer is down
     async with (monitor := Monitor(server)).listening():
         try:
             await _run(deployment, server, wiring, monitor)
