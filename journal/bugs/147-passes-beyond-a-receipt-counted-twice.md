@@ -18,7 +18,7 @@ A leg that cannot close, as when its split server has died, asks an aggregator f
 The counts are still the split server's, which reach the ledger through the owner. It gets none that would count a pass whose gradient it never had.
 In an emulated night of 24 devices and 13,439 examples, split servers were killed six times, paused once and cut off once. The audit found 2,136 examples that moved a replica and were trained again before this, and none with it.
 
-**Still open.** A device that dies, or that no aggregator answers in time, or that loses the reply to a pass which is then stored, or whose pass is stored over 6 s late. Such a pass cannot be taken out, for the reason in [10](10-a-revocation-missed-a-cluster-that-its-device-had-left.md). The next leg could leave those examples out of the replica's sum,
+**Still open.** A device that dies, or that no aggregator answers in time, or that loses the reply to a pass which is then stored, or whose pass is stored over 6 s late, or that is stopped while it waits. A tester saw 32 to 128 examples of a leg learnt twice so, in 2 of 4 power cuts of the store's leader, and in 2 of 3 such stops. A longer wait was not tried: it would add to a stall that is already near 30 s. Such a pass cannot be taken out, for the reason in [10](10-a-revocation-missed-a-cluster-that-its-device-had-left.md). The next leg could leave those examples out of the replica's sum,
 but no server can tell that they are the same examples, and if the device's files had changed it would acknowledge some that were never learnt. That would need a bookmark with each pass, and was not built.
 
 **Failed attempt.** The ledger counted a lost leg's stored examples as saved when its device asked for the next. A real device was killed after 160 of its 400 examples, and started again. None was trained twice.
