@@ -132,3 +132,31 @@ def test_enough_small_devices_that_find_the_prompts_unchanged_hold_it(devices, t
     (fleet := Fleet(devices)).night("right")
     first_night_of_small_devices(fleet, tonight, 8, is_linked=True)
     assert fleet.review().outcome == "held"
+
+
+def after_a_retirement_with_no_heir() -> Fleet:
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.propose(r.Retire("c1", ""))
+    fleet.home = fleet.found()
+    return fleet
+
+
+@pytest.mark.parametrize("evaluated", [None, judging.Evaluated("set", marks(10), marks(0), marks(20, 7.0))])
+def test_the_nights_of_a_retired_clusters_successor_add_up_until_it_is_as_good(evaluated, tmp_path):
+    fleet = after_a_retirement_with_no_heir()
+    good = fleet.state.clusters["c1"].released.weights
+    fleet.propose(r.EvaluationSet("c1", "set" if evaluated else ""))
+    for nights in 2, 3:
+        fleet.work("right")
+        half_learnt = fleet.cluster.head.weights
+        for name in fleet.kinds:
+            fleet.measure(name, losses=[BAD] * 8 * nights)
+        assert fleet.review(evaluated=evaluated).outcome == "unmeasured" and not fleet.cluster.set_aside
+        assert fleet.state.clusters[told(fleet)].released.weights == good
+    assert fleet.night("right") == "released" and fleet.started_from == half_learnt
+    assert told(fleet) == "c2" and not fleet.breaches(tmp_path)
+
+
+def test_a_retired_clusters_successor_is_still_held_for_noise():
+    assert after_a_retirement_with_no_heir().night("shuffled") == "held"

@@ -20,6 +20,8 @@ UNLEARNT = 0.5
 STRAGGLERS_S = 10.0
 OUTCOMES: dict[Rise, Outcome] = {Rise.NONE: "released", Rise.UNCLEAR: "unmeasured", Rise.CLEAR: "held"}
 UNCLEAR = ", which is slight or may be chance"
+SECOND_NIGHT = ". If the answers have changed, a second night that agrees will be released"
+BEHIND = ", so its devices keep the retired cluster's adapter until it has caught up"
 
 
 class Verdict(NamedTuple):
@@ -27,6 +29,8 @@ class Verdict(NamedTuple):
     why: str
     is_noise: bool = False
     drift: float = 0.0
+    is_behind: bool = False
+    """Whether it is held only for being worse than the version in use."""
 
 
 class Evaluated(NamedTuple):
@@ -93,13 +97,20 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
             dissent = f"the devices would have {'held' if would_hold else 'released'} it: {devices.why}"
         if devices.outcome == "changed" and verdict.outcome == "released":
             verdict = verdict._replace(outcome="changed")
-    head, (outcome, why, is_noise, drift) = cluster.head, verdict
+    if verdict.is_behind and _succeeds_a_retired_cluster(state, measuring):
+        verdict = Verdict("unmeasured", verdict.why.removesuffix(SECOND_NIGHT) + BEHIND)
+    head, (outcome, why, is_noise, drift, _) = cluster.head, verdict
     handover = Handover(state, name, evidence, outcome, is_gated=bool(settings.held_back))
     dissent = "; and ".join(filter(None, [measuring.notice, dissent, handover.notice]))
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
     each_device = handover.failed, handover.strays, sorted(handover.withheld)
     findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task
     return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings)
+
+
+def _succeeds_a_retired_cluster(state: State, measuring: Measuring) -> bool:
+    """It did not begin from that one's weights, so each hold would take it back to where it is far worse still."""
+    return bool(measuring.home and state.clusters[measuring.home].ended)
 
 
 def _may_be_old_work(state: State, cluster: Cluster, evidence: Evidence) -> bool:
@@ -137,7 +148,7 @@ def _by_evaluation_set(evaluated: Evaluated, trusted: Sequence[Review]) -> Verdi
         rise([released.matches_E - new.matches_E], MATCH_TOLERANCE, missed),
     )
     why = beside(released, "the base model" if released is base else "the released version")
-    return Verdict(OUTCOMES[worst], why + UNCLEAR * (worst == Rise.UNCLEAR))
+    return Verdict(OUTCOMES[worst], why + UNCLEAR * (worst == Rise.UNCLEAR), is_behind=worst == Rise.CLEAR)
 
 
 def _by_devices(evidence: Evidence, is_first: bool, may_be_other_work: bool, drift: float) -> Verdict:
@@ -148,12 +159,13 @@ def _by_devices(evidence: Evidence, is_first: bool, may_be_other_work: bool, dri
             f"and that of the model in use {loss.released_loss:.3f}"
         )
 
+    is_noise = _is_noise(evidence) and not (evidence.is_one_for_many or may_be_other_work)
     if trainers := evidence.trainers:
         if consensus([each.new_E - each.base_E for each in trainers]) > 0:
             return Verdict("held", "its loss on tonight's examples is higher than that of the base model")
         if evidence.rise([each.new_E - each.released_E for each in trainers]) == Rise.CLEAR:
-            return Verdict("held", on("tonight", "of tonight's "))
-    if _is_noise(evidence) and not (evidence.is_one_for_many or may_be_other_work):
+            return Verdict("held", on("tonight", "of tonight's "), is_behind=not is_noise)
+    if is_noise:
         why = "tonight's answers are unlike earlier ones, and fit other prompts as well as their own"
         return Verdict("held", why, is_noise=True)
 
@@ -173,7 +185,7 @@ def _by_devices(evidence: Evidence, is_first: bool, may_be_other_work: bool, dri
         return Verdict("unmeasured", f"{why}, but its devices hold back too few to tell whether this is another task")
     if evidence.rise(rises) != Rise.CLEAR or evidence.is_one_for_many:
         return Verdict("unmeasured", why + UNCLEAR)
-    return Verdict("held", f"{why}. If the answers have changed, a second night that agrees will be released")
+    return Verdict("held", why + SECOND_NIGHT, is_behind=True)
 
 
 def _is_noise(evidence: Evidence) -> bool:
