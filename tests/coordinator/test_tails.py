@@ -46,10 +46,9 @@ class Late(Fleet):
         nights = [each.night for each in self.held[name]] * 8
         losses = ([each] * len(nights) for each in (last, in_use))
         about = "c1", night, self.cluster.head.weights, name, "box", False, nights
-        report = r.Measurement(*about, *losses, [UNTRAINED] * 8, [SWAPPED] * 8)
-        self.propose(
-            replace(report, before_tail_losses=[before] * len(nights), before_tail_swapped_losses=[SWAPPED] * 8)
-        )
+        swapped = [SWAPPED] * nights.count(night)
+        report = r.Measurement(*about, *losses, [UNTRAINED] * len(swapped), swapped)
+        self.propose(replace(report, before_tail_losses=[before] * len(nights), before_tail_swapped_losses=swapped))
 
     def end(self, *reports: tuple[float, float]) -> str:
         """Closes the round, and cuts off the tail if these losses with it and without it show harm."""
@@ -95,8 +94,8 @@ def test_a_hold_after_a_cut_sets_the_rest_aside_and_a_release_by_hand_brings_bac
 
 @pytest.mark.parametrize(
     "reports",
-    [[UNHARMED] * 5, [(1e5, 0.0), *[UNHARMED] * 4], [(1e5, 0.0), UNHARMED, UNHARMED], [HARMED] * 2],
-    ids=["no harm", "a liar among five", "a liar among three", "too few have measured"],
+    [[UNHARMED] * 5, [(1e5, 0.0), *[UNHARMED] * 4], [(1e5, 0.0), UNHARMED, UNHARMED]],
+    ids=["no harm", "a liar among five", "a liar among three"],
 )
 def test_a_tail_stays_unless_the_witnesses_show_harm(reports):
     (fleet := Late(5)).train_with_a_tail()
@@ -106,6 +105,27 @@ def test_a_tail_stays_unless_the_witnesses_show_harm(reports):
     fleet.review()
     assert fleet.cluster.head.weights == last and not fleet.cluster.set_aside
     assert fleet.before.weights not in needed_blobs(fleet.state)
+
+
+@pytest.mark.parametrize("heard", [0, 2])
+@pytest.mark.parametrize("meanwhile", ["nothing", "the thief trains", "a restore"])
+def test_a_tail_that_too_few_measured_is_judged_before_the_first_release(heard, meanwhile, tmp_path):
+    (fleet := Late(5)).train_with_a_tail()
+    last, more = fleet.cluster.head.weights, 8 * (meanwhile == "the thief trains")
+    assert not fleet.end(*[HARMED] * heard) and fleet.review().outcome == "unmeasured"
+    assert fleet.cluster.head.weights == last and not fleet.cluster.set_aside
+    if meanwhile == "a restore":
+        fleet.propose(r.Restored(1))
+    fleet.open()
+    for name in fleet.kinds:
+        fleet.report_backlog(name, more * (name == "d0"), "c1", measures=True)
+    if more:
+        fleet.leg("d0", "c1", more), fleet.publish("c1")
+    assert fleet.before.weights in needed_blobs(fleet.state)
+    assert fleet.end(THIEF, *[HARMED] * 4) and fleet.review().outcome == "released"
+    assert fleet.cluster.released.weights == fleet.before.weights and fleet.cluster.set_aside == 40 + more
+    for found in breaches(fleet, tmp_path):
+        assert all(f"of leg {fleet.spanning.number} " in each for each in found)
 
 
 def test_the_evaluation_set_decides_whether_a_tail_did_harm():

@@ -32,6 +32,8 @@ def do_without(state: State, missing: set[str]) -> None:
         _keep_bare_weights(cluster, missing)
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
         cluster.withheld |= {each: Version(0, 0) for each, kept in cluster.withheld.items() if kept.weights in missing}
+        if cluster.tail and cluster.tail.before.blobs & missing:
+            cluster.tail = None
         if cluster.evaluation_set in missing:
             cluster.evaluation_set = ""
         if cluster.released.weights in missing:

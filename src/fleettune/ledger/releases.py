@@ -19,7 +19,7 @@ KEPT_REVIEWS = 30
 def begin_round(state: State, secret: int) -> None:
     state.round.secret = secret
     for cluster in state.clusters.values():
-        cluster.measuring = None
+        cluster.measuring, cluster.tail = None, None if cluster.has_own_release else cluster.tail
 
 
 def count_work(cluster: Cluster, device: str, examples: int) -> None:
@@ -95,7 +95,9 @@ def review(state: State, record: Review) -> str | None:
             _release_head(state, cluster)
     elif cluster.is_rolled_back:
         _renumber_release(state, cluster)
-    cluster.measuring, cluster.tail, cluster.is_rolled_back = None, None, False
+    if not (record.outcome == "unmeasured" and record.is_unheard):
+        cluster.tail = None
+    cluster.measuring, cluster.is_rolled_back = None, False
     cluster.reviews = [*cluster.reviews, replace(record, strays=[])][-KEPT_REVIEWS:]
     if cluster.has_own_release:
         return None
@@ -164,7 +166,7 @@ def _all(_: object) -> bool:
 
 def _release_head(state: State, cluster: Cluster) -> None:
     cluster.stands_in &= cluster.head.weights == cluster.released.weights
-    cluster.released, cluster.measuring, state.released_at = cluster.head, None, state.time
+    cluster.released, cluster.measuring, cluster.tail, state.released_at = cluster.head, None, None, state.time
 
 
 def _is_out_of_reach(state: State, cluster: Cluster, highest: int) -> bool:

@@ -61,6 +61,9 @@ class Review(msgspec.Struct, frozen=True):
     may_be_spoilt: bool = False
     """Whether its devices came from another cluster, and have not plainly taken up another task."""
 
+    is_unheard: bool = False
+    """Whether too few measured the examples of the nights in question to judge a tail."""
+
     @property
     def is_release(self) -> bool:
         return self.outcome in ("released", "changed", "overruled")

@@ -204,7 +204,7 @@ class Cluster(Struct):
     founded_at: float = 0.0
     """By the store's clock. It tells this cluster from one of the same name in another history."""
     tail: Tail | None = None
-    """Of its latest stint."""
+    """Until it has been measured."""
 
     @property
     def has_own_release(self) -> bool:

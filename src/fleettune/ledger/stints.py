@@ -17,7 +17,9 @@ def count(cluster: Cluster, leg: int, examples: int) -> None:
 
 def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
     """Called before the head takes these weights. Returns the examples that this sets aside, for that reason."""
-    cluster.stints[-1].last_weights, cluster.tail = cluster.head.weights, None
+    cluster.stints[-1].last_weights = cluster.head.weights
+    if weights != cluster.head.weights:
+        cluster.tail = None
     behind, set_aside = {each.began_in for each in _behind(cluster, weights)}, 0
     for stint in cluster.stints:
         if stint.began_in in behind:
@@ -30,10 +32,11 @@ def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
 
 
 def split(cluster: Cluster, after: Version, examples: int) -> None:
-    """Ends the latest stint at one of its versions. So many of its examples came later."""
-    latest = cluster.stints[-1]
-    latest.last_weights, latest.examples = after.weights, latest.examples - examples
-    cluster.stints.append(Stint(after.number, latest.round, after.weights, examples=examples))
+    """Ends a stint at one of its versions. So many examples came later, in it and in the stints since."""
+    at = sum(each.began_in < after.number for each in cluster.stints)
+    whole, examples = cluster.stints[at - 1], examples - sum(each.examples for each in cluster.stints[at:])
+    cluster.stints.insert(at, Stint(after.number, whole.round, after.weights, whole.last_weights, examples))
+    whole.last_weights, whole.examples = after.weights, whole.examples - examples
 
 
 def forget_before(cluster: Cluster, night: int) -> None:

@@ -2,6 +2,9 @@
 
 They may have taught it labels of their own, or made some up. Only the fleet's examples can tell which, so the version
 from before the tail is kept and measured too. If the tail has done harm it is cut off, and that version is judged.
+
+Before a cluster's first release nothing else would show the harm, so a tail that too few measured is kept for the next
+verdict, and whatever is trained until then is part of it.
 """
 
 from collections import Counter
@@ -18,6 +21,8 @@ NAMED = 3
 def follow(state: State, name: str, is_in_tail: bool) -> None:
     """Called before the head takes in more steps."""
     cluster = state.clusters[name]
+    if cluster.tail and cluster.tail.before.number < state.round.opened_in:
+        return
     if not is_in_tail:
         cluster.tail = None
     elif cluster.tail is None and cluster.head.weights != cluster.stints[-1].first_weights:
@@ -35,8 +40,9 @@ def cut(state: State, name: str, why: str) -> None:
     cluster = state.clusters[name]
     tail, measuring, night = cluster.tail, cluster.measuring, state.round.number
     assert tail and measuring
+    began = cluster.stint_of(tail.before.number) or cluster.stints[0]
     stints.split(cluster, tail.before, sum(tail.saved.values()))
-    examples = lineage.begin(state, name, tail.before, f"the tail of round {night} did harm")
+    examples = lineage.begin(state, name, tail.before, f"the tail of round {began.round} did harm")
     cluster.kept[night] = cluster.head
     measuring.reports = [(at, _of_earlier_version(report, tail.before.weights)) for at, report in measuring.reports]
     whose = "".join(f", {saved:,} from {device}" for device, saved in Counter(tail.saved).most_common(NAMED))

@@ -75,6 +75,10 @@ class Evidence:
         rises = [swapped_E - own_E for own_E, swapped_E in pairs if len(swapped_E)]
         return self.is_most(len(rises)) and self.rise(rises) == Rise.CLEAR
 
+    @property
+    def can_judge_a_tail(self) -> bool:
+        return bool(self.unreleased) and not self.is_one_for_many
+
     def is_most(self, devices: int) -> bool:
         return 2 * devices > self.heard
 

@@ -62,12 +62,12 @@ def harm_of_tail(state: State, name: str, marks: Sequence[Marks] = ()) -> str:
             return f"it raised the loss on the evaluation set from {before.score.loss:.3f} to {new.score.loss:.3f}"
         return ""
     evidence = Evidence(cluster.measuring, night, cluster.fresh_nights(night))
-    rises = [each.new_E - each.before_tail_E for each in evidence.tonight]
-    if not rises or evidence.is_one_for_many or evidence.rise(rises) != Rise.CLEAR:
+    rises = [each.new_E - each.before_tail_E for each in evidence.unreleased]
+    if not evidence.can_judge_a_tail or evidence.rise(rises) != Rise.CLEAR:
         return ""
-    earlier = consensus([np.expm1(each.before_tail_E) for each in evidence.tonight])
-    later = consensus([np.expm1(each.new_E) for each in evidence.tonight])
-    return f"it raised the loss on tonight's held-back examples from {earlier:.3f} to {later:.3f}"
+    earlier = consensus([np.expm1(each.before_tail_E) for each in evidence.unreleased])
+    later = consensus([np.expm1(each.new_E) for each in evidence.unreleased])
+    return f"it raised the loss on the latest held-back examples from {earlier:.3f} to {later:.3f}"
 
 
 def review(state: State, name: str, settings: Settings, evaluated: Evaluated | None = None) -> Review:
@@ -105,7 +105,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
     each_device = handover.failed, handover.strays, sorted(handover.withheld)
     findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task
-    return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings)
+    return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings, not evidence.can_judge_a_tail)
 
 
 def _succeeds_a_retired_cluster(state: State, measuring: Measuring) -> bool:
