@@ -50,6 +50,40 @@ def test_it_is_announced_to_the_devices_of_a_retired_cluster():
     assert downloads(fleet).announce(pb.HelloReply(), "d0", config, 1.0).released["c1"] == fleet.cluster.released.number
 
 
+def announced(fleet: Fleet) -> dict[str, int]:
+    return dict(downloads(fleet).announce(pb.HelloReply(), "d0", Mock(layers=0), 1.0).released)
+
+
+def test_a_retired_clusters_release_stays_in_reach_of_the_devices_that_use_it(tmp_path):
+    fleet, _ = twice_released()
+    fleet.propose(r.Retire("c1", "the operator said so"))
+    assert announced(fleet)["c1"] == offer(fleet).version
+    fleet.home = fleet.found()
+    fleet.work("right")
+    assert offer(fleet).version and not fleet.breaches(tmp_path)
+
+
+def test_one_to_the_initial_adapter_is_offered_as_the_base_model_also_where_the_release_stood_in(tmp_path):
+    fleet = Fleet()
+    fleet.open(), fleet.found(), fleet.close()
+    initial = fleet.cluster.head
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    fleet.night("shuffled")
+    fleet.propose(r.Rollback("c1", initial.number))
+    assert offer(fleet).is_base and announced(fleet) == dict.fromkeys(["c1", "c2"], offer(fleet).version)
+    assert not fleet.cluster.released.weights and not fleet.breaches(tmp_path)
+
+
+def test_a_release_by_hand_reaches_devices_that_have_since_trained_a_night_that_nobody_measured(tmp_path):
+    fleet, _ = twice_released()
+    assert fleet.night("wrong") == "held"
+    fleet.propose(r.Release("c1", fleet.cluster.reviews[-1].version))
+    fleet.work("wrong"), fleet.work("wrong")
+    assert fleet.review().outcome == "unmeasured"
+    assert offer(fleet).version and not fleet.breaches(tmp_path)
+
+
 def with_d0_on_the_first_release():
     fleet = Fleet(6)
     fleet.night("right")
@@ -62,6 +96,27 @@ def test_a_rollback_to_the_release_that_fails_a_device_does_not_hand_it_that_rel
     fleet, _ = with_d0_on_the_first_release()
     fleet.propose(r.Rollback("c1", fleet.cluster.released.number))
     assert not is_offered(fleet, "d0") and is_offered(fleet, "d1")
+
+
+def test_nor_does_one_that_takes_back_another():
+    fleet, first = with_d0_on_the_first_release()
+    second = fleet.cluster.released
+    fleet.propose(r.Rollback("c1", first.number))
+    assert is_offered(fleet, "d0")
+    fleet.propose(r.Rollback("c1", second.number))
+    assert not is_offered(fleet, "d0") and is_offered(fleet, "d1")
+    assert fleet.cluster.withheld["d0"].weights == first.weights
+
+
+def test_a_release_by_hand_reaches_a_withheld_device_that_has_trained_since(tmp_path):
+    fleet, _ = with_d0_on_the_first_release()
+    fleet.open()
+    fleet.report_backlog("d0", 8, other := fleet.found("c1"), measures=True)
+    fleet.leg("d0", other, 8), fleet.publish(other)
+    fleet.propose(r.Release("c1", fleet.cluster.reviews[-1].version))
+    assert offer(fleet).version
+    fleet.close()
+    assert not fleet.breaches(tmp_path)
 
 
 @pytest.mark.parametrize("outcome", ["released", "withdrawn"])

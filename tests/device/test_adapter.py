@@ -155,6 +155,17 @@ def test_a_device_fetches_each_of_its_clusters_in_16_bits_and_a_hold_costs_no_do
     assert in_use(coordinator) == 9 and not coordinator.offsets
 
 
+def test_a_rollback_to_the_initial_adapter_replaces_the_one_in_use(coordinator):
+    wake = subscribed(coordinator, Limits(), "c1")
+    coordinator.release("c1", 5), wake()
+    coordinator.state.clusters["c1"].released = Version(7, 2)
+    wake()
+    assert in_use(coordinator) == 7
+    assert not any(b_RO.any() for _, b_RO in import_peft(coordinator.folder / "adapter", CONFIG).values())
+    coordinator.release("c1", 8), wake()
+    assert coordinator.fetch() == 8
+
+
 def test_a_release_that_was_missed_is_fetched_after_a_later_one_of_another_task(coordinator):
     wake = subscribed(coordinator, Limits(), "c1", "c2")
     coordinator.release("c2", 6), wake()

@@ -87,11 +87,13 @@ class Adapters:
         while True:
             offer = self._offer(task)
             have = Facts.read(link := self._folder.link_of(offer.cluster))
-            if not offer.version or (have and offer.version < have.version):
+            if offer.is_base or not offer.version or (have and offer.version < have.version):
                 break
             if have == Facts.of(offer) or self._install(offer, on_offer):
                 break
-        if offer.is_base and not have:
+        if offer.is_base and (not have or offer.version > have.version):
+            if offer.version:
+                on_offer(offer)
             self._install_base(offer, is_own=not task)
         if not task:
             self._folder.prefer(offer.cluster)
@@ -149,12 +151,14 @@ class Adapters:
         return True
 
     def _install_base(self, offer: pb.AdapterReply, is_own: bool) -> None:
-        """An adapter that changes nothing, as version 0, so that the application has one to load."""
+        """An adapter that changes nothing, so that the application has one to load. It is version 0 unless released."""
         offer.ClearField("sha256")
         folder = self._folder.place_for(offer)
         with self._folder.alone():
-            export_peft(initial_adapter(self._config, 1), self._config, folder, dtype="float16")
-            self._folder.put_in_use(offer)
+            if not Facts.read(folder):
+                export_peft(initial_adapter(self._config, 1), self._config, folder, dtype="float16")
+            if offer.version >= self._folder.version_of(offer.cluster):
+                self._folder.put_in_use(offer)
         if is_own and not self._folder.in_use.exists():
             self._folder.prefer(offer.cluster, least_version=0)
 

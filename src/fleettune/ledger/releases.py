@@ -36,7 +36,7 @@ def begin_measuring(state: State) -> None:
             cluster.measuring = witnesses.summon(state, name, most_are_done)
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
-        elif _is_out_of_reach(state, cluster, highest):
+        elif _is_out_of_reach(state, name, highest):
             _renumber_release(state, cluster)
 
 
@@ -93,11 +93,11 @@ def review(state: State, record: Review) -> str | None:
         cluster.unreviewed = dict(carried)
         if record.is_release or cluster.has_own_release:
             _release_head(state, cluster)
-    elif cluster.is_rolled_back:
+    elif cluster.is_chosen_by_hand:
         _renumber_release(state, cluster)
     if not (record.outcome == "unmeasured" and record.is_unheard):
         cluster.tail = None
-    cluster.measuring, cluster.is_rolled_back = None, False
+    cluster.measuring, cluster.is_chosen_by_hand = None, False
     cluster.reviews = [*cluster.reviews, replace(record, strays=[])][-KEPT_REVIEWS:]
     if cluster.has_own_release:
         return None
@@ -112,6 +112,7 @@ def overrule(state: State, record: Release) -> str | None:
     cluster = state.clusters.get(record.cluster)
     if cluster and not cluster.is_unreleased and (cluster.withheld or cluster.waiting):
         serving.hand_to_all(state, record.cluster)
+        _renumber_release(state, cluster)
         return None
     if cluster is None or not cluster.is_unreleased or (latest := cluster.reviews[-1]).version != record.version:
         return f"version {record.version} is not waiting to be released"
@@ -140,10 +141,9 @@ def roll_back(state: State, record: Rollback) -> str | None:
             cluster.reviews[index] = each if each.is_release else replace(each, outcome="overruled")
         elif each.version > (verdict.version if verdict else target.number) and each.outcome != "held":
             cluster.reviews[index] = replace(each, outcome="withdrawn")
-    cluster.unreviewed, cluster.is_rolled_back = {}, True
-    for device in cluster.served.keys() - (verdict.withheld if verdict else []):
-        cluster.withheld.pop(device, None)
+    cluster.unreviewed, cluster.is_chosen_by_hand = {}, True
     withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
+    serving.withhold_as_before(cluster, verdict.withheld if verdict else [], {target.weights, *withdrawn})
     for other in state.clusters.values():
         if other.stands_in and other is not cluster and other.released.weights in withdrawn:
             _stand_in(state, other, target)
@@ -169,17 +169,18 @@ def _release_head(state: State, cluster: Cluster) -> None:
     cluster.released, cluster.measuring, cluster.tail, state.released_at = cluster.head, None, None, state.time
 
 
-def _is_out_of_reach(state: State, cluster: Cluster, highest: int) -> bool:
+def _is_out_of_reach(state: State, name: str, highest: int) -> bool:
     """Whether a device may have missed its release, and has since trained on a later version of another task."""
-    if not cluster.is_rolled_back:
-        served = () if cluster.ended else cluster.served
+    cluster = state.clusters[name]
+    if not cluster.is_chosen_by_hand:
+        served = (each for each in cluster.served if not cluster.ended or state.devices[each].uses == name)
         highest = max((state.devices[each].highest_version for each in served), default=0)
     return cluster.released.number < highest
 
 
 def _renumber_release(state: State, cluster: Cluster) -> None:
     """A device that has trained since may not fetch it under its old number, and would keep what it had."""
-    if cluster.released.weights:
+    if cluster.released.number:
         is_head = cluster.released == cluster.head
         cluster.released, state.released_at = replace(cluster.released, number=state.number), state.time
         cluster.head = cluster.released if is_head else cluster.head
@@ -188,7 +189,8 @@ def _renumber_release(state: State, cluster: Cluster) -> None:
 def _stand_in(state: State, cluster: Cluster, used: Version) -> None:
     """Serves what a new cluster's devices were using, under a number that they may fetch."""
     is_held = cluster.head.number == state.number
-    if used.weights and (not is_held or cluster.head.weights == used.weights):  # a number names one set of weights
+    is_number_free = not is_held or cluster.head.weights == used.weights  # a number names one set of weights
+    if (used.weights or cluster.stands_in) and is_number_free:
         cluster.released = cluster.head if is_held else replace(used, number=state.number)
         cluster.stands_in, state.released_at = True, state.time
 

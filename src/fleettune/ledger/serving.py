@@ -47,8 +47,18 @@ def hand_to_all(state: State, name: str) -> None:
     """On the operator's word."""
     cluster = state.clusters[name]
     cluster.withheld, cluster.waiting, cluster.reviews[-1] = {}, {}, replace(cluster.reviews[-1], dissent="")
+    cluster.is_chosen_by_hand = True
     _serve(state, cluster, [each for each, device in state.devices.items() if device.cluster == name])
     _move(state, name)
+
+
+def withhold_as_before(cluster: Cluster, failed: Collection[str], not_to_keep: Collection[str]) -> None:
+    """At a rollback, the devices that its target `failed` keep what they have, unless the operator wants that gone."""
+    for device in cluster.served:
+        if device not in failed:
+            cluster.withheld.pop(device, None)
+        elif cluster.released.weights not in not_to_keep:
+            cluster.withheld.setdefault(device, cluster.released)
 
 
 def note_lost_adapters(state: State, device: str) -> None:

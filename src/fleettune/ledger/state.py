@@ -188,8 +188,8 @@ class Cluster(Struct):
     reviews: list[Review] = []
     unreviewed: dict[str, int] = {}
     """Each device's acknowledged examples that no release or hold has covered yet."""
-    is_rolled_back: bool = False
-    """Whether it was rolled back since its latest review."""
+    is_chosen_by_hand: bool = False
+    """Whether the operator has rolled it back or released it since its latest review."""
     evaluation_set: str = ""
     """A blob of the operator's examples, if there is one."""
     served: dict[str, int] = {}
@@ -257,7 +257,7 @@ class Cluster(Struct):
         """Whether its latest night's version waits for the operator."""
         if not self.reviews or self.reviews[-1].outcome not in ("held", "unmeasured"):
             return False
-        return not self.is_rolled_back
+        return not self.is_chosen_by_hand
 
 
 class Device(Struct, gc=False):

@@ -632,7 +632,7 @@ class AdapterReply(_message.Message):
     """with a piece"""
     data: _builtins.bytes
     is_base: _builtins.bool
-    """of a new cluster with no version for this device: the base model stands in"""
+    """the base model stands in, for a new cluster with no version for this device or by a rollback"""
     model: _builtins.str
     """with the next, as in a HelloReply"""
     era: _builtins.int

@@ -34,7 +34,8 @@ class AdapterDownloads:
         hello.cluster, hello.reviewed = served_by(state, device) or "", state.reviewed
         if hello.reviewed or state.round.open:
             for name, cluster in state.clusters.items():
-                if cluster.released.weights and (cluster.is_rolled_back or not cluster.ended):
+                is_wanted = not cluster.ended or cluster.is_chosen_by_hand or name == hello.cluster
+                if cluster.released.number and is_wanted:
                     if is_offered(state, device, cluster):
                         hello.released[name] = cluster.released.number
                     hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
@@ -56,7 +57,7 @@ class AdapterDownloads:
             return pb.AdapterReply()
         cluster = clusters[name]
         version = cluster.released
-        is_for_it = version.weights and is_offered(self._state, device, cluster)
+        is_for_it = version.number and is_offered(self._state, device, cluster)
         if not is_for_it or version.number < asker.highest_version:  # promise 2
             is_base = bool(cluster.parent and cluster.reviews) and not (is_for_it or cluster.has_own_release)
             sound = (each.weights[-64:] for each in cluster.reviews if each.is_release)
@@ -69,8 +70,9 @@ class AdapterDownloads:
             version=version.number,
             rank=version.rank,
             sha256=bytes.fromhex(version.weights[-64:]),
+            is_base=not version.weights,
         )
-        if request.sha256 == reply.sha256:
+        if version.weights and request.sha256 == reply.sha256:
             blob = await self._read(version.weights)
             reply.size, reply.data = len(blob), blob[request.offset : request.offset + PIECE_BYTES]
         return reply
