@@ -2,7 +2,7 @@
 
 **Showed.** By reading, and then with scripted devices. A device whose turn had not come, or whose cap was spent, trained its other task. It was then refused the first task's release until that task was next released.
 
-**Found by.** A tester of the core.
+**Found by.** A tester of the core. A tester of the fixes to the operator's commands found it with a real capped device, after a rollback of its other task.
 
 **Cause.** A device may fetch nothing older than it has trained on, and a cluster with no work got no new number. The device also counted what it had only fetched as trained on, so one task's release shut out another's.
 
