@@ -47,11 +47,11 @@ class Night:
             if self.replica.stride.tail <= HARMLESS_TAIL:
                 self.before_tail = deepcopy(self.replica)
 
-    def receive(self, examples: list[Encoded]) -> None:
+    def receive(self, examples: list[Encoded], at_once: int = 8) -> None:
         """A latecomer's."""
         self.replica.devices_at_work = 1
         self.replica.expect_newcomers(1)
-        self.train(examples, 8, 1)
+        self.train(examples, at_once, 1)
 
     def review(self) -> str:
         """Goes back to before the tail if witnesses with eight examples each find harm, and returns that."""
@@ -94,6 +94,17 @@ def test_so_are_those_of_a_device_that_began_in_the_fleets_last_steps(night):
         night.train(notes(COMMON, DEVICES - 2, 100 + step) + own[2 * step : 2 * step + 2], DEVICES, DEVICES)
     night.train(own[20:], 8, 1)
     assert night.share_right(OWN) == night.share_right(COMMON) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its lesson is taken for one that the fleet knows.")
+def test_so_are_those_of_a_small_latecomer_whose_passes_are_of_one_example():
+    """After real servers' fleet, larger passes fare no better. After the fixture's, a lesson seems newer."""
+    (night := Night()).train(notes(COMMON, DEVICES * EXAMPLES, 0), 2 * DEVICES, DEVICES)
+    after_the_fleet = night.replica
+    for seed in 1, 2, 3:
+        night.replica = deepcopy(after_the_fleet)
+        night.receive(notes(COMMON | OWN, EXAMPLES - 8, seed), at_once=1)
+        assert night.share_right(OWN) == night.share_right(COMMON) == 1
 
 
 def test_the_next_latecomer_teaches_its_own_and_leaves_them(night):
