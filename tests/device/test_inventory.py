@@ -136,6 +136,7 @@ NEAR_COPIES = {
     "filtered": run(0, 200)[1::3],
     "sorted": random.Random(0).sample(run(0, 200), 200),
     "shuffled among new lines": random.Random(0).sample(run(0, 200) + NEW, 250),
+    "shuffled among more new lines": random.Random(0).sample(run(0, 200) + run(1000, 1400), 600),
 }
 
 
@@ -151,6 +152,61 @@ def test_a_near_copy_beside_its_original_is_unsure(kind, original):
     machine.night()
     assert sorted(machine.ledger.trained) == sorted({*run(0, 200), *NEAR_COPIES[kind]})
     assert machine.counts["unsure"] == sum(line < 200 for line in NEAR_COPIES[kind])
+
+
+def test_a_near_copy_is_unsure_on_a_device_whose_other_lines_repeat():
+    machine = Machine(scans=random.Random(0).choices(run(1000, 1200), k=500), day=run(0, 200))
+    machine.night()
+    for copies in range(1, 4):
+        machine.files[f"copy{copies}"] = random.Random(copies).sample(run(0, 200), 200)
+        assert (machine.night(), machine.counts["unsure"]) == ([], 200 * copies)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two days' work from one list of items looks the same")
+def test_a_part_of_a_saved_file_that_is_shuffled_among_new_lines_beside_it_is_not_trained_again():
+    machine = Machine(day=run(0, 200))
+    machine.night()
+    machine.files["mixture"] = random.Random(0).sample(run(0, 100) + NEW, 150)
+    assert sorted(machine.night()) == NEW
+
+
+@pytest.mark.parametrize("seed", [0, 1], ids=["in its copy's order", "in another"])
+def test_a_part_trained_file_is_trained_to_its_end_though_it_is_sorted_beside_its_copy(seed):
+    machine = Machine(day=run(0, 200), copy=random.Random(0).sample(run(0, 200), 200))
+    machine.night(most=20)
+    machine.files = {"copy": machine.files["copy"], "day": random.Random(seed).sample(run(0, 200), 200)}
+    machine.night()
+    assert (sorted(machine.ledger.trained), machine.counts["unsure"]) == (run(0, 200), 200)
+
+
+DAYS = {
+    "draws": lambda rng: rng.choices(range(200), k=40),
+    "a few draws": lambda rng: rng.choices(range(50), k=10),
+    "most of a list": lambda rng: rng.sample(range(100), 60),
+}
+
+
+@pytest.mark.parametrize("day", DAYS)
+def test_honest_repeats_are_trained_on_a_device_whose_other_lines_never_repeat(day):
+    rng, machine = random.Random(0), Machine(notes=run(1000, 3000))
+    machine.night()
+    for name in range(20):
+        machine.files[f"day{name}"] = DAYS[day](rng)
+        assert machine.night() == machine.files[f"day{name}"]
+    machine.wipe()
+    assert (machine.night(), machine.counts["unsure"], machine.missing) == ([], 0, 0)
+
+
+def test_honest_repeats_of_lines_that_a_loss_left_unsure_are_trained():
+    rng = random.Random(0)
+    machine = Machine(log=rng.choices(range(200), k=2000))
+    machine.night()
+    machine.wipe()
+    machine.key = bytes(32)
+    assert machine.night() == []
+    for name in range(20):
+        machine.files[f"day{name}"] = DAYS["draws"](rng)
+        assert machine.night() == machine.files[f"day{name}"]
 
 
 @pytest.mark.parametrize("kinds", [5, 100, 1000, 10**4, 10**5])

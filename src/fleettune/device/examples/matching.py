@@ -5,6 +5,7 @@ only where chance is a poor explanation of it.
 """
 
 import math
+from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -16,6 +17,8 @@ ODDS = 1000
 """One over the rate at which a run of lines may match by chance."""
 FEW = 8
 """Fewer scattered matches than this prove nothing either way."""
+NEARLY_ALL = 0.95
+"""How much of a file must be in another, for one to be taken for a copy in any order."""
 
 
 class Match(NamedTuple):
@@ -36,42 +39,84 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines]) -> Match:
     unmatched = [(file, is_free) for file, is_free in zip(files, free, strict=True) if is_free.any()]
     for file, is_free in unmatched:
         known.claim_runs(file, is_free)
-    for file, is_free in unmatched:
-        if is_free.all():
-            known.doubt_copy(file, is_free)
+    known.doubt_copies([(file, is_free) for file, is_free in unmatched if is_free.all()])
     repeated = sum(known.claim_scattered(file, is_free) for file, is_free in unmatched)
     if unmatched:
-        _doubt_twins(files, np.concatenate(free))
-        _doubt_near_copies(files, free)
+        is_new = known.except_waiting(joined(files)["digest"], np.concatenate(free))
+        _doubt_twins(files, is_new)
+        _doubt_near_copies(files, is_new)
     return Match(files, known.unclaimed(), repeated)
 
 
 def _doubt_twins(files: list[Lines], is_new: np.ndarray) -> None:
     """Where a file opens with lines of another, trained yet or not, they are new in one of the two at most."""
-    doubted = np.split(_Known(files).twins(is_new), np.cumsum([len(file) for file in files[:-1]], dtype=int))
-    for file, rows in zip(files, doubted, strict=True):
+    for file, rows in zip(files, _by_file(_Known(files).twins(is_new), files), strict=True):
         file["status"][rows] = Status.UNSURE
 
 
-def _doubt_near_copies(files: list[Lines], are_new: list[np.ndarray]) -> None:
-    """Most of a file's new lines may be other files' too, as in a sorted or filtered copy. The later is the copy."""
-    lines, is_new = joined(files), np.concatenate(are_new)
-    digests, kinds = np.unique(lines["digest"], return_inverse=True)
-    if len(digests) == len(lines):
+def _doubt_near_copies(files: list[Lines], is_new: np.ndarray) -> None:
+    """A copy may be sorted, filtered or edited. Of two files whose lines are new, the later is the copy."""
+    digests, kinds = np.unique(joined(files)["digest"], return_inverse=True)
+    if len(digests) == len(kinds):
         return
-    copies = np.bincount(kinds[~is_new], minlength=len(digests))
-    sure_copies = np.bincount(kinds[~is_new & (lines["status"] != Status.UNSURE)], minlength=len(digests))
-    for file, new, own in zip(
-        files, are_new, np.split(kinds, np.cumsum([*map(len, files[:-1])], dtype=int)), strict=True
-    ):
-        rows = np.flatnonzero(new & (file["status"] != Status.UNSURE))
-        matched = rows[(copies[own[rows]] > 0) & ~np.isin(own[rows], own[~new])]
-        if len(matched) >= FEW and 2 * len(matched) > len(rows):
-            usual = max(_share_repeated(sure_copies), _share_repeated(np.unique(own[rows], return_counts=True)[1]))
-            if not _is_chance(len(matched), usual * len(rows)):
-                file["status"][matched] = Status.UNSURE
-        for counts in (copies, sure_copies):
-            np.add.at(counts, own[new & (file["status"] != Status.UNSURE)], 1)
+    originals = _Originals(len(digests))
+    parts = list(zip(files, _by_file(kinds, files), _by_file(is_new, files), strict=True))
+    for index, (file, own, new) in enumerate(parts):
+        originals.add(index, own[~new], file["status"][~new])
+    for index, (file, own, new) in enumerate(parts):
+        if len(rows := np.flatnonzero(new & (file["status"] != Status.UNSURE))):
+            file["status"][rows[originals.copied(own[rows], own[~new])]] = Status.UNSURE
+            rows = rows[file["status"][rows] != Status.UNSURE]
+            originals.add(index, own[rows], file["status"][rows])
+
+
+class _Originals:
+    """The lines that a new one may be a copy of. Equal lines are of one kind, and kinds are numbered."""
+
+    def __init__(self, kinds: int) -> None:
+        self._files: dict[int, np.ndarray] = {}
+        self._home = np.full(kinds, -1)
+        self._sure, self._unsure = np.zeros((2, kinds), int)
+
+    def add(self, file: int, kinds: np.ndarray, statuses: np.ndarray) -> None:
+        self._files[file] = np.concatenate([self._files.get(file, kinds[:0]), kinds])
+        self._home[kinds[self._sure[kinds] == 0]] = file
+        np.add.at(self._sure, kinds[statuses != Status.UNSURE], 1)
+        np.add.at(self._unsure, kinds[statuses == Status.UNSURE], 1)
+
+    def copied(self, new: np.ndarray, old: np.ndarray) -> np.ndarray:
+        """Which of a file's new lines are copies: nearly all are in other files, or it has nearly all of another.
+
+        A lesser overlap is what two days' work from one list of items has.
+        """
+        homes, own = np.where(np.isin(new, old), -1, self._home[new]), np.concatenate([old, new])
+        if (is_matched := homes >= 0).mean() >= NEARLY_ALL and self._is_unusual(new[is_matched], new):
+            return is_matched
+        copied, (files, matches) = np.zeros(len(new), bool), np.unique(homes[is_matched], return_counts=True)
+        for file in files[matches >= FEW].tolist():
+            if np.isin(self._files[file], own).mean() >= NEARLY_ALL and self._is_unusual(new[homes == file], new):
+                copied |= homes == file
+        return copied
+
+    def _is_unusual(self, matched: np.ndarray, new: np.ndarray) -> bool:
+        """Repeats are usual or not among these lines and in their files, whatever else the device has."""
+
+        def shares() -> Iterator[float]:
+            yield self._share_with_twins(matched)
+            yield _share_repeated(np.unique(matched, return_counts=True)[1])
+            yield _share_repeated(np.unique(new, return_counts=True)[1])
+            files, matches = np.unique(self._home[matched], return_counts=True)
+            yield float(np.average([self._share_with_twins(self._files[file]) for file in files], weights=matches))
+
+        return len(matched) >= FEW and not any(_is_chance(len(matched), share * len(matched)) for share in shares())
+
+    def _share_with_twins(self, kinds: np.ndarray) -> float:
+        """An unsure line is no twin of a sure one, since it may be its copy."""
+        return float((np.where(self._sure[kinds], self._sure[kinds], self._unsure[kinds]) > 1).mean())
+
+
+def _by_file(values: np.ndarray, files: list[Lines]) -> list[np.ndarray]:
+    return np.split(values, np.cumsum([len(file) for file in files[:-1]], dtype=int))
 
 
 def _share_repeated(copies: np.ndarray) -> float:
@@ -121,12 +166,14 @@ class _Known:
                     self.claim(file, is_free, row + np.arange(count), start + np.arange(count))
                 passed = row + count
 
-    def doubt_copy(self, file: Lines, is_free: np.ndarray) -> None:
+    def doubt_copies(self, files: list[tuple[Lines, np.ndarray]]) -> None:
         """A second file with the lines of one that is still there may be a backup, or the same work done again."""
-        start, count = self._longest_run(file["digest"], is_settled(self._lines) & ~self.free)
-        if self._is_rare(file["digest"][:count], len(self.free) * ODDS):
-            file[:count], is_free[:count] = self._lines[start : start + count], False
-            file["status"][:count] = Status.UNSURE
+        originals = is_settled(self._lines) & ~self.free & ~np.isin(self._digests, self._digests[self._waiting()])
+        for file, is_free in files:
+            start, count = self._longest_run(file["digest"], originals)
+            if self._is_rare(file["digest"][:count], len(self.free) * ODDS):
+                file[:count], is_free[:count] = self._lines[start : start + count], False
+                file["status"][:count] = Status.UNSURE
 
     def claim_scattered(self, file: Lines, is_free: np.ndarray) -> int:
         """Matches single lines, as after a file was sorted or filtered. Returns how many it put down to chance."""
@@ -143,6 +190,12 @@ class _Known:
         if len(rows) < min(FEW, len(file)):
             file["status"][rows] = Status.UNSURE
         return 0
+
+    def except_waiting(self, digests: np.ndarray, is_free: np.ndarray) -> np.ndarray:
+        """The free lines, less untrained ones that have only moved: those are no copies of their own copies."""
+        is_new = is_free.copy()
+        is_new[_pairs(digests, is_free, self._digests, self._waiting())[0]] = False
+        return is_new
 
     def twins(self, is_new: np.ndarray) -> np.ndarray:
         """Which new lines repeat another file's, in a run that opens one of the two. The later file is the copy."""
@@ -172,6 +225,10 @@ class _Known:
     def unclaimed(self) -> list[Lines]:
         left = self.free & is_settled(self._lines)
         return [self._lines[a:b][left[a:b]] for a, b in pairwise(self._bounds) if left[a:b].any()]
+
+    def _waiting(self) -> np.ndarray:
+        """The untrained lines that have left their place."""
+        return self.free & ~is_settled(self._lines)
 
     def _longest_run(self, digests: np.ndarray, available: np.ndarray) -> tuple[int, int]:
         """Where the most of these digests' opening lies among the available lines, and how much of it."""
