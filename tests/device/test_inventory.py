@@ -197,6 +197,21 @@ def test_honest_repeats_are_trained_on_a_device_whose_other_lines_never_repeat(d
     assert (machine.night(), machine.counts["unsure"], machine.missing) == ([], 0, 0)
 
 
+def test_honest_repeats_of_a_replaced_file_are_trained_on_a_device_whose_other_lines_never_repeat():
+    rng, machine = random.Random(0), Machine(notes=run(1000, 3000))
+    machine.night()
+    for _ in range(20):
+        machine.files["day"] = DAYS["draws"](rng)
+        assert machine.night() == machine.files["day"]
+
+
+def test_a_file_that_is_sorted_is_not_trained_again_on_a_device_whose_other_lines_repeat():
+    machine = Machine(scans=random.Random(0).choices(run(1000, 1200), k=500), day=run(0, 200))
+    machine.night()
+    machine.files["day"] = NEAR_COPIES["sorted"]
+    assert (machine.night(), machine.counts["unsure"]) == ([], 0)
+
+
 def test_honest_repeats_of_lines_that_a_loss_left_unsure_are_trained():
     rng = random.Random(0)
     machine = Machine(log=rng.choices(range(200), k=2000))

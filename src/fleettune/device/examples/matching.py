@@ -6,6 +6,7 @@ only where chance is a poor explanation of it.
 
 import math
 from collections.abc import Iterator
+from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -183,8 +184,11 @@ class _Known:
         rows, known_rows = _pairs(file["digest"], is_free, self._digests, available)
         if not len(rows):
             return 0
-        _, copies = np.unique(self._digests[self._lines["status"] != Status.UNSURE], return_counts=True)
-        if _is_chance(len(rows), is_free.sum() * _share_repeated(copies)):
+        on_the_device, by_file = self._usual_repeats
+        usual = by_file[self._bounds.searchsorted(known_rows, "right") - 1].mean()
+        if len(rows) < max(FEW, NEARLY_ALL * is_free.sum()):  # a few small files may have no repeats by chance
+            usual = max(usual, on_the_device)
+        if _is_chance(len(rows), usual * is_free.sum()):
             return len(rows)
         self.claim(file, is_free, rows, known_rows)
         if len(rows) < min(FEW, len(file)):
@@ -225,6 +229,15 @@ class _Known:
     def unclaimed(self) -> list[Lines]:
         left = self.free & is_settled(self._lines)
         return [self._lines[a:b][left[a:b]] for a, b in pairwise(self._bounds) if left[a:b].any()]
+
+    @cached_property
+    def _usual_repeats(self) -> tuple[float, np.ndarray]:
+        """The share of sure lines that have a twin: of all, and of each file's. One with none has that of all."""
+        rows = np.flatnonzero(self._lines["status"] != Status.UNSURE)
+        _, kinds, copies = np.unique(self._digests[rows], return_inverse=True, return_counts=True)
+        files, count = self._bounds.searchsorted(rows, "right") - 1, len(self._bounds) - 1
+        share, sizes = _share_repeated(copies), np.bincount(files, minlength=count)
+        return share, np.where(sizes, np.bincount(files, copies[kinds] > 1, count) / np.maximum(1, sizes), share)
 
     def _waiting(self) -> np.ndarray:
         """The untrained lines that have left their place."""
