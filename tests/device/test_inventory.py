@@ -205,6 +205,14 @@ def test_honest_repeats_of_a_replaced_file_are_trained_on_a_device_whose_other_l
         assert machine.night() == machine.files["day"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that was filtered and added to looks the same")
+def test_a_days_part_of_a_list_is_trained_though_its_file_replaces_the_day_befores():
+    rng, machine = random.Random(0), Machine()
+    for _ in range(2):
+        machine.files["day"] = DAYS["most of a list"](rng)
+        assert machine.night() == machine.files["day"]
+
+
 def test_a_file_that_is_sorted_is_not_trained_again_on_a_device_whose_other_lines_repeat():
     machine = Machine(scans=random.Random(0).choices(run(1000, 1200), k=500), day=run(0, 200))
     machine.night()
