@@ -1,4 +1,6 @@
-# NN. A day's part of a list is called saved if its file replaces the day before's (open)
+# NN. A day's part of a list is called saved if its file replaces the day before's
+
+**Open.**
 
 **Showed.** Each day's file had 60 of 100 items, once each, and replaced the last. The lines that an earlier day also had were called saved, and not trained.
 

@@ -1,4 +1,6 @@
-# NN. Part of a saved file, mixed with new lines beside it, is trained again (open)
+# NN. Part of a saved file, mixed with new lines beside it, is trained again
+
+**Open.**
 
 **Showed.** Half of a saved file was shuffled among 50 new lines in a second file. All 150 were trained, in silence.
 
