@@ -113,8 +113,8 @@ stop the node kept a silent hole, or lost the rest of a block of blobs. A consum
 reason why followers read by number from any replica. Two runs, both with a flipped length, ran out of their 50 s: in the one
 that I traced, the node mended itself just then, delayed by my repeated attempts to make it lead.
 
-I feared that a damaged leader would copy its hole to a new node. It does not: the catch-up stalls. Nothing looks for
-damage or mends it, so there is a scrub, and the cure is to empty the node.
+I feared that a damaged leader would copy its hole to a new node. In these runs the catch-up stalled, and I concluded that it does not.
+That was wrong: [once NATS has rebuilt the file, it does](bugs/new-one-damaged-file-erased-the-sound-copies.md). The gate now looks for damage.
 
 ## A full disk
 

@@ -72,6 +72,7 @@ async def test_a_scrub_finds_the_damaged_node_and_emptying_it_mends_it(tmp_path)
         trio.processes[1].wait()
         for marker in (b"entry-0010", b"blob-"):
             flip_a_bit(trio.nodes[1].data_folder, marker, 3)
+        vouch_for_disk(trio.nodes[1].folder)  # or its gate would find the damage first
         trio.start(1)
         damaged = trio.addresses[1]
         await scrub_until(

@@ -2,8 +2,11 @@
 
 import pytest
 
+from fleettune.store.damage import find_damage
 from fleettune.store.gate_rules import Report, Step, decide
 from tests.store.test_gate_rules import stopped
+from tests.store.test_holes import blob_file, fill, stop
+from tests.support.store import running_trio
 
 SOUND = {"log": (9, 9, 0), "blobs": (9, 9, 0)}
 
@@ -11,3 +14,14 @@ SOUND = {"log": (9, 9, 0), "blobs": (9, 9, 0)}
 @pytest.mark.xfail(strict=True, reason="A node cannot tell its own disk from an old copy without both peers.")
 def test_a_node_with_a_sound_disk_restarts_while_one_peer_is_down():
     assert decide(stopped(0, **SOUND), [Report(1, "b", is_running=True), None], 2).step is not Step.WAIT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only a running peer tells a lost file from deleted blobs."
+)
+async def test_a_stopped_node_sees_that_it_has_lost_a_file_of_messages(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await fill(trio)
+        stop(trio, 0)
+        blob_file(trio, 0).unlink()
+        assert find_damage(trio.nodes[0].data_folder)

@@ -17,8 +17,10 @@ from pathlib import Path
 import msgspec
 
 from fleettune.errors import UserError
+from fleettune.store.damage import find_damage
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.gaps import Gaps
 from fleettune.store.gate_rules import (
     SLOW_SYNC_S,
     Copy,
@@ -47,6 +49,8 @@ from fleettune.wire.door import Door
 logger = logging.getLogger(__name__)
 
 _VOUCHED_FILE = "vouched"
+_VOUCHED = "the operator vouches for this disk"
+_MARKED = "it has lost messages, or NATS has found a corrupt file"
 _SYNC_TIME = "sync time"
 _SPELL_OF = "spell of "
 _REPLACED = "its peers reach another node at its address; stop one of the two for good"
@@ -55,6 +59,7 @@ _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 2.0, 6.0
 _REQUEST_S = 10.0
 _MAX_STRANGERS = 32
 _LEADER_ANSWERS_S = 3.0
+_GAPS_POLL_S = 3.0
 
 
 def vouch_for_disk(folder: Path) -> None:
@@ -72,6 +77,7 @@ class Gate:
         self._tls = tls_context(node.credentials_folder)
         self.routes = Routes(node.credentials_folder)
         self._vouched = node.folder / _VOUCHED_FILE
+        self._gaps = Gaps(node, self._tls)
         self._report: Report | None = None
         self._patience_s = _LEAST_PATIENCE_S  # for a peer's answer; it grows, since the peer may only be busy
         self._stalls = 0  # since the server last worked
@@ -102,21 +108,32 @@ class Gate:
             may_start = decision.step is Step.START or (
                 decision.step is Step.START_AFTER_BARRIER and await self._barrier(self._node.peers, self._patience_s)
             )
-            if may_start and (me.identity == decision.identity or self._join(decision.identity)):
-                self._report = replace(me, is_running=True, invited=decision.invited, identity=decision.identity)
+            keeps_disk = decision.identity == me.identity or decision.reason == _VOUCHED
+            if may_start and keeps_disk and decision.step is Step.START_AFTER_BARRIER:
+                may_start = await self._has_lost_nothing()
+            if may_start and (keeps_disk or self._join(decision.identity)):
+                me = replace(me, identity=decision.identity, damage=me.damage if keeps_disk else "")
+                self._report = replace(me, is_running=True, invited=decision.invited)
+                if me.damage:
+                    self._node.damage_mark.unlink(missing_ok=True)
                 self._vouched.unlink(missing_ok=True)
                 return
             if decision.copy is not None:
                 await self._copy(decision.copy)
+            if decision.copy is not None or (self._node.damage_mark.exists() and not me.damage):
                 self._report = me = await asyncio.to_thread(self._read_disk)
             await asyncio.sleep(pause)
             pause = min(1.2 * pause, _SLOWEST_POLL_S)
 
     async def wait_for_call_to_stop(self) -> None:
+        assert self._report is not None
         not_served = set(self._node.streams)
         async with asyncio.TaskGroup() as tasks:
             reading = tasks.create_task(self._strike_off_once_served(not_served))
-            watches = list(map(tasks.create_task, [self._watch(not_served), self._watch_disk(), self._watch_place()]))
+            duties = [self._watch(not_served), self._watch_disk(), self._watch_place()]
+            if not self._report.damage:  # or the operator has chosen to go on with it
+                duties += [self._watch_mark(), self._watch_gaps()]
+            watches = list(map(tasks.create_task, duties))
             reason = await next(asyncio.as_completed(watches))
             logger.warning("%s: stopping the server, because %s", self._node.name, reason)
             for task in (reading, *watches):
@@ -130,9 +147,21 @@ class Gate:
         data = self._node.data_folder
         me = Report(self._node.index, new_stamp(), positions=read_positions(data), holdings=read_holdings(data))
         me = replace(me, route_certificate=self.routes.certificate)
-        if self._node.damage_mark.exists():
-            return me
+        if damage := _MARKED if self._node.damage_mark.exists() else find_damage(data):
+            logger.error("%s: its disk is damaged: %s", self._node.name, damage)
+            return replace(me, damage=damage)
         return replace(me, identity=identity_of(data), replaces=replaced_by(data))
+
+    async def _has_lost_nothing(self) -> bool:
+        """Call after the barrier, which shows who really leads. It marks the disk if it has."""
+        try:
+            if loss := await self._gaps.find_loss(self._patience_s):
+                logger.error("%s: %s", self._node.name, loss)
+                self._node.damage_mark.touch()
+            return not loss
+        except (StoreUnavailable, OSError):
+            self._be_more_patient()
+            return False
 
     def _join(self, identity: str) -> bool:
         """Makes this a disk of that store, and returns whether it could. What it holds now is kept aside."""
@@ -149,7 +178,7 @@ class Gate:
 
     async def _consult(self, me: Report) -> Decision:
         if self._vouched.exists():
-            return Decision(Step.START, "the operator vouches for this disk", identity=me.identity)
+            return Decision(Step.START, _VOUCHED, identity=identity_of(self._node.data_folder))
         peers = await self._ask_peers()
         # Two equal answers from each peer prove that there was one moment at which all of them were true.
         while peers != (again := await self._ask_peers()):
@@ -177,6 +206,28 @@ class Gate:
                 return trouble
             await asyncio.sleep(_SLOWEST_POLL_S)
         return "both peers wait to compare disks, or belong to another store"
+
+    async def _watch_mark(self) -> str:
+        while not self._node.damage_mark.exists():
+            await asyncio.sleep(_QUICKEST_POLL_S)
+        return "it has found a corrupt file"
+
+    async def _watch_gaps(self) -> str:
+        """Returns once a message stays missing that the leader holds, if the peers can go on alone.
+
+        The next start makes sure. A node that leads first hands the lead to a peer that has the message.
+        """
+        before = None
+        while True:
+            await asyncio.sleep(_GAPS_POLL_S)
+            with suppress(StoreUnavailable, OSError):
+                if (loss := await self._gaps.find_loss(_MOST_PATIENCE_S)) and loss == before:
+                    if loss.leader == self._node.index:
+                        logger.warning("%s: giving up the lead, because %s", self._node.name, loss)
+                        await self._gaps.hand_over(loss)
+                    elif all(peer is not None and peer.is_running for peer in await self._ask_peers()):
+                        return str(loss)
+                before = loss
 
     async def _watch_place(self) -> str:
         assert self._report is not None

@@ -33,6 +33,12 @@ class Report:
     identity: str = ""  # of the store that its disk belongs to; none if it is empty or damaged
     replaces: tuple[str, ...] = ()  # the stores that a restore put that one in place of
     route_certificate: str = ""
+    damage: str = ""  # what is wrong with its files
+
+    @property
+    def is_unfit(self) -> bool:
+        """A damaged disk runs only on the operator's word."""
+        return bool(self.damage) and not self.is_running
 
     def position(self, group: str) -> Position:
         return self.positions.get(group, NOTHING)
@@ -67,6 +73,7 @@ _TWO_STORES = (
     "the disks belong to different stores ({}), as before and after a restore; "
     "move aside the folder of each node that has the wrong one, and see docs/store.md"
 )
+_TWO_DAMAGED = "more than one disk is damaged ({}), so acknowledged writes may be lost; see docs/store.md"
 
 
 def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Decision:
@@ -81,6 +88,8 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
     if len({peer.is_running for peer in heard}) > 1:
         return Decision(Step.WAIT, "one peer is running and the other is not yet")
     reports = sorted([me, *heard], key=lambda report: report.index)
+    if len(damaged := [f"node {each.index}: {each.damage}" for each in reports if each.is_unfit]) > 1:
+        return Decision(Step.WAIT, _TWO_DAMAGED.format("; ".join(damaged)))
     if (identity := _agreed_identity(reports)) is None:
         whose = "; ".join(f"node {each.index} to {each.identity or 'none, being empty or damaged'}" for each in reports)
         return Decision(Step.WAIT, _TWO_STORES.format(whose))

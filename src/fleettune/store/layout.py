@@ -22,6 +22,11 @@ def streams_of(group: int) -> tuple[str, ...]:
     return (LOG_STREAM, BLOB_STREAM) if group == 0 else (BLOB_STREAM,)
 
 
+def server_name(group: int, index: int) -> str:
+    """A node's identity in Raft, for life."""
+    return f"store-{group}-{index}"
+
+
 @dataclass(frozen=True)
 class Address:
     """A node listens on three ports in a row: for clients, for its peers' routes, and for its peers' gates."""

@@ -17,7 +17,7 @@ from typing import IO, Any
 from fleettune.errors import UserError
 from fleettune.orphans import die_with
 from fleettune.store.identity import cluster_name, identity_of
-from fleettune.store.layout import BUS_PREFIX, LARGEST_MESSAGE, LOG_ECHO, READ_PREFIX, Address, streams_of
+from fleettune.store.layout import BUS_PREFIX, LARGEST_MESSAGE, LOG_ECHO, READ_PREFIX, Address, server_name, streams_of
 from fleettune.store.routes import Routes
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
@@ -25,8 +25,9 @@ DATA_FOLDER = "data"
 
 _STOP_S = 5.0
 _WATCH_S = 0.1
-_GIVING_UP = (b"Critical write error", b"JetStream out of resources")
-_DAMAGE = b"raft: snapshot corrupt"
+_BAD_SNAPSHOT = b"raft: snapshot corrupt"
+_GIVING_UP = (b"Critical write error", b"JetStream out of resources", _BAD_SNAPSHOT)
+_DAMAGE = (_BAD_SNAPSHOT, b"corrupt record state")
 _LOG_BYTES = 16 << 20
 
 
@@ -69,7 +70,7 @@ class StoreNode:
 
     @property
     def damage_mark(self) -> Path:
-        """Exists once NATS has found a file that it cannot start from. Only NATS can check that file's hash."""
+        """Exists once NATS or a peer has shown damage, which the files themselves may no longer show."""
         return self.data_folder / "damaged"
 
     @property
@@ -93,7 +94,7 @@ def configuration(node: StoreNode, route_tls: dict[str, Any]) -> dict[str, Any]:
     # Kept off the routes: a client chooses the node that it reads, and is itself connected to all three nodes.
     local_only = {"deny": [f"{READ_PREFIX}.>", f"{BUS_PREFIX}.>", LOG_ECHO]}
     return {
-        "server_name": f"store-{node.group}-{node.index}",  # its identity in Raft, for life
+        "server_name": server_name(node.group, node.index),
         "listen": f"{node.listen_host}:{node.address.port}",
         "tls": tls | {"handshake_first": True},
         "max_payload": LARGEST_MESSAGE,
@@ -149,15 +150,15 @@ async def wait_for_exit(server: subprocess.Popen[bytes]) -> None:
 
 
 def _watch_output(server: subprocess.Popen[bytes], node: StoreNode) -> None:
-    """Ends NATS after a failed write or at a damaged file, since it would stay up and store nothing."""
+    """Ends NATS after a failed write or at a damaged snapshot, since it would stay up and store nothing."""
     assert server.stderr is not None
     log = node.server_log
     with server.stderr:
         for line in server.stderr:
-            if _DAMAGE in line:
+            if any(sign in line for sign in _DAMAGE):
                 with suppress(OSError):
                     node.damage_mark.touch()
-            if any(sign in line for sign in (*_GIVING_UP, _DAMAGE)):
+            if any(sign in line for sign in _GIVING_UP):
                 server.kill()
             with suppress(OSError), log.open("ab") as file:
                 file.write(line)

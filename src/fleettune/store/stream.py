@@ -81,8 +81,14 @@ class Stream:
         return self._favourite
 
     async def leader(self, patience: float = PATIENCE_S) -> int:
-        """The node that says it leads."""
-        return _index_of((await self.call("INFO", {}, patience))["cluster"]["leader"])
+        leader, _ = await self.members(patience)
+        return leader
+
+    async def members(self, patience: float = PATIENCE_S) -> tuple[int, set[str]]:
+        """The node that says it leads, and the names of the followers that it counts as up to date."""
+        cluster = (await self.call("INFO", {}, patience))["cluster"]
+        level = {each["name"] for each in cluster.get("replicas", []) if each["current"]}
+        return _index_of(cluster["leader"]), level
 
     async def watch_elections(self) -> None:
         """Listens for elections, so that a write which an old leader took with it is resent at once."""

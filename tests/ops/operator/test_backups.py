@@ -23,6 +23,7 @@ from fleettune.store.blobs import Blobs
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
 from fleettune.store.follower import Ledger
+from fleettune.store.gate import vouch_for_disk
 from fleettune.store.layout import CHUNK_BYTES
 from fleettune.store.positions import messages_folder
 from fleettune.store.stream import Stream
@@ -169,6 +170,7 @@ async def test_a_leader_that_has_lost_blobs_hides_them_from_neither_scrub_nor_ba
         trio.kill(0)
         (block,) = messages_folder(trio.nodes[0].data_folder, "BLOBS").glob("*.blk")
         os.truncate(block, block.stat().st_size // 2)
+        vouch_for_disk(trio.nodes[0].folder)  # or its gate would find the damage first
         trio.start(0)
         async with asyncio.timeout(120):
             while await trio.leader("BLOBS") != 0:

@@ -21,7 +21,9 @@ from fleettune.ops.launch.logs import LOG_FILE, sync_log, trim_log
 from fleettune.ops.launch.preflight import check_no_disk_is_left_out, check_servers, note_disks
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
+from fleettune.store.damage import longest_check_s
 from fleettune.store.presence import BEAT_S
+from fleettune.store.server import DATA_FOLDER
 from fleettune.wire.identity import Authority
 
 log = logging.getLogger(__name__)
@@ -173,7 +175,8 @@ async def restart(deployment: Deployment, server: Server) -> None:
 
 
 async def wait_until_well(deployment: Deployment, servers: Sequence[Server], host: str) -> None:
-    give_up_at = time.monotonic() + STARTING_S
+    disks = [deployment.folder(server) / DATA_FOLDER for server in servers if server.role == "store"]
+    give_up_at = time.monotonic() + STARTING_S + sum(map(longest_check_s, disks))
     while unwell := await troubles(servers, host):
         if time.monotonic() > give_up_at:
             name, trouble = next(iter(unwell.items()))
