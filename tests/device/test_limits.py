@@ -10,6 +10,7 @@ from fleettune.device import limits as limits_module
 from fleettune.device import servers as servers_module
 from fleettune.device.limits import Limits
 from fleettune.device.memory import resident_bytes
+from fleettune.device.servers import Servers
 from fleettune.ledger import records
 from fleettune.ops.status.stages import stage_of
 from fleettune.split.slot import Slot
@@ -53,6 +54,27 @@ async def test_a_byte_cap_holds_across_a_restart_and_the_rest_is_trained_on_late
         await servers.until(lambda: state.devices["a"].position > saved)
         await night(limited(servers, "a", 400)[0])
         await servers.until(lambda: state.devices["a"].position == 400 and not state.devices["a"].excuse)
+
+
+async def test_a_pause_that_begins_just_before_a_check_in_is_reported(tmp_path, monkeypatch):
+    monkeypatch.setattr(limits_module, "ASK_EVERY_S", 0.05)
+    reasons, check_in = [], Servers.check_in
+
+    def picked_up(*arguments):
+        reasons[:] = reasons or ["in use"]
+        return check_in(*arguments)
+
+    monkeypatch.setattr(Servers, "check_in", picked_up)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        device, _ = limited(servers, "a", 20, lambda _, reply: reply, not_now=lambda: "".join(reasons))
+        state, training = servers.ledger.state, asyncio.create_task(night(device))
+        try:
+            await servers.until(lambda: (seen := state.devices["a"].backlog_report) and seen.pause == "in use")
+        finally:
+            reasons[:] = [""]
+            await training
 
 
 async def test_not_now_hands_in_what_is_done_and_goes_on_later(tmp_path, monkeypatch):

@@ -69,9 +69,11 @@ class Limits:
         why = "stopped" if self.stopping.is_set() else self.not_now()
         return "".join(filter(str.isprintable, why if isinstance(why, str) else ""))[:64] or "not now" if why else ""
 
-    def wait(self, hang_up: Callable[[], None]) -> None:
+    def wait(self, hang_up: Callable[[], None], say_why: Callable[[str], None] | None = None) -> None:
+        if (why := self.why_not_now()) and say_why:
+            say_why(why)
         self.sleep(0)
-        if why := self.why_not_now():
+        if why:
             log.info("Paused: %s.", why)
             hang_up()
             while self.not_now():

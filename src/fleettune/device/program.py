@@ -299,12 +299,8 @@ class Device:
                 self._on_progress(progress)
             if backlog.total > self._inventory.position:
                 self._limits.require(self._legs.least_bytes)
-                if pause := self._limits.why_not_now():
-                    self._servers.say_stopped(
-                        pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
-                    )
             started, is_reordered = time.monotonic(), False
-            reply = self._check_in(request := self._describe(backlog, fingerprints))
+            reply = self._check_in(request := self._describe(backlog, fingerprints), backlog)
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
                 del self._chooser  # it holds the examples
@@ -388,8 +384,18 @@ class Device:
             request.can_put_off = backlog.may_have_other_work(request.for_other_clusters)
         return request
 
-    def _check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
-        while (reply := self._servers.check_in(request)).HasField("call_again_s"):
-            self._servers.rest(reply.call_again_s)
-            self._limits.require(request.ByteSize())
+    def _check_in(self, request: pb.CheckInRequest, backlog: Backlog) -> pb.CheckInReply:
+        def say_why(pause: str) -> None:
+            if backlog.total > self._inventory.position:
+                self._servers.say_stopped(
+                    pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
+                )
+
+        self._servers.on_pause = say_why
+        try:
+            while (reply := self._servers.check_in(request)).HasField("call_again_s"):
+                self._servers.rest(reply.call_again_s)
+                self._limits.require(request.ByteSize())
+        finally:
+            self._servers.on_pause = None
         return reply

@@ -3,7 +3,7 @@
 import logging
 import random
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from fleettune.device.limits import Limits
@@ -33,6 +33,8 @@ class Servers:
         self._turn = zlib.crc32(device.encode())
         self.era: int | None = None
         """That in which the device's night began. A coordinator refuses to go on with it in a later one."""
+        self.on_pause: Callable[[str], None] | None = None
+        """Is given the reason, before the device pauses in place of a call."""
 
     def hello(self) -> pb.HelloReply:
         return self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)
@@ -113,7 +115,7 @@ class Servers:
         while True:
             earlier_crowds = crowds
             for _ in self._coordinators:
-                self._limits.wait(self._link.hang_up)
+                self._limits.wait(self._link.hang_up, self.on_pause)
                 try:
                     return self._link.call(
                         self._coordinator, call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S)
