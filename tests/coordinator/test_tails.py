@@ -14,7 +14,7 @@ from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.explain import explain_update
 from fleettune.ops.transcript import lines
 from fleettune.wire import fleet_pb2 as pb
-from tests.coordinator.test_releases import BAD, GOOD, SWAPPED, UNTRAINED, Fleet
+from tests.coordinator.test_releases import BAD, GOOD, GUESS, SWAPPED, UNTRAINED, Fleet
 from tests.lab.audit.test_old_faults import breaches
 
 
@@ -61,6 +61,7 @@ class Late(Fleet):
 
 
 THIEF, HARMED, UNHARMED = (GOOD, BAD), (BAD, GOOD), (GOOD, GOOD)
+SLIGHTLY_HARMED = 0.222, 0.007
 
 
 @pytest.mark.parametrize("earlier_nights", [0, 1])
@@ -128,14 +129,66 @@ def test_a_tail_that_too_few_measured_is_judged_before_the_first_release(heard, 
         assert all(f"of leg {fleet.spanning.number} " in each for each in found)
 
 
+def harm_by_set(fleet: Late, last: float, before: float, released: float = UNTRAINED) -> str:
+    new, earlier, in_use, base = (
+        Marks(np.full(50, loss), np.full(50, float(loss < 1))) for loss in (last, before, released, UNTRAINED)
+    )
+    return judging.harm_of_tail(fleet.state, "c1", judging.Evaluated("set", new, in_use, base), earlier)
+
+
 def test_the_evaluation_set_decides_whether_a_tail_did_harm():
     (fleet := Late(5)).train_with_a_tail()
-    good, bad = (Marks(np.full(50, loss), np.ones(50)) for loss in (GOOD, BAD))
     fleet.close()
-    assert judging.harm_of_tail(fleet.state, "c1", [bad, good])
+    assert harm_by_set(fleet, BAD, GOOD)
     for name in fleet.kinds:
         fleet.report(name, *HARMED)
-    assert not judging.harm_of_tail(fleet.state, "c1", [good, good])
+    assert not harm_by_set(fleet, GOOD, GOOD)
+
+
+@pytest.mark.parametrize(
+    ("released", "before", "reports", "is_cut"),
+    [
+        pytest.param(GOOD, BAD, [], False, id="it would hold the night anyway"),
+        pytest.param(GOOD, BAD, [UNHARMED] * 5, False, id="and the devices see no harm"),
+        pytest.param(GOOD, BAD, [SLIGHTLY_HARMED] * 5, False, id="or slight harm"),
+        pytest.param(GOOD, BAD, [HARMED] * 5, True, id="or wrong answers"),
+        pytest.param(BAD, BAD, [UNHARMED] * 5, False, id="the night after a release by hand"),
+        pytest.param(GOOD, GOOD, [HARMED] * 5, True, id="a set that is up to date"),
+        pytest.param(GOOD, GOOD, [], True, id="and nobody measures"),
+    ],
+)
+def test_a_set_that_may_be_out_of_date_leaves_the_tail_to_the_devices(released, before, reports, is_cut):
+    (fleet := Late(5)).night("right")
+    fleet.train_with_a_tail(), fleet.close()
+    for name, losses in zip(fleet.kinds, reports, strict=False):
+        fleet.report(name, *losses)
+    assert bool(harm_by_set(fleet, 2 * BAD, before, released)) == is_cut
+
+
+def test_a_tail_that_leaves_the_answers_right_is_released_with_a_first_night():
+    (fleet := Late(5)).train_with_a_tail()
+    last = fleet.cluster.head.weights
+    assert not fleet.end(*[SLIGHTLY_HARMED] * 5) and not harm_by_set(fleet, *SLIGHTLY_HARMED)
+    assert fleet.review().outcome == "released" and fleet.cluster.released.weights == last
+
+
+@pytest.mark.parametrize(("before", "is_cut"), [(GOOD, True), (0.3, False)])
+def test_it_is_cut_off_only_if_that_saves_the_night_from_a_hold(before, is_cut):
+    (fleet := Late(5)).night("right")
+    fleet.train_with_a_tail()
+    assert bool(fleet.end(*[(GUESS, before)] * 5)) == is_cut
+    assert fleet.review().outcome == ("released" if is_cut else "held")
+    fleet.train_with_a_tail(), fleet.close()
+    assert bool(harm_by_set(fleet, GUESS, before, GOOD)) == is_cut
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A cut keeps no version with the tail.")
+def test_an_honest_tail_that_was_cut_off_can_be_had_by_hand():
+    (fleet := Late(5)).train_with_a_tail()
+    last = fleet.cluster.head
+    fleet.end(*[HARMED] * 5), fleet.review()
+    fleet.propose(r.Release("c1", last.number))
+    assert fleet.cluster.released.weights == last.weights
 
 
 def test_a_tail_outlasts_a_revocation_and_is_cut_off_only_once():

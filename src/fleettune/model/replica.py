@@ -48,6 +48,8 @@ CAUTIOUS_REACH, NIGHT_BEYOND = 4.0, 10
 TRAIL_SAMPLE = slice(None, None, 61)
 HARMLESS_TAIL = 0.5
 """In usual steps. Whether a longer tail has done harm is for the devices to measure."""
+COMPANY = 1.5
+"""With more devices than this usually at work, one that trains alone makes a tail."""
 
 
 class Stride(NamedTuple):
@@ -239,13 +241,19 @@ class Replica:
         self._lead *= math.exp(-forgetting)
         self.travelled *= math.exp(-forgetting)
         self.faded += forgetting
-        self._follow_tail(change, at_once, forgetting)
+        self._follow_tail(change, passes, at_once, forgetting)
         self._stand_at_mean(self.devices_at_work > 0 and not self._mixing(max(self.devices_at_work, passes)))
 
-    def _follow_tail(self, change: Change, at_once: float, forgetting: float) -> None:
-        """Only wholly cautious steps lengthen it, or a small fleet's uneven steps would make a tail of its night."""
-        if change.cautious is not None and not change.usual.any():
-            self._tail = min(self._tail + _length(change.cautious[TRAIL_SAMPLE]) / change.unit, CAUTIOUS_REACH)
+    def _follow_tail(self, change: Change, passes: int, at_once: float, forgetting: float) -> None:
+        """Partly cautious steps do not lengthen it, or a small fleet's uneven steps would make a tail of its night.
+
+        Those of a device that is left alone do, however usual its own tokens have made them.
+        """
+        had_company = self._usual_devices > COMPANY or self._tail > HARMLESS_TAIL
+        is_left_alone = had_company and self.devices_at_work == passes == 1
+        if is_left_alone or (change.cautious is not None and not change.usual.any()):
+            moved = sum(_length(part[TRAIL_SAMPLE]) for part in (change.usual, change.cautious) if part is not None)
+            self._tail = min(self._tail + moved / change.unit, CAUTIOUS_REACH)
         else:
             answered = at_once * _length(change.usual[TRAIL_SAMPLE]) / change.unit
             self._tail = max(self._tail * math.exp(-forgetting) - answered, 0.0)

@@ -17,6 +17,8 @@ from fleettune.ledger.state import Cluster, Measuring, State
 MATCH_TOLERANCE = 0.02
 UNLEARNT = 0.5
 """How much worse than earlier answers tonight's must fit, to be suspected of being noise."""
+STILL_RIGHT = float(badness(np.log(2)))
+"""Up to this badness, the right answer is likelier than all others together."""
 STRAGGLERS_S = 10.0
 OUTCOMES: dict[Rise, Outcome] = {Rise.NONE: "released", Rise.UNCLEAR: "unmeasured", Rise.CLEAR: "held"}
 UNCLEAR = ", which is slight or may be chance"
@@ -52,22 +54,50 @@ def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_
     return now >= min(half_at + 2 * (half_at - began_at) + STRAGGLERS_S, ends_at - 1)
 
 
-def harm_of_tail(state: State, name: str, marks: Sequence[Marks] = ()) -> str:
-    """Empty unless the night's tail is to be cut off. `marks` are on its own evaluation set, with it and without."""
+def harm_of_tail(state: State, name: str, evaluated: Evaluated | None = None, before: Marks | None = None) -> str:
+    """Empty unless the night's tail is to be cut off. `before` are the marks without it, on the cluster's own set.
+
+    A cut cannot be undone, so the tail must have spoilt answers, or be all that would have the night held.
+    """
     cluster, night = state.clusters[name], state.round.number
     assert cluster.measuring
-    if marks:
-        new, before = marks
-        if rise([badness(new.losses_E) - badness(before.losses_E)]) == Rise.CLEAR:
-            return f"it raised the loss on the evaluation set from {before.score.loss:.3f} to {new.score.loss:.3f}"
-        return ""
     evidence = Evidence(cluster.measuring, night, cluster.fresh_nights(night))
-    rises = [each.new_E - each.before_tail_E for each in evidence.unreleased]
-    if not evidence.can_judge_a_tail or evidence.rise(rises) != Rise.CLEAR:
+    pairs = [(each.new_E, each.before_tail_E) for each in evidence.unreleased]
+    harm = evidence.rise([new_E - old_E for new_E, old_E in pairs]) if evidence.can_judge_a_tail else Rise.UNCLEAR
+    if evaluated and before and _speaks_for_the_earlier_version(evaluated, before):
+        new_E, old_E = badness(evaluated.new.losses_E), badness(before.losses_E)
+        is_real = rise([_spoilt(new_E, old_E)]) != Rise.NONE or _by_evaluation_set(evaluated, []).outcome == "held"
+        may_be_out_of_date = cluster.has_own_release and harm == Rise.NONE
+        if rise([new_E - old_E]) != Rise.CLEAR or not is_real or may_be_out_of_date:
+            return ""
+        earlier, later = before.score.loss, evaluated.new.score.loss
+        return f"it raised the loss on the evaluation set from {earlier:.3f} to {later:.3f}"
+    if harm != Rise.CLEAR:
         return ""
-    earlier = consensus([np.expm1(each.before_tail_E) for each in evidence.unreleased])
-    later = consensus([np.expm1(each.new_E) for each in evidence.unreleased])
+    is_real = evidence.rise([_spoilt(*each) for each in pairs]) != Rise.NONE
+    if not is_real and (before or not _costs_the_night(evidence)):
+        return ""
+    earlier = consensus([np.expm1(old_E) for _, old_E in pairs])
+    later = consensus([np.expm1(new_E) for new_E, _ in pairs])
     return f"it raised the loss on the latest held-back examples from {earlier:.3f} to {later:.3f}"
+
+
+def _speaks_for_the_earlier_version(evaluated: Evaluated, before: Marks) -> bool:
+    """A set that holds the night without its tail too may be out of date, and then prefers whatever learnt less."""
+    return _by_evaluation_set(evaluated._replace(new=before), []).outcome != "held"
+
+
+def _spoilt(new_E: np.ndarray, old_E: np.ndarray) -> np.ndarray:
+    """The part of each rise in badness that may have changed the answer."""
+    return np.maximum(new_E, STILL_RIGHT) - np.maximum(old_E, STILL_RIGHT)
+
+
+def _costs_the_night(evidence: Evidence) -> bool:
+    """Whether devices find it clearly worse than the model in use with its tail, and not without."""
+    groups = [group for group in (evidence.trainers, evidence.earlier) if group]
+    whole = [evidence.rise([each.new_E - each.released_E for each in group]) for group in groups]
+    cut = [evidence.rise([each.before_tail_E - each.released_E for each in group]) for group in groups]
+    return Rise.CLEAR in whole and Rise.CLEAR not in cut
 
 
 def review(state: State, name: str, settings: Settings, evaluated: Evaluated | None = None) -> Review:

@@ -22,7 +22,7 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
     reviewing: dict[str, asyncio.Task[None]] = {}
 
     async def review(name: str, cluster: Cluster, measuring: Measuring) -> None:
-        began_at, head, tail, evaluated, tail_marks = ledger.now(), cluster.head, cluster.tail, None, []
+        began_at, head, tail, evaluated, before_tail = ledger.now(), cluster.head, cluster.tail, None, None
         blob, released = cluster.evaluation_set, measuring.released
         if measuring.examiner and not blob:
             examiner = state.clusters[measuring.examiner]
@@ -32,14 +32,14 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
                 marks = [await marker.mark(blob, version) for version in (head, released, Version(0, 0))]
                 evaluated = judging.Evaluated(blob, *marks) if len(marks[0].losses_E) else None
             if tail and evaluated and blob == cluster.evaluation_set:
-                tail_marks = [evaluated.new, await marker.mark(blob, tail.before)]
+                before_tail = await marker.mark(blob, tail.before)
             while state.clusters.get(name) is cluster and cluster.measuring and leads():
                 if cluster.head.weights != head.weights:
                     break
                 now, ends_at = ledger.now(), state.round.ends_at
                 longest_s = settings.measure_s if settings.held_back else 0.0
                 is_due = judging.has_heard_enough(cluster.measuring, began_at, now, longest_s, ends_at)
-                if is_due and cluster.tail and (harm := judging.harm_of_tail(state, name, tail_marks)):
+                if is_due and cluster.tail and (harm := judging.harm_of_tail(state, name, evaluated, before_tail)):
                     log.info("the tail of %s is cut off: %s", name, harm)
                     await ledger.propose(CutTail(name, state.round.number, head.weights, harm))
                 elif is_due:
