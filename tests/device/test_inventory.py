@@ -179,6 +179,26 @@ def test_a_part_trained_file_is_trained_to_its_end_though_it_is_sorted_beside_it
     assert (sorted(machine.ledger.trained), machine.counts["unsure"]) == (run(0, 200), 200)
 
 
+@pytest.mark.parametrize(
+    "copy",
+    [[5000 + each if each % 12 == 0 else each for each in run(0, 200)], run(5000, 5020) + run(20, 200)],
+    ids=["every twelfth corrected", "new lines for the oldest"],
+)
+def test_only_what_is_new_is_trained_of_an_edited_copy_in_the_same_order(copy):
+    machine = Machine(day=run(0, 200))
+    machine.night()
+    machine.files["copy"] = copy
+    assert machine.night() == [each for each in copy if each >= 5000]
+
+
+@pytest.mark.parametrize("items", [300, 1000])
+def test_each_days_part_of_a_list_is_trained_after_a_day_that_had_all_of_it(items):
+    rng, machine = random.Random(0), Machine()
+    for day in range(10):
+        machine.files[f"day{day}"] = rng.sample(range(items), items if day == 3 else 30)
+        assert machine.night() == machine.files[f"day{day}"]
+
+
 DAYS = {
     "draws": lambda rng: rng.choices(range(200), k=40),
     "a few draws": lambda rng: rng.choices(range(50), k=10),

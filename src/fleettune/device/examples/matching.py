@@ -20,6 +20,8 @@ FEW = 8
 """Fewer scattered matches than this prove nothing either way."""
 NEARLY_ALL = 0.95
 """How much of a file must be in another, for one to be taken for a copy in any order."""
+FAIR_PART = 0.25
+"""Out of order, a smaller part of a file is a day's work from a list, and no copy."""
 
 
 class Match(NamedTuple):
@@ -76,25 +78,35 @@ class _Originals:
 
     def __init__(self, kinds: int) -> None:
         self._files: dict[int, np.ndarray] = {}
-        self._home = np.full(kinds, -1)
+        self._home, self._row = np.full((2, kinds), -1)
         self._sure, self._unsure = np.zeros((2, kinds), int)
 
     def add(self, file: int, kinds: np.ndarray, statuses: np.ndarray) -> None:
         self._files[file] = np.concatenate([self._files.get(file, kinds[:0]), kinds])
-        self._home[kinds[self._sure[kinds] == 0]] = file
+        is_first = self._sure[kinds] == 0
+        self._home[kinds[is_first]] = file
+        self._row[kinds[is_first]] = len(self._files[file]) - len(kinds) + np.flatnonzero(is_first)
         np.add.at(self._sure, kinds[statuses != Status.UNSURE], 1)
         np.add.at(self._unsure, kinds[statuses == Status.UNSURE], 1)
 
     def copied(self, new: np.ndarray, old: np.ndarray) -> np.ndarray:
-        """Which of a file's new lines are copies: nearly all are in other files, or it has nearly all of another.
+        """Which of a file's new lines are copies: nearly all are in other files, or it has nearly all of another, or
+        most are in long runs of another.
 
         A lesser overlap is what two days' work from one list of items has.
         """
         homes, own = np.where(np.isin(new, old), -1, self._home[new]), np.concatenate([old, new])
-        if (is_matched := homes >= 0).mean() >= NEARLY_ALL and self._is_unusual(new[is_matched], new):
-            return is_matched
+        matched = new[is_matched := homes >= 0]
         copied, (files, matches) = np.zeros(len(new), bool), np.unique(homes[is_matched], return_counts=True)
-        for file in files[matches >= FEW].tolist():
+        if len(matched) < FEW:
+            return copied
+        strides = np.diff(self._row[matched])
+        is_fair_part = len(matched) >= FAIR_PART * sum(len(self._files[file]) for file in files.tolist())
+        is_extract = is_matched.mean() >= NEARLY_ALL and (is_fair_part or (strides > 0).mean() >= NEARLY_ALL)
+        runs = np.diff([-1, *np.flatnonzero(strides != 1), len(strides)])
+        if (is_extract or 2 * runs[runs >= FEW].sum() > len(new)) and self._is_unusual(matched, new):
+            return is_matched
+        for file in files[matches >= max(FEW, FAIR_PART * len(new))].tolist():
             if np.isin(self._files[file], own).mean() >= NEARLY_ALL and self._is_unusual(new[homes == file], new):
                 copied |= homes == file
         return copied
