@@ -11,4 +11,4 @@ The same cause handed it that release when its own cluster was retired. A retire
 
 **Test.** `test_a_spoilt_night_does_not_take_a_device_back_to_the_task_that_it_left`, and `test_a_retirement_does_not_hand_a_device_the_release_of_a_cluster_that_it_had_left`.
 
-**Cost.** A true return to a task that has changed meanwhile takes a second night. A device that does not measure still moves at once, or one of two tasks could never change its `adapter`.
+**Cost.** A true return to a task that has changed meanwhile takes a second night. The fix left holes where [a whole fleet goes back](new-a-held-night-took-a-fleet-back-to-its-former-task.md).

@@ -29,9 +29,9 @@ def may_be_asked(state: State, device: str, name: str) -> bool:
 
 def _awaits_release(state: State, device: str, name: str) -> bool:
     """Whether it takes its own measurement to get that cluster's. Among thousands it would seldom be drawn."""
-    cluster = state.clusters[name]
-    is_guest = state.devices[device].uses not in (None, name) and device not in cluster.served
-    return cluster.has_own_release and (is_guest or device in cluster.withheld or device in cluster.waiting)
+    cluster, own = state.clusters[name], state.devices[device]
+    is_mover = own.uses not in (None, name) and (own.cluster == name or device not in cluster.served)
+    return cluster.has_own_release and (is_mover or device in cluster.withheld or device in cluster.waiting)
 
 
 def in_use(state: State, cluster: Cluster) -> Version:
@@ -90,21 +90,25 @@ def summon(state: State, name: str, most_are_done: bool) -> Measuring:
     ]
     done = [each for each in asked if state.devices[each].done]
     released = in_use(state, state.clusters[home] if home and not cluster.released.number else cluster)
-    guests = {
+    has = {
         each: state.clusters[uses].withheld.get(each, released if uses == home else state.clusters[uses].released)
         for each in trainers
         if not state.devices[each].revoked
-        if (uses := state.devices[each].uses) and uses != name and each not in cluster.served
-        if cluster.served or not cluster.has_own_release  # or else they are all that can guard its release
+        if (uses := state.devices[each].uses) and uses != name
     }
+    must_guard = cluster.has_own_release and not cluster.served  # its trainers are all that can guard its release
+    guests = {each: version for each, version in has.items() if not (must_guard or each in cluster.served)}
+    candidate = _candidate(cluster, state.clusters[home] if home else cluster)
+    heirs = [each for each in has if each not in guests and state.clusters[state.devices[each].uses or name].ended]
     return Measuring(
         awaited=done if 2 * len(done) >= len(asked) else asked,
         released=released,
         witnesses=witnesses or drawn,
-        candidate=_candidate(cluster, state.clusters[home] if home else cluster),
+        candidate=candidate,
         home=home,
         examiner=_examiner(state, cluster, home),
         guests=guests,
+        retired={} if candidate else {each: has[each] for each in heirs},
     )
 
 

@@ -51,6 +51,7 @@ class Evidence:
         earlier = {each for report in self.reports for each in report.nights} - set(fresh)
         self.earlier, self.unreleased = self._group(heard, earlier), self._group(heard, fresh)
         self.tonight = self._group(heard, [night])
+        self.has_candidate = measuring.candidate is not None
         self.is_same_work = bool(self.earlier) and _is_same_work(heard, earlier)
         """Whether a new cluster's prompts are shown to be like those of the `earlier` examples."""
         voteless = {*measuring.guests, *apart} - witnesses

@@ -4,13 +4,13 @@ The verdict speaks for most of a cluster, since it clips the votes at each end. 
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property
 
 import numpy as np
 
 from fleettune.coordinator.releases.evidence import Evidence
-from fleettune.coordinator.releases.votes import TOLERANCE, Rise, badness, rise
+from fleettune.coordinator.releases.votes import TOLERANCE, Rise, badness, consensus, rise
 from fleettune.ledger.records import Measurement
 from fleettune.ledger.review import Outcome
 from fleettune.ledger.serving import kept_by
@@ -40,8 +40,10 @@ class Handover:
         self._is_linked = evidence.is_linked([(each.new_E, each.swapped_E) for each in evidence.tonight])
         told = [report for each in self._measuring.guests if (report := self._telling(each))]
         self.is_new_task = self._is_linked and 2 * sum(each.has_new_answers for each in told) > len(told)
-        guests = self._measuring.guests.keys() - self.withheld if self._is_released else ()
-        movers = {*cluster.waiting, *guests, *(each.device for each in measured if self._is_strange_return(each))}
+        self._said: dict[str | None, list[bool]] = {}
+        here = (each for each in (*cluster.served, *cluster.unreviewed) if state.devices[each].cluster == name)
+        arrivals = {each for each in (*here, *self._measuring.guests) if self._is_released or each in cluster.served}
+        movers = {*cluster.waiting, *(each for each in arrivals - self.withheld if not state.devices[each].revoked)}
         self.strays = sorted(each for each in movers if not self._may_move(each, is_gated))
 
     @property
@@ -102,37 +104,60 @@ class Handover:
         """Whether tonight's answers fit their own prompts better than others, as those of a half-learnt task do."""
         if len(report.swapped_losses) < (1 if if_untold else FEWEST_EXAMPLES):
             return if_untold
-        tonight_E = badness(report.losses)[np.equal(report.nights, self._night)]
-        return rise([badness(report.swapped_losses) - tonight_E]) == Rise.CLEAR
-
-    def _is_strange_return(self, report: Measurement) -> bool:
-        """Whether it has left its adapter's work for a cluster that once served it, and does not know its answers."""
-        if report.device not in self._cluster.served:
-            return False
-        device = self._state.devices[report.device]
-        is_back = device.uses not in (None, self._name, *device.pulls)
-        tonight_E = badness(report.released_losses)[np.equal(report.nights, self._night)]
-        return is_back and bool(len(tonight_E)) and not self._is_usual(tonight_E)
+        return rise([badness(report.swapped_losses) - self._tonights(report, report.losses)]) == Rise.CLEAR
 
     def _may_move(self, name: str, is_gated: bool) -> bool:
         """One night of spoilt answers looks just like a change of task, so where both could be, it takes two."""
         cluster, device, report = self._cluster, self._state.devices[name], self._reports.get(name)
-        if device.uses in (None, self._name) or (old := self._state.clusters[device.uses or ""]).ended:
+        if device.uses is None or device.uses == self._name:
             return True
-        if name in self.withheld:
+        if name in self.withheld or not self._is_released:
             return False
-        is_guest, is_proven = name in self._measuring.guests, self._evidence.earlier or self._outcome == "changed"
+        is_guest, is_waiting = name in self._measuring.guests, name in cluster.waiting
+        if (old := self._state.clusters[device.uses]).ended:
+            return is_guest or self._says(name, self._has_caught_up, if_untold=not (is_gated and is_waiting))
+        is_back = name in cluster.served and not is_waiting
+        if is_back and self._says(name, self._knew_its_answers, if_untold=not is_gated):
+            return True
+        is_proven = self._evidence.earlier or self._outcome == "changed"
         if is_guest and device.uses == self._measuring.home and (is_proven or not is_gated):
             return True  # the verdict was on that cluster's work, and by its evaluation set
         if is_guest and report and self._does_its_earlier_work(report):
             return True
-        is_again = bool(cluster.waiting.get(name)) and self._name in device.pulls and self._outcome != "held"
+        is_again = bool(cluster.waiting.get(name)) and self._name in device.pulls
         telling = self._telling(name)
         if telling.is_new_work if telling else device.uses in self._have_new_work:
             return is_again or self._is_known_task(report)
         if old.evaluation_set in ("", cluster.evaluation_set):
             return not is_gated or (is_again and self._is_linked)
         return is_again and not report and bool(cluster.label or cluster.evaluation_set)
+
+    def _says(self, name: str, test: Callable[[Measurement], bool], if_untold: bool) -> bool:
+        """One that did not measure tonight's work goes by most of those that did, and use the same adapter."""
+        if (report := self._reports.get(name)) and self._night in report.nights:
+            return test(report)
+        devices = self._state.devices
+        if (uses := devices[name].uses) not in self._said:
+            peers = (each for each in self._reports.values() if devices[each.device].uses == uses)
+            self._said[uses] = [test(each) for each in peers if self._night in each.nights]
+        said = self._said[uses]
+        return 2 * sum(said) > len(said) if said else if_untold and not report
+
+    def _has_caught_up(self, report: Measurement) -> bool:
+        """With the retired cluster's adapter that it uses."""
+        if report.device not in self._measuring.retired or not report.candidate_losses:
+            return report.device in self._measuring.guests and report.device not in self.withheld
+        return rise([self._tonights(report, report.losses) - badness(report.candidate_losses)]) != Rise.CLEAR
+
+    def _knew_its_answers(self, report: Measurement) -> bool:
+        """Whether the last release did, as well as it knows those of its own nights. Tonight's may all be spoilt."""
+        is_guest, earlier = report.device in self._measuring.guests, self._evidence.earlier
+        own_E = badness(report.candidate_losses) if is_guest else self._tonights(report, report.released_losses)
+        usual = consensus([each.released_E for each in earlier]) if earlier else self._usual
+        return bool(len(own_E)) and rise([own_E - usual], MARGIN) != Rise.CLEAR
+
+    def _tonights(self, report: Measurement, losses: list[float]) -> np.ndarray:
+        return badness(losses)[np.equal(report.nights, self._night)]
 
     def _telling(self, name: str) -> Measurement | None:
         """Its report, unless that has too few examples to tell new work from old."""
@@ -148,7 +173,7 @@ class Handover:
         """Whether the last release knew its answers before it could teach them. A first needs a name, or new ones."""
         if not self._cluster.has_own_release:
             return bool(self._cluster.label) or self.is_new_task
-        return bool(report and self._is_usual(self._last_release(report)) and self._night in report.nights)
+        return bool(report and self._knew_its_answers(report))
 
     @cached_property
     def _have_new_work(self) -> set[str | None]:

@@ -236,7 +236,7 @@ def _is_confirmed(evidence: Evidence) -> bool:
     def shows_it(each: Sample) -> bool:
         return bool(np.mean(each.released_E - each.new_E) > 2 * TOLERANCE)
 
-    tonight = [each for each in evidence.tonight if len(each.candidate_E)]
+    tonight = [each for each in evidence.tonight if evidence.has_candidate and len(each.candidate_E)]
     if not evidence.is_linked([(each.candidate_E, each.candidate_swapped_E) for each in tonight]):
         return False
     if evidence.rise([each.candidate_E - (each.new_E + each.released_E) / 2 for each in tonight]) != Rise.NONE:

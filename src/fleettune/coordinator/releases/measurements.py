@@ -81,7 +81,8 @@ def to_measure(cluster: Cluster, device: str) -> list[Version]:
     A guest cannot confirm a change of the answers, so its fourth is the cluster's release."""
     measuring = cluster.measuring
     assert measuring
-    fourth = cluster.released if device in measuring.guests and cluster.has_own_release else measuring.candidate
+    is_guest = device in measuring.guests and cluster.has_own_release
+    fourth = cluster.released if is_guest else measuring.candidate or measuring.retired.get(device)
     others = filter(None, [fourth, cluster.tail.before if cluster.tail else None])
     return [cluster.head, cluster.compared_on(device), Version(0, 0), *others]
 
