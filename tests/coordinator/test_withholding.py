@@ -129,3 +129,9 @@ def test_a_retirement_does_not_hand_a_device_the_release_of_a_cluster_that_it_ha
     had = GOOD if to_measure(fleet.cluster, "d0")[1].weights == good.weights else BAD
     fleet.measure("d0", is_new=True, losses=[BAD] * 8, released_losses=[had] * 8, swapped_losses=[UNTRAINED] * 8)
     assert fleet.review().outcome == "released" and told(fleet) == "c2"
+
+
+def test_a_change_that_it_did_not_measure_does_not_take_away_the_adapter_that_does_its_work():
+    fleet, good = with_d0_withheld()
+    assert [fleet.night("new", off=["d0"]) for _ in range(2)] == ["held", "changed"] and not is_offered(fleet, "d0")
+    assert fleet.cluster.withheld["d0"].weights == good.weights

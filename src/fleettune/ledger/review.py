@@ -63,6 +63,8 @@ class Review(msgspec.Struct, frozen=True):
 
     is_unheard: bool = False
     """Whether too few measured the examples of the nights in question to judge a tail."""
+    better_off: list[str] = []
+    """Those of `withheld` that have measured that what they keep is better at their work."""
 
     @property
     def is_release(self) -> bool:

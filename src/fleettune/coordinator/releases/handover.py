@@ -34,9 +34,12 @@ class Handover:
         has_release = is_gated and (self._is_released or cluster.has_own_release)
         measured = [each for each in self._reports.values() if has_release and self._has_measured_the_release(each)]
         self._usual = float(np.median([self._served(each).mean() for each in measured] or 0))
-        stale = cluster.served.keys() - self._reports.keys() if outcome == "changed" else ()  # they give old answers
-        self.withheld = {each for each in cluster.withheld if is_gated and each not in stale}
+        self.better_off = {each for review in cluster.reviews[-1:] for each in review.better_off}
+        silent = cluster.served.keys() - self._reports.keys() if outcome == "changed" else set()
+        early = silent - self.better_off  # their answers may have changed before the others'
+        self.withheld = {each for each in cluster.withheld if is_gated and each not in early}
         self.failed = sorted(each.device for each in measured if self._judge(each))
+        self.better_off &= self.withheld
         self._is_linked = evidence.is_linked([(each.new_E, each.swapped_E) for each in evidence.tonight])
         told = [report for each in self._measuring.guests if (report := self._telling(each))]
         self.is_new_task = self._is_linked and 2 * sum(each.has_new_answers for each in told) > len(told)
@@ -80,6 +83,8 @@ class Handover:
         is_worse = (is_enough or is_first or is_withheld) and rise([served_E - had_E], allowed) == Rise.CLEAR
         if self._is_released and not is_first and np.mean(had_E - served_E) <= MARGIN:
             is_worse = is_worse or self._forgets_its_earlier_work(report)
+        if is_worse:
+            self.better_off.add(name)
         is_others = self._usual < MARGIN < served_E.mean() - self._usual
         is_odd = is_others and (is_withheld or (is_enough and not self._is_usual(served_E)))
         if is_worse or (is_odd and not self._fits_its_prompts(report, if_untold=not is_withheld)):

@@ -135,7 +135,8 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
     each_device = handover.failed, handover.strays, sorted(handover.withheld)
     findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task
-    return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings, not evidence.can_judge_a_tail)
+    rest = not evidence.can_judge_a_tail, sorted(handover.better_off)
+    return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings, *rest)
 
 
 def _succeeds_a_retired_cluster(state: State, measuring: Measuring) -> bool:
