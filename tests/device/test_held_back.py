@@ -4,8 +4,10 @@ import asyncio
 import shutil
 
 import numpy as np
+import pytest
 
 from fleettune.device.examples.held_back import HeldBack, neighbours_in, places_in_runs
+from fleettune.device.training.runs import runs_of, tasks_of
 from fleettune.model.tokens import Encoder
 from tests.support.servers import running_servers, sums
 
@@ -50,6 +52,17 @@ def test_each_of_a_nights_tasks_has_its_share():
     runs = [range(200), range(200, 209), range(209, 400), range(400, 600)]
     assert places_in_runs(runs, 8) == {runs[0]: range(100, 102), runs[2]: range(304, 306), runs[3]: range(500, 502)}
     assert places_in_runs([runs[0], range(200, 204)], 8) == {runs[0]: range(100, 108)}
+
+
+@pytest.mark.parametrize("are_named", [True, False])
+@pytest.mark.parametrize("turns", [[0, 1, 0, 1, 0], [0, 1, 2, 3]])
+def test_so_has_one_whose_runs_are_all_shorter_than_three_others(turns, are_named):
+    task_E = np.repeat(turns, [120, 80, 120, 70, 120][: len(turns)])
+    forms_EF = np.eye(4)[task_E] + np.random.default_rng(0).normal(0, 0.05, (len(task_E), 4))
+    runs = runs_of(forms_EF, [str(task) * are_named for task in task_E])
+    tasks = {range(run.start, run.stop): task for run, task in zip(runs, tasks_of(runs, forms_EF), strict=True)}
+    held = [task_E[index] for place in places_in_runs([*tasks], 8, tasks).values() for index in place]
+    assert {*held} == {*turns} and len(held) <= 8
 
 
 def test_lines_that_two_tasks_share_tie_no_examples_to_the_other(tmp_path):

@@ -252,12 +252,13 @@ class Device:
         most = 0 if held.has(self._night) else self._most_held_back
         backlog = self._queue(sources, most)
         newest = backlog.held_back.some(0, most)
-        runs = self._chooser.sure_runs(newest, backlog.held_back_tasks) if newest else []
+        tasks = self._chooser.sure_runs(newest, backlog.held_back_tasks) if newest else {}
+        runs = [*tasks]
         for run in self._chooser.put_off_runs() if most else ():  # they alone can measure a cluster founded for them
             if not held.waits_for(backlog.examples.digests[run.start : run.stop]):
                 runs.append(range(run.start + len(newest), run.stop + len(newest)))
         if runs and runs != [range(backlog.in_turn + len(newest))]:
-            places = places_in_runs(runs, most)  # only a reading shows that the newest may be of another task
+            places = places_in_runs(runs, most, tasks)  # only a reading shows that the newest may be of another task
             del backlog, self._chooser
             backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
             self._disk.record(self._night, "held_back_from_runs", runs=len(places))

@@ -1,7 +1,7 @@
 """The few examples that a device keeps out of training, as tokens, so that it can measure versions on them."""
 
 import json
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import asdict, dataclass, field, fields, replace
 from pathlib import Path
 from typing import Any
@@ -24,12 +24,14 @@ def how_many(new_examples: int, most: int) -> int:
     return min(most, max(int(new_examples >= FEWEST), (new_examples + ONE_IN // 2) // ONE_IN))
 
 
-def places_in_runs(runs: Sequence[range], most: int) -> dict[range, range]:
+def places_in_runs(runs: Sequence[range], most: int, tasks: Mapping[range, int] = {}) -> dict[range, range]:
     """Which examples to hold back, in equal shares, from the longest runs of a device that has done several tasks.
 
-    They are from each run's middle, where no other task's are.
+    They are from each run's middle, where no other task's are. Each of the `tasks` has a run before any has two.
     """
-    longest = sorted((run for run in runs if how_many(len(run), most)), key=len, reverse=True)[: min(MOST_RUNS, most)]
+    by_length = sorted((run for run in runs if how_many(len(run), most)), key=len, reverse=True)
+    firsts = {tasks.get(run): run for run in reversed(by_length)}.values()
+    longest = sorted(by_length, key=lambda run: run not in firsts)[: min(max(MOST_RUNS, len(firsts)), most)]
     return {
         run: run[len(run) // 2 :][: how_many(len(run), most // len(longest))]
         for run in sorted(longest, key=lambda run: run.start)

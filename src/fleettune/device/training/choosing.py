@@ -10,7 +10,7 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher, label_directions, labels_of, repeats
 from fleettune.device.training.likeness import Likeness
 from fleettune.device.training.recent import KEPT
-from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of
+from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of, tasks_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -116,13 +116,17 @@ class Chooser:
         self._chosen_among = pb.Centres()
         self._chosen: dict[Run, str] = {}
 
-    def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> list[range]:
-        """The runs that are surely of one task each, or else the longest, if these examples came after its own."""
+    def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> dict[range, int]:
+        """The runs that are surely of one task each, or else the longest, if these examples came after its own.
+
+        Those of one task have the same number.
+        """
         forms_EF = np.vstack([self._forms_EF[: self._in_turn], self._sketcher.forms(more)], dtype=np.float16)
         *runs, last = runs_of(forms_EF, [*self._tasks[: self._in_turn], *tasks])
         runs.append(last if last.task else last._replace(stop=last.stop - odd_ending(forms_EF[last.start :])))
-        spans = {range(run.start, run.stop): run.task for run in runs}
-        return [span for span, task in spans.items() if task or len(span) >= wire.TELLING] or [max(spans, key=len)]
+        sure = [run for run in runs if run.task or run.stop - run.start >= wire.TELLING]
+        sure = sure or [max(runs, key=lambda run: run.stop - run.start)]
+        return {range(run.start, run.stop): task for run, task in zip(sure, tasks_of(sure, forms_EF), strict=True)}
 
     def put_off_runs(self) -> list[range]:
         """Those that are long enough to tell."""
