@@ -60,6 +60,11 @@ def test_a_fleet_that_takes_up_its_old_task_again_has_that_adapter_in_the_mornin
     assert fleet.night("right") == "released" and used(fleet) == {"c1"}
 
 
+def test_a_release_that_only_guesses_its_answers_does_not_count_as_knowing_them():
+    fleet = fleet_that_left()
+    assert small_night(fleet, 1.0, GOOD) == "released" and used(fleet) == {"c2"}
+
+
 def test_one_that_does_not_measure_goes_back_with_those_that_do():
     fleet = fleet_that_left()
     assert small_night(fleet, GOOD, GOOD, silent="d0") == "released" and used(fleet) == {"c1"}

@@ -159,7 +159,7 @@ class Handover:
         is_guest, earlier = report.device in self._measuring.guests, self._evidence.earlier
         own_E = badness(report.candidate_losses) if is_guest else self._tonights(report, report.released_losses)
         usual = consensus([each.released_E for each in earlier]) if earlier else self._usual
-        return bool(len(own_E)) and rise([own_E - usual], MARGIN) != Rise.CLEAR
+        return bool(len(own_E) and own_E.mean() - usual <= MARGIN)
 
     def _tonights(self, report: Measurement, losses: list[float]) -> np.ndarray:
         return badness(losses)[np.equal(report.nights, self._night)]
