@@ -29,3 +29,4 @@ from it, and the other goes down and falls a snapshot behind, the messages are l
 **Cost.** Every start reads the whole disk, at about 7 s of one core for each GB and with up to 400 MB of memory; `fleettune restart` waits that much longer. A start
 also reads up to one chunk from the leader for each gap, and so does each new gap later. A node that is set aside needs room for a second copy. A node on which NATS finds a corrupt record
 stops even while a peer is down, and the store then waits for that peer. The gates' reports have one more field.
+A node is also down for longer, and does not start if a peer goes meanwhile. On starved cores its check took 12 s, and a script that stopped the next node after a fixed 12 s had two down.
