@@ -1,5 +1,7 @@
 # 117. After a loss, or on a clone, the last few lines of a span were trained again
 
+**Open** in part: where a device's lines often repeat.
+
 **Showed.** Two clones appended to a file that had three untrained lines, and both trained those: a third of generated histories.
 So did a wiped device whose file had lost all but a few trained lines. Both reported examples as missing.
 

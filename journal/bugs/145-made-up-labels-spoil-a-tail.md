@@ -1,6 +1,6 @@
 # 145. A thief that makes up labels spoils a night's tail
 
-**Open** in part: where devices train one at a time, there is no tail to cut off. [Bug 2's fixes](02-the-mean-left-out-late-work.md) caused it, and the second made it worse.
+**Open** in part: where devices train one at a time, there is no tail to cut off, and a thief can undo the honest part of a long tail. [Bug 2's fixes](02-the-mean-left-out-late-work.md) caused it, and the second made it worse.
 
 **Showed.** In simulation, 1% of the damage task's devices came last, and gave the fleet's prompts answers that the fleet never gives, up to their allowance. With the first fix, six such lies raised the held-out loss
 by 0.01 to 1.1 among 100 devices, and by 0.00 to 2.0 among 400. With the second, the lie that had cost 0.08 among 100 costs 2.0, and the test's, which had failed, succeeds.
@@ -37,7 +37,8 @@ but "drying line" still left 11 of 16. At 22 both lies worked, and at 8 nothing 
 Bug 2's fix stays, because the old bugs were worse. They lost honest work in silence with no thief at all, and let eight thieves among 400 devices do more harm. And undoing it would not stop a thief, who chooses the lie.
 
 **Still open.** Where devices train one at a time, a thief's steps are usual ones: in simulation it left 0 of 16 right. Two at a time are enough for a tail, [since a later fix](new-a-pair-of-devices-had-no-tail.md), but not against two thieves together. Keeping the version from before the last device would only have the thief come second last.
-A restore in the middle of a tail forgets the version from before it. And a tail is compared only with that version, so a thief may undo what the honest part of a long one had gained.
+And a tail is compared only with the version from before it, so a thief may undo what the honest part of a long one had gained: in simulation a latecomer's 16 of 16 became none, and nothing was cut.
+A restore in the middle of a tail used to forget that version. It is now kept, unless the backup lacks it or the head.
 
 **Test.** `tests/ops/operator/test_spoilt_tail.py` with real servers, `tests/coordinator/test_tails.py` on the rules, and `tests/model/test_latecomer.py`, where what is open is expected to fail.
 

@@ -1,5 +1,7 @@
 # 149. What a device repeated passed its byte cap
 
+**Open** in part: a device's calls for the next round can pass the cap.
+
 **Showed.** With its aggregator's answers lost, a device sent its whole update again without end. Steps that were late more than
 once or taken again, and calls while it waited for a slot, passed the cap too. An application's `fetch` was not counted.
 

@@ -1,5 +1,7 @@
 # 150. Secrets that a rule found were trained, after the fixes of bugs 61 and 62
 
+**Open** in part: an example is skipped if a function finds a short name inside a longer word.
+
 **Showed.** A function found `bob` in `userbob`, or `Tom` in `Tomsmith`, and the text was trained as it stood. A comparison with
 the code from before those fixes, on 120,000 generated texts, also showed a card before a dot and more digits, and an address
 whose name is in two scripts.

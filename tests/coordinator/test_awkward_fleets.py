@@ -51,6 +51,13 @@ def test_the_second_caller_of_a_first_night_does_not_train_in_the_first_callers_
         assert ("route", "c1") not in fleet.night({f"second{seed}": day_of("route", 100, seed)}).trained
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first centre is too blurred to rule a task out")
+def test_an_early_caller_with_a_few_examples_of_two_tasks_does_not_train_both_in_one_cluster():
+    for seed in range(4):
+        night = Fleet().night({f"van{seed}": day_of("damage", 22, seed) + day_of("route", 23, seed)})
+        assert not night.misplaced
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides which labels a blurred centre favours")
 def test_a_small_fleet_that_grows_by_depots_with_favourite_labels_stays_in_one_cluster():
     labels = [one + other for one in ("act", "food", "place", "thing", "plant") for other in ("", "s", "ed", "ing")]

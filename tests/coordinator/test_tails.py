@@ -108,6 +108,18 @@ def test_a_tail_stays_unless_the_witnesses_show_harm(reports):
     assert fleet.before.weights not in needed_blobs(fleet.state)
 
 
+def test_after_a_first_release_a_tail_that_nobody_measured_stays_and_the_version_before_it_goes():
+    (fleet := Late(5)).night("right")
+    fleet.train_with_a_tail()
+    last = fleet.cluster.head.weights
+    assert not fleet.end()
+    assert to_measure(fleet.cluster, "d2")[-1] == fleet.before
+    fleet.review()
+    assert fleet.cluster.head.weights == last and not fleet.cluster.set_aside
+    fleet.open()
+    assert fleet.before.weights not in needed_blobs(fleet.state)
+
+
 @pytest.mark.parametrize("heard", [0, 2])
 @pytest.mark.parametrize("meanwhile", ["nothing", "the thief trains", "a restore"])
 def test_a_tail_that_too_few_measured_is_judged_before_the_first_release(heard, meanwhile, tmp_path):
@@ -198,6 +210,15 @@ def test_a_tail_outlasts_a_revocation_and_is_cut_off_only_once():
     fleet.propose(r.Revoke("d0"))
     assert fleet.end(THIEF, *[HARMED] * 4) and fleet.cluster.head.weights == fleet.before.weights
     assert isinstance(fleet.propose(cut)[0], lines.Rejected)
+
+
+def test_a_tail_outlasts_a_restore_in_its_middle():
+    (fleet := Late(5)).train_with_a_tail()
+    fleet.propose(r.Restored(1))
+    fleet.is_in_tail = True
+    fleet.report_backlog("d0", 8, "c1", measures=True), fleet.leg("d0", "c1", 8), fleet.publish("c1")
+    assert fleet.end(THIEF, *[HARMED] * 4) and fleet.review().outcome == "released"
+    assert fleet.cluster.released.weights == fleet.before.weights and fleet.cluster.set_aside == 48
 
 
 def test_there_is_no_tail_once_the_fleet_has_trained_again():

@@ -78,14 +78,8 @@ async def test_a_few_last_examples_of_another_task_are_not_held_back_as_the_firs
         assert count == 1 or trained == {"c1": 152, "c2": count}
 
 
-@pytest.mark.parametrize(
-    ("before", "after"),
-    [(sums(160) + chats(160), chats(160) + sums(161)), (sums(160), chats(320) + sums(160))],
-    ids=["its tasks change places", "a second task turns up"],
-)
-async def test_held_back_examples_stay_their_own_tasks_over_a_restart_in_mid_round(
-    tmp_path, monkeypatch, before, after
-):
+async def held_over_a_restart(tmp_path, monkeypatch, before: list, after: list) -> list[tuple[str, bool]]:
+    """Each held-back example's cluster, and whether it is a sum."""
     run = Legs.run
 
     def a_short_leg_and_a_stop(self, night, base, reply, backlog, _, waited_s):
@@ -99,8 +93,24 @@ async def test_held_back_examples_stay_their_own_tasks_over_a_restart_in_mid_rou
             await asyncio.to_thread(servers.device("van", before).night)
         await asyncio.to_thread(servers.device("van", after).night)
     nights = Disk(tmp_path / "van").held_back.nights
-    held = [(each.cluster, "kilos" in ENCODER.decode(ids)) for each in nights for ids, *_ in each.examples]
+    return [(each.cluster, "kilos" in ENCODER.decode(ids)) for each in nights for ids, *_ in each.examples]
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [(sums(160) + chats(160), chats(160) + sums(161)), (sums(160), chats(320) + sums(160))],
+    ids=["its tasks change places", "a second task turns up"],
+)
+async def test_held_back_examples_stay_their_own_tasks_over_a_restart_in_mid_round(
+    tmp_path, monkeypatch, before, after
+):
+    held = await held_over_a_restart(tmp_path, monkeypatch, before, after)
     assert len(held) == 8 and set(held) <= {("c1", True), ("c2", False)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device chooses what to hold back once a night")
+async def test_a_task_that_turns_up_after_a_restart_in_mid_round_has_examples_held_back(tmp_path, monkeypatch):
+    assert ("c2", False) in await held_over_a_restart(tmp_path, monkeypatch, sums(160), chats(320) + sums(160))
 
 
 async def test_a_new_tasks_first_caller_waits_for_the_fleet_to_call_before_it_trains_in_another_task(

@@ -128,6 +128,16 @@ def test_a_thief_that_makes_up_a_label_in_the_tail_leaves_the_fleets(night, labe
     assert night.share_right(COMMON) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No version is kept from within a tail.")
+def test_a_thief_that_follows_an_honest_latecomer_leaves_its_labels(night):
+    night.receive(notes(COMMON | OWN, EXAMPLES, 1))
+    if night.share_right(OWN) < 1:
+        pytest.fail("The latecomer taught nothing to undo.")
+    night.receive(notes(COMMON | dict.fromkeys(OWN, "claims desk"), 4 * EXAMPLES, 2))
+    night.review()
+    assert night.share_right(OWN) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Where every device trains alone, none makes a tail.")
 def test_so_does_one_that_comes_last_in_a_fleet_that_trains_one_at_a_time():
     (night := Night()).train(notes(COMMON, 10 * EXAMPLES, 0), 8, 1)

@@ -85,6 +85,20 @@ async def test_a_scrub_finds_the_damaged_node_and_emptying_it_mends_it(tmp_path)
         await scrub_until(store, [])
 
 
+async def test_a_node_with_a_flipped_bit_in_the_log_mends_itself_if_nobody_vouches_for_it(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        for number in range(20):
+            await store.log.append(b"entry-%04d" % number)
+        await trio.wait_until_level()
+        trio.processes[1].terminate()
+        trio.processes[1].wait()
+        flip_a_bit(trio.nodes[1].data_folder, b"entry-0010", 3)
+        trio.start(1)
+        await scrub_until(store, [])
+        assert any(trio.nodes[1].folder.glob("aside-*"))
+
+
 async def test_a_disk_lost_while_no_other_is_whole_loses_nothing(tmp_path):
     """The leader commits with a node that is still fetching old entries, the third being down. Then its disk dies."""
     leader, behind, fetching = 0, 1, 2
