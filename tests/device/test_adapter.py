@@ -181,3 +181,11 @@ def test_a_download_that_would_pass_the_cap_is_not_begun_until_the_next_rounds_a
     assert not coordinator.offsets
     limits.count_from(2), wake(round=2)
     assert in_use(coordinator) == 5
+
+
+def test_a_device_that_has_lost_its_notes_fetches_the_release_of_each_task_that_it_did(coordinator):
+    coordinator.release("c1", 5), coordinator.release("c2", 6)
+    coordinator.state.clusters["c2"].served["a"] = 1
+    hello = coordinator._service.announce(pb.HelloReply(), "a", CONFIG, 1.0)
+    Subscription(coordinator, Disk(coordinator.folder), coordinator.folder, Limits()).fetch(hello, CONFIG)
+    assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (5, 6)

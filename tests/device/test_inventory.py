@@ -199,6 +199,16 @@ def test_each_days_part_of_a_list_is_trained_after_a_day_that_had_all_of_it(item
         assert machine.night() == machine.files[f"day{day}"]
 
 
+def test_a_days_lines_are_trained_once_though_a_sorted_export_of_all_days_has_them_too():
+    rng, machine = random.Random(0), Machine(all=run(0, 300))
+    machine.night()
+    for day in range(3):
+        new = run(300 + 50 * day, 350 + 50 * day)
+        machine.files["all"] = rng.sample(run(0, new[-1] + 1), new[-1] + 1)
+        machine.files[f"day{day}"] = new
+        assert sorted(machine.night()) == new
+
+
 DAYS = {
     "draws": lambda rng: rng.choices(range(200), k=40),
     "a few draws": lambda rng: rng.choices(range(50), k=10),

@@ -104,5 +104,5 @@ class Subscription:
                 )
 
     def _followed(self, hello: pb.HelloReply) -> set[str]:
-        """The ledger remembers its cluster even if its own notes are lost."""
-        return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, hello.cluster]))
+        """The ledger remembers its clusters even if its own notes are lost."""
+        return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, *hello.serving, hello.cluster]))

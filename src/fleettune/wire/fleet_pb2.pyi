@@ -786,6 +786,7 @@ class HelloReply(_message.Message):
     FETCH_IN_S_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
     FAILING_FIELD_NUMBER: _builtins.int
+    SERVING_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -824,6 +825,10 @@ class HelloReply(_message.Message):
     def failing(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """the clusters whose release gets this device's own examples wrong"""
 
+    @_builtins.property
+    def serving(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the clusters whose releases it has relied on lately, should it have lost its notes"""
+
     def __init__(
         self,
         *,
@@ -844,10 +849,11 @@ class HelloReply(_message.Message):
         fetch_in_s: _builtins.float = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
         failing: _abc.Iterable[_builtins.str] | None = ...,
+        serving: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_position", b"era_position", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_position", b"era_position", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

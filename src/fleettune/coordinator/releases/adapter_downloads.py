@@ -38,6 +38,7 @@ class AdapterDownloads:
                 if cluster.released.number and is_wanted:
                     if is_offered(state, device, cluster):
                         hello.released[name] = cluster.released.number
+                        hello.serving.extend([name] * (device in cluster.served))
                     hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
         if hello.released and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)

@@ -78,13 +78,15 @@ class _Originals:
 
     def __init__(self, kinds: int) -> None:
         self._files: dict[int, np.ndarray] = {}
-        self._home, self._row = np.full((2, kinds), -1)
+        self._home, self._row, self._batch = np.full((3, kinds), -1)
+        self._sizes: list[int] = []
         self._sure, self._unsure = np.zeros((2, kinds), int)
 
     def add(self, file: int, kinds: np.ndarray, statuses: np.ndarray) -> None:
         self._files[file] = np.concatenate([self._files.get(file, kinds[:0]), kinds])
         is_first = self._sure[kinds] == 0
-        self._home[kinds[is_first]] = file
+        self._home[kinds[is_first]], self._batch[kinds[is_first]] = file, len(self._sizes)
+        self._sizes.append(len(kinds))
         self._row[kinds[is_first]] = len(self._files[file]) - len(kinds) + np.flatnonzero(is_first)
         np.add.at(self._sure, kinds[statuses != Status.UNSURE], 1)
         np.add.at(self._unsure, kinds[statuses == Status.UNSURE], 1)
@@ -101,7 +103,7 @@ class _Originals:
         if len(matched) < FEW:
             return copied
         strides = np.diff(self._row[matched])
-        is_fair_part = len(matched) >= FAIR_PART * sum(len(self._files[file]) for file in files.tolist())
+        is_fair_part = len(matched) >= FAIR_PART * sum(self._sizes[each] for each in np.unique(self._batch[matched]))
         is_extract = is_matched.mean() >= NEARLY_ALL and (is_fair_part or (strides > 0).mean() >= NEARLY_ALL)
         runs = np.diff([-1, *np.flatnonzero(strides != 1), len(strides)])
         if (is_extract or 2 * runs[runs >= FEW].sum() > len(new)) and self._is_unusual(matched, new):
