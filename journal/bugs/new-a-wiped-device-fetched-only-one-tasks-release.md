@@ -6,7 +6,7 @@
 
 **Cause.** Only its own notes named the clusters that it follows, beside the one that it is in.
 
-**Fix.** A hello's reply names each cluster whose release has served it lately.
+**Fix.** A hello's reply names each cluster that it has trained in that night, or whose release has served it lately, and the device follows those again.
 
 **Test.** `tests/device/test_adapter.py::test_a_device_that_has_lost_its_notes_fetches_the_release_of_each_task_that_it_did`.
 

@@ -183,9 +183,14 @@ def test_a_download_that_would_pass_the_cap_is_not_begun_until_the_next_rounds_a
     assert in_use(coordinator) == 5
 
 
-def test_a_device_that_has_lost_its_notes_fetches_the_release_of_each_task_that_it_did(coordinator):
+@pytest.mark.parametrize("when", ["tonight", "earlier"])
+def test_a_device_that_has_lost_its_notes_fetches_the_release_of_each_task_that_it_did(coordinator, when):
     coordinator.release("c1", 5), coordinator.release("c2", 6)
-    coordinator.state.clusters["c2"].served["a"] = 1
+    if when == "tonight":
+        coordinator.state.devices["a"].pulls["c2"] = 1.0
+    else:
+        coordinator.state.clusters["c2"].served["a"] = 1
     hello = coordinator._service.announce(pb.HelloReply(), "a", CONFIG, 1.0)
     Subscription(coordinator, Disk(coordinator.folder), coordinator.folder, Limits()).fetch(hello, CONFIG)
     assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (5, 6)
+    assert "c2" in Disk(coordinator.folder).notes.clusters

@@ -55,6 +55,8 @@ class Subscription:
         """Oldest first. What the cap does not allow waits for the next round's."""
         notes = self._disk.notes
         self._warn_of_failing(hello)
+        for cluster in self._followed(hello).intersection(hello.serving) - notes.clusters.keys():
+            self.follow(cluster, hello.round)
         if not ((followed := self._followed(hello)) and hello.released):
             return
         adapters = Adapters(self._servers, config, self._folder, self._limits, notes.model)

@@ -827,7 +827,7 @@ class HelloReply(_message.Message):
 
     @_builtins.property
     def serving(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """the clusters whose releases it has relied on lately, should it have lost its notes"""
+        """the clusters that it has trained in or relied on lately, should it have lost its notes"""
 
     def __init__(
         self,

@@ -38,7 +38,8 @@ class AdapterDownloads:
                 if cluster.released.number and is_wanted:
                     if is_offered(state, device, cluster):
                         hello.released[name] = cluster.released.number
-                        hello.serving.extend([name] * (device in cluster.served))
+                        if device in cluster.served or name in state.devices[device].pulls:
+                            hello.serving.append(name)
                     hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
         if hello.released and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
