@@ -114,7 +114,7 @@ reason why followers read by number from any replica. Two runs, both with a flip
 that I traced, the node mended itself just then, delayed by my repeated attempts to make it lead.
 
 I feared that a damaged leader would copy its hole to a new node. In these runs the catch-up stalled, and I concluded that it does not.
-That was wrong: [once NATS has rebuilt the file, it does](bugs/new-one-damaged-file-erased-the-sound-copies.md). The gate now looks for damage.
+That was wrong: [once NATS has rebuilt the file, it does](bugs/202-one-damaged-file-erased-the-sound-copies.md). The gate now looks for damage.
 
 ## A full disk
 

@@ -13,7 +13,7 @@ untrained for good. Nor can the command be refused for tasks that differ, since 
 What could be mended is the harm. The devices now [keep the retired cluster's adapter](92-a-spoilt-night-took-a-device-to-another-task.md) until they measure that the other's is no worse.
 
 **Failed attempts.** The command retired such a cluster with no heir, and its devices founded a new one. In a stormy night of the promise check no example went astray.
-But the new cluster began from another task's adapter, and was measured against the retired one's, which had had two nights: 0.81 against 0.51. So it was held, and its night's examples were set aside. That trades this bug for lost work. Such a night is [no longer held](new-a-retired-clusters-successor-was-held-for-good.md), but the retirement would still be undone.
+But the new cluster began from another task's adapter, and was measured against the retired one's, which had had two nights: 0.81 against 0.51. So it was held, and its night's examples were set aside. That trades this bug for lost work. Such a night is [no longer held](181-a-retired-clusters-successor-was-held-for-good.md), but the retirement would still be undone.
 
 Then the command refused a cluster with devices, unless the operator named its heir. That broke what the documents promise of `retire`, and the cases of bugs [27](27-wrong-labels-founded-a-cluster.md) and 41,
 which retire such a cluster to take a bad adapter off its devices, and to join two unlike groups. It was undone.

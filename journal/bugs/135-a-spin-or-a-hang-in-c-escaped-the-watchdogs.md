@@ -12,7 +12,7 @@ waits. The watchdog also winds a timer in C, which ends the process after three 
 
 **Test.** `tests/test_threads.py`, and the case "spins" in `tests/split/test_long_steps.py`.
 
-**Cost.** A server that is paused for over three minutes restarts when it wakes, [unless it is a store node](new-a-long-pause-ended-a-store-node.md). A new long loop in an aggregator or a split server must note its progress.
+**Cost.** A server that is paused for over three minutes restarts when it wakes, [unless it is a store node](169-a-long-pause-ended-a-store-node.md). A new long loop in an aggregator or a split server must note its progress.
 A loop that goes on noting progress for ever is not caught, and a coordinator's threads are not watched.
 
 **The fix timed out sound work, and was mended.** A layer's attention is one call, which grows with the square of an example's length. Its gradient took 5.8 s for 8,192 tokens at 1B

@@ -25,7 +25,7 @@ A leg can span the cut, so examples that are set aside are now counted by their 
 
 With real servers and the gate as shipped, on fresh seeds, devices now got 64 of 64 after either lie. On the code before, "hazard cage" had left 37 and "drying line" none. The cuts set aside 405 to 528 examples, at most 472 of them the thief's.
 No tail of an honest latecomer with labels of its own was cut, in three nights, and those of 480 examples got all their labels right. In honest fleets with 2 to 12 witnesses in a cluster, one tail of 18 was cut, which set 157 examples aside.
-It had truly raised the loss from 4.3 to 9.8, when lone steps in small clusters were still too long. With shorter ones, the same workload had no cut. Others [have had cuts since](new-an-honest-tail-was-cut-off-for-nothing.md).
+It had truly raised the loss from 4.3 to 9.8, when lone steps in small clusters were still too long. With shorter ones, the same workload had no cut. Others [have had cuts since](192-an-honest-tail-was-cut-off-for-nothing.md).
 
 At first partly cautious steps counted too, and the mean's forgetting did not. One night in four of six devices and a thief was then released spoilt, probably because its tail had begun before the fleet had learnt much.
 The figures above are from before that was changed.
@@ -36,7 +36,7 @@ but "drying line" still left 11 of 16. At 22 both lies worked, and at 8 nothing 
 
 Bug 2's fix stays, because the old bugs were worse. They lost honest work in silence with no thief at all, and let eight thieves among 400 devices do more harm. And undoing it would not stop a thief, who chooses the lie.
 
-**Still open.** Where devices train one at a time, a thief's steps are usual ones: in simulation it left 0 of 16 right. Two at a time are enough for a tail, [since a later fix](new-a-pair-of-devices-had-no-tail.md), but not against two thieves together. Keeping the version from before the last device would only have the thief come second last.
+**Still open.** Where devices train one at a time, a thief's steps are usual ones: in simulation it left 0 of 16 right. Two at a time are enough for a tail, [since a later fix](176-a-pair-of-devices-had-no-tail.md), but not against two thieves together. Keeping the version from before the last device would only have the thief come second last.
 And a tail is compared only with the version from before it, so a thief may undo what the honest part of a long one had gained: in simulation a latecomer's 16 of 16 became none, and nothing was cut.
 A restore in the middle of a tail used to forget that version. It is now kept, unless the backup lacks it or the head.
 

@@ -162,3 +162,55 @@ The rest were found while those were mended, or were known limits. What is open 
 | 155 | [Run as one script, the tutorial left its devices waiting for ever](155-the-tutorial-left-its-devices-waiting.md) | mended |
 | 156 | [Twins were joined by the labels that they share](156-twins-were-joined-by-their-labels.md) | mended |
 | 157 | [Files that could not be read on the night after a lost disk were trained again](157-unread-files-were-trained-again-after-a-lost-disk.md) | open in part |
+| 158 | [A card's number straight after a letter was trained](158-a-card-after-a-letter-was-trained.md) | mended |
+| 159 | [A day's part of a list is called saved if its file replaces the day before's](159-a-days-part-of-a-list-is-called-saved.md) | open |
+| 160 | [A device emptied an application's file called `strays`](160-a-device-emptied-a-file-called-strays.md) | mended |
+| 161 | [A rollback or a restore took away the release that a device had kept](161-a-device-lost-the-release-that-it-had-kept.md) | mended |
+| 162 | [A device that had lost the adapter that it kept was offered nothing, for ever](162-a-device-that-lost-what-it-kept-was-offered-nothing.md) | mended |
+| 163 | [A device was given the release that it had measured to be far worse](163-a-device-was-given-the-release-that-failed-it.md) | mended |
+| 164 | [A device with lines that waited for a cluster was not asked to measure](164-a-device-with-waiting-lines-was-not-asked-to-measure.md) | mended |
+| 165 | [A state folder from before a restore or a rebase trained saved examples again](165-a-disk-from-before-a-restore-trained-examples-again.md) | mended |
+| 166 | [A flipped bit in one Raft log lost acknowledged entries](166-a-flipped-bit-in-a-raft-log-lost-entries.md) | mended |
+| 167 | [A held night took a whole fleet back to the task that it had left](167-a-held-night-took-a-fleet-back-to-its-former-task.md) | mended |
+| 168 | [A `fetch` by root that was killed left files that the device could not write](168-a-killed-fetch-left-roots-files.md) | mended |
+| 169 | [A long pause ended a store node, and could keep the store down](169-a-long-pause-ended-a-store-node.md) | mended |
+| 170 | [A device of two tasks could not fetch a release that it had missed](170-a-missed-release-stayed-out-of-reach.md) | mended |
+| 171 | [A near copy of a file, beside its original, was trained again](171-a-near-copy-was-trained-again.md) | mended |
+| 172 | [After a lost disk, a new file with an old one's first line was unsure](172-a-new-file-with-an-old-first-line-is-unsure.md) | mended |
+| 173 | [A new task whose lines came first was joined to the old task for good](173-a-new-task-in-front-was-joined-to-the-old.md) | mended |
+| 174 | [A new task's first night was judged on the old task's examples, and thrown away](174-a-new-task-was-judged-on-the-old-tasks-examples.md) | mended |
+| 175 | [A turn with `"tool_calls": null` was skipped under Llama 3.1's template](175-a-null-field-skipped-a-conversation.md) | mended |
+| 176 | [A pair of devices had no tail](176-a-pair-of-devices-had-no-tail.md) | open in part |
+| 177 | [Part of a saved file, mixed with new lines beside it, is trained again](177-a-part-of-a-file-among-new-lines-is-trained-again.md) | open |
+| 178 | [A pause that began just before a check-in was never reported](178-a-pause-went-unreported.md) | mended |
+| 179 | [A power cut just after a deletion leaves a sound store unable to start](179-a-power-cut-after-a-deletion-stops-the-store.md) | open |
+| 180 | [A restore repeated a rollback that had been taken back](180-a-restore-repeated-a-rollback-that-was-taken-back.md) | mended |
+| 181 | [After a retirement with no heir, every sound night was held](181-a-retired-clusters-successor-was-held-for-good.md) | mended |
+| 182 | [A retirement moved a fleet to a far worse adapter with no comparison](182-a-retirement-moved-a-fleet-with-no-comparison.md) | mended |
+| 183 | [A rollback was confirmed, and devices kept the withdrawn adapter](183-a-rollback-did-not-reach-devices.md) | mended |
+| 184 | [A reply that was lost after a long wait was not asked for again](184-a-slow-reply-that-was-lost-was-not-asked-for-again.md) | mended |
+| 185 | [A small latecomer's labels are acknowledged and not taught](185-a-small-latecomer-teaches-nothing.md) | open |
+| 186 | [A part-trained file that was sorted became a copy of its own copy](186-a-sorted-original-became-its-copys-copy.md) | mended |
+| 187 | [A cluster that spoilt work founded is released on its first night](187-a-spoilt-first-night-is-released.md) | open in part |
+| 188 | [One spoilt night took a device back to the task that it had left](188-a-spoilt-night-took-a-device-back-to-its-former-task.md) | mended |
+| 189 | [A task whose runs were never among the three longest was never released](189-a-task-with-short-runs-was-never-measured.md) | mended |
+| 190 | [A device of two tasks that lost its state folder fetched only one task's release](190-a-wiped-device-fetched-only-one-tasks-release.md) | mended |
+| 191 | [An archive that ended before a verdict made the audit cry breach](191-an-early-archive-made-the-audit-cry-breach.md) | mended |
+| 192 | [An honest tail was cut off for nothing](192-an-honest-tail-was-cut-off-for-nothing.md) | open in part |
+| 193 | [An inventory of an older format ended the device with a traceback](193-an-older-inventory-ended-the-device.md) | mended |
+| 194 | [A rollback, a `release` or a restore was confirmed, and devices had the wrong adapter or none](194-an-operators-choice-missed-some-devices.md) | mended |
+| 195 | [A change of the others' answers took a withheld device's adapter away](195-an-unmeasured-change-reached-a-withheld-device.md) | mended |
+| 196 | [A tail that nobody measured was forgotten, and the next round released it](196-an-unmeasured-tail-was-forgotten.md) | mended |
+| 197 | [The planner, the checker, the report and the audit each fell behind a change](197-four-checks-fell-behind-the-system.md) | mended |
+| 198 | [After a restart, held-back examples went to another task's cluster](198-held-back-examples-went-to-another-task.md) | open in part |
+| 199 | [Honest repeats were called saved on a device that also had free text](199-honest-repeats-beside-notes-were-called-saved.md) | mended |
+| 200 | [Honest repeats were taken for a near copy, and a true one was missed](200-honest-repeats-were-taken-for-a-copy.md) | mended |
+| 201 | [Saved lines that were skipped on the night of a loss were trained again](201-lines-skipped-on-the-night-of-a-loss-were-trained-again.md) | mended |
+| 202 | [One damaged file on one disk erased confirmed blobs from the two sound disks](202-one-damaged-file-erased-the-sound-copies.md) | open in part |
+| 203 | [One device of two, stepping alone, undid what both had taught](203-one-of-two-devices-undid-the-lesson.md) | mended |
+| 204 | [One repeated line hid all of a bookmark's samples](204-one-repeated-line-hid-every-sample.md) | mended |
+| 205 | [Lines that had been put off moved a device's `adapter`](205-put-off-lines-moved-a-refused-device.md) | mended |
+| 206 | [A fleet of small devices took up a new task, and its first night was thrown away](206-small-devices-held-a-new-task.md) | mended |
+| 207 | [A thief's small passes zigzag past the cautious reach](207-small-passes-zigzag-past-the-reach.md) | open |
+| 208 | [`status` named a revoked device night after night](208-status-named-a-revoked-guest.md) | mended |
+| 209 | [The rule for copies ignored order, and took a list's days for copies](209-the-rule-for-copies-ignored-order.md) | mended |

@@ -1,0 +1,20 @@
+# 198. After a restart, held-back examples went to another task's cluster
+
+**Open** in part: nothing is held back of a task that turns up after such a restart.
+
+**Showed.** Devices of two tasks were restarted in mid-round, and one line had been appended to the older file. Each cluster was measured on the other's examples, both were held, and all 5,379 examples of the night were set aside.
+A second task's lines that turned up during a restart did the same to their cluster. And lines that had waited for a cluster left it `unmeasured` on the night that they trained.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Held-back examples were tied to positions in the queue of the reading that chose them. A later reading gave those positions to other lines.
+Those whose run was not trained that night were dropped.
+
+**Fix.** They are tied to the digests of up to 16 lines beside them, and go to the cluster that trains those, on whichever night it does. Nothing has to be moved when lines are put off.
+
+**Test.** `tests/device/test_placing.py::test_held_back_examples_stay_their_own_tasks_over_a_restart_in_mid_round`, and
+`tests/device/test_strays.py::test_a_task_that_was_put_off_is_measured_on_its_own_examples_alone`, the case of a night later.
+`test_a_task_that_turns_up_after_a_restart_in_mid_round_has_examples_held_back` is expected to fail.
+
+**Cost.** `held-back.json` has `neighbours` in place of `run`, and is rewritten up to 16 times more for each run. A device still chooses once a night, to stay within `held_back`,
+so a task that turns up later that night is judged on earlier nights' examples alone, or is `unmeasured` if it has none.

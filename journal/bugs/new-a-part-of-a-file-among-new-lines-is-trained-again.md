@@ -1,13 +1,0 @@
-# NN. Part of a saved file, mixed with new lines beside it, is trained again
-
-**Open.**
-
-**Showed.** Half of a saved file was shuffled among 50 new lines in a second file. All 150 were trained, in silence.
-
-**Found by.** A tester of the fix for near copies.
-
-**Cause.** The device has only digests, and two days' work from one list of items gives the same ones. It does not know which lines have an `"id"`.
-
-**Fix.** None. Doubting any overlap of over half was tried: a daily 60 items of 100 were then all unsure from the seventh day on, which is worse.
-
-**Test.** `test_a_part_of_a_saved_file_that_is_shuffled_among_new_lines_beside_it_is_not_trained_again`, a strict expected failure.

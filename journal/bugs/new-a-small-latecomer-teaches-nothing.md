@@ -1,43 +1,0 @@
-# A small latecomer's labels are acknowledged and not taught
-
-**Open.** It is what [bug 2's fixes](02-the-mean-left-out-late-work.md) left.
-
-**Showed.** With real servers and the shipped settings, 40 devices of 120 examples trained four labels. One more had two labels of its own, in a third of its 120. Every night was released. These are its own labels in the adapter that a device fetched, in one night each:
-
-| The device called | Right, of 64 | Loss, 8.5 if untaught |
-| --- | --- | --- |
-| With the others | 64 | 0.00 |
-| When they had nearly finished | 64 | 0.02 |
-| After they had finished | 0 | 2.8 |
-| The same, on `5f6405f` | 0 | 1.6 |
-
-So lateness is the cause, and the bug is older than bug 2's second fix (`6010382`). The loss is higher since, but two other late nights had 1.8 and 2.6, so one night does not show that the fix made it worse.
-[Shorter steps in small clusters](new-one-of-two-devices-undid-the-lesson.md) have no part in it: they begin under 16 devices, and the replica counted 32.
-
-**Found by.** The author of the fix for bug 145.
-
-**Cause.** The latecomer's gradients had a novelty of 2.4 to 6.4, mostly about 3, where 2.5 is like the fleet's and 8 is wholly new. So most of its steps went little further than their share of the night.
-That is too short a way, whatever the size of its passes. They held two examples.
-Why the novelty is so low was not established. Probably a fleet that has long answered well fills the correlations with its slightest doubts, since they take no account of a gradient's length.
-
-**Fix.** None. The replica of the real night was saved as the latecomer came, and simulated latecomers then gave what the real one did. These were tried on it, with three latecomers each:
-
-| Attempt | Own labels right, of 16 | Why it was left out |
-| --- | --- | --- |
-| As it is | 0 | |
-| Wholly new from a novelty of 3 | 0 to 9 | Too little |
-| Known up to 2, and new from 3 | 9 to 15 | Too little, and reversed gradients have 1 to 3 |
-| The share that a well answered pass leaves goes to the next | 0 | No use |
-| Passes of 8 or 16 examples | 0 | No use |
-| No test of novelty | 16 | It removes the defence of [bug 83](83-a-few-thieves-speak-for-a-large-cluster.md) |
-| A step with 20 times the fleet's error is wholly new | 16 | Swapped labels left none of the fleet's |
-| Well answered steps count less in the correlations (two latecomers with passes of one, after a simulated fleet) | 16 | The same |
-| A step with 20 times the fleet's error counts for three times its novelty | 16 | See below |
-
-The last came nearest. The fleet's error was a running geometric mean over its mixed steps. Swapped labels, whose novelty is 0.7, still did no harm, and **with real servers on a fresh seed the latecomer got 64 of 64**.
-But the second of two latecomers with passes of eight then left the first 9 of its 16, which fails `test_the_next_latecomer_teaches_its_own_and_leaves_them`. And after the fleet of the test below, one latecomer of three still got 7.
-It was not measured against the benchmark's thieves. Limiting it to small passes is left to try.
-
-**Test.** `tests/model/test_latecomer.py`: `test_so_are_those_of_a_small_latecomer_whose_passes_are_of_one_example`, expected to fail. A simulated fleet leaves a lesson newer than a real one does, so there it takes passes of one example to show. Nine such latecomers, after three fleets, got 0 to 9 of 16. On time, one got 16.
-
-**Cost.** None.
