@@ -171,7 +171,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 164 | [A device with lines that waited for a cluster was not asked to measure](164-a-device-with-waiting-lines-was-not-asked-to-measure.md) | mended |
 | 165 | [A state folder from before a restore or a rebase trained saved examples again](165-a-disk-from-before-a-restore-trained-examples-again.md) | mended |
 | 166 | [A flipped bit in one Raft log lost acknowledged entries](166-a-flipped-bit-in-a-raft-log-lost-entries.md) | mended |
-| 167 | [A held night took a whole fleet back to the task that it had left](167-a-held-night-took-a-fleet-back-to-its-former-task.md) | mended |
+| 167 | [A held night took a whole fleet back to the task that it had left](167-a-held-night-took-a-fleet-back-to-its-former-task.md) | open in part |
 | 168 | [A `fetch` by root that was killed left files that the device could not write](168-a-killed-fetch-left-roots-files.md) | mended |
 | 169 | [A long pause ended a store node, and could keep the store down](169-a-long-pause-ended-a-store-node.md) | mended |
 | 170 | [A device of two tasks could not fetch a release that it had missed](170-a-missed-release-stayed-out-of-reach.md) | mended |
@@ -214,3 +214,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 207 | [A thief's small passes zigzag past the cautious reach](207-small-passes-zigzag-past-the-reach.md) | open |
 | 208 | [`status` named a revoked device night after night](208-status-named-a-revoked-guest.md) | mended |
 | 209 | [The rule for copies ignored order, and took a list's days for copies](209-the-rule-for-copies-ignored-order.md) | mended |
+| 210 | [`status` called a first night's tail that of round 0](210-a-first-nights-tail-was-called-round-0s.md) | mended |

@@ -27,7 +27,7 @@ def used(fleet: Fleet) -> set[str]:
     return {told(fleet, name) for name in fleet.kinds}
 
 
-def small_night(fleet: Fleet, before: float, after: float, silent: str = "") -> str:
+def small_night(fleet: Fleet, before: float, after: float, silent: str = "", swapped: tuple[float, ...] = ()) -> str:
     """It leaves c1's earlier work as it was. Tonight's has those losses under c1's release and the night's version."""
     fleet.work("right")
     night, theirs = fleet.state.round.number, fleet.state.clusters["c2"].released.weights
@@ -35,7 +35,7 @@ def small_night(fleet: Fleet, before: float, after: float, silent: str = "") -> 
     for name in fleet.cluster.measuring.awaited[:]:
         versions = to_measure(fleet.cluster, name)
         _, in_use, _, *fourth = (GOOD if each.weights == theirs else before for each in versions)
-        tonights = {"base_losses": [3 * UNTRAINED], "swapped_losses": [], "candidate_swapped_losses": []}
+        tonights = {"base_losses": [3 * UNTRAINED], "swapped_losses": [*swapped], "candidate_swapped_losses": []}
         losses = {"losses": [GOOD] * 8 + [after], "released_losses": [GOOD] * 8 + [in_use], "candidate_losses": fourth}
         fleet.measure(name, nights=[1] * 8 + [night], is_new_work=False, **losses, **tonights)
     return fleet.review().outcome
@@ -63,6 +63,13 @@ def test_a_fleet_that_takes_up_its_old_task_again_has_that_adapter_in_the_mornin
 def test_a_release_that_only_guesses_its_answers_does_not_count_as_knowing_them():
     fleet = fleet_that_left()
     assert small_night(fleet, 1.0, GOOD) == "released" and used(fleet) == {"c2"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sure guess is taken for knowing the answer")
+def test_nor_does_one_that_happens_to_give_a_spoilt_nights_one_label_for_any_prompt():
+    fleet = fleet_that_left()
+    small_night(fleet, GOOD, GOOD, swapped=(GOOD,))
+    assert used(fleet) == {"c2"}
 
 
 def test_one_that_does_not_measure_goes_back_with_those_that_do():

@@ -225,3 +225,9 @@ def test_there_is_no_tail_once_the_fleet_has_trained_again():
     (fleet := Late(5)).train_with_a_tail()
     fleet.report_backlog("d2", 8, "c1", measures=True), fleet.leg("d2", "c1", 8)
     assert fleet.cluster.tail is None
+
+
+def test_a_first_nights_tail_is_set_aside_under_its_own_round():
+    (fleet := Late(5)).train_with_a_tail()
+    assert fleet.end(THIEF, *[HARMED] * 4)
+    assert {each.why_set_aside for each in fleet.cluster.stints} == {"", "the tail of round 1 did harm"}

@@ -42,7 +42,8 @@ def cut(state: State, name: str, why: str) -> None:
     assert tail and measuring
     began = cluster.stint_of(tail.before.number) or cluster.stints[0]
     stints.split(cluster, tail.before, sum(tail.saved.values()))
-    examples = lineage.begin(state, name, tail.before, f"the tail of round {began.round} did harm")
+    trained_in = began.round or next((each.round for each in cluster.reviews), night)  # a first stint has no round
+    examples = lineage.begin(state, name, tail.before, f"the tail of round {trained_in} did harm")
     cluster.kept[night] = cluster.head
     measuring.reports = [(at, _of_earlier_version(report, tail.before.weights)) for at, report in measuring.reports]
     whose = "".join(f", {saved:,} from {device}" for device, saved in Counter(tail.saved).most_common(NAMED))
