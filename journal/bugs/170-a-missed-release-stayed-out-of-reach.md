@@ -6,8 +6,10 @@
 
 **Cause.** A device may fetch nothing older than it has trained on, and a cluster with no work got no new number. The device also counted what it had only fetched as trained on, so one task's release shut out another's.
 
-**Fix.** At a close, a cluster with no work has its release numbered anew if a device that it serves has trained on a later version. A device counts only what it has trained on.
+**Fix.** At a close, a cluster with no work has its release numbered anew if a device that it serves has trained on a later version. A device whose cap puts a download off takes no later number until it has that one.
 
-**Test.** `test_a_device_that_missed_one_tasks_release_can_fetch_it_after_it_has_trained_another`, and `test_a_release_that_was_missed_is_fetched_after_a_later_one_of_another_task`.
+**Failed attempt.** A device counted only what it had trained on. It was then handed a leg's version below one that it had fetched, which breaks promise 2, as two of `tests/promises` showed. That was undone.
+
+**Test.** `test_a_device_that_missed_one_tasks_release_can_fetch_it_after_it_has_trained_another`, `test_a_release_that_the_cap_put_off_is_not_shut_out_by_a_later_number_of_another_task` and `test_a_fetched_version_counts_as_one_that_the_device_has_had`.
 
 **Cost.** Such a release has several numbers. Devices that have its weights do not fetch them again.

@@ -166,11 +166,22 @@ def test_a_rollback_to_the_initial_adapter_replaces_the_one_in_use(coordinator):
     assert coordinator.fetch() == 8
 
 
-def test_a_release_that_was_missed_is_fetched_after_a_later_one_of_another_task(coordinator):
-    wake = subscribed(coordinator, Limits(), "c1", "c2")
-    coordinator.release("c2", 6), wake()
-    coordinator.release("c1", 5), wake()
-    assert in_use(coordinator) == 5
+def test_a_release_that_the_cap_put_off_is_not_shut_out_by_a_later_number_of_another_task(coordinator):
+    limits = Limits(bytes_a_night=1 << 20)
+    wake = subscribed(coordinator, limits, "c1", "c2")
+    coordinator.release("c2", 4), wake()
+    limits.count_from(1, spent=1_000_000)
+    coordinator.release("c1", 5)
+    other = coordinator.state.clusters["c2"]
+    other.released = replace(other.released, number=6)
+    wake()
+    limits.count_from(2), wake(round=2)
+    assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (5, 6)
+
+
+def test_a_fetched_version_counts_as_one_that_the_device_has_had(coordinator):
+    coordinator.release("c1", 5), subscribed(coordinator, Limits(), "c1")()
+    assert Disk(coordinator.folder).notes.highest_version == 5
 
 
 def test_a_download_that_would_pass_the_cap_is_not_begun_until_the_next_rounds_allowance(coordinator):

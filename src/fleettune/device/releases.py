@@ -3,7 +3,6 @@
 import logging
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 
 from fleettune.device.adapter import Adapters
@@ -52,7 +51,7 @@ class Subscription:
         return hello.epoch <= self._disk.notes.epoch
 
     def fetch(self, hello: pb.HelloReply, config: ModelConfig) -> None:
-        """Oldest first. What the cap does not allow waits for the next round's."""
+        """Oldest first, so that versions only move forward. What the cap does not allow waits for the next round's."""
         notes = self._disk.notes
         self._warn_of_failing(hello)
         for cluster in self._followed(hello).intersection(hello.serving) - notes.clusters.keys():
@@ -60,18 +59,25 @@ class Subscription:
         if not ((followed := self._followed(hello)) and hello.released):
             return
         adapters = Adapters(self._servers, config, self._folder, self._limits, notes.model)
+
+        def note(offer: pb.AdapterReply) -> None:
+            self._disk.record_fetch(hello.round, offer)
+            notes.highest_version = max(notes.highest_version, offer.version)
+
         self._prefer(hello.cluster, followed)  # first, so that `adapter` does not follow a link that it is to leave
         for version, cluster in sorted((hello.released.get(name, 0), name) for name in followed):
             is_new = version > self._adapters.version_of(cluster) and version >= notes.highest_version
             if is_new and (attempt := (hello.round, cluster, version)) not in self._given_up:
                 try:
-                    released = adapters.update(cluster, partial(self._disk.record_fetch, hello.round))
+                    released = adapters.update(cluster, note)
                     log.info("Version %d of %s is in %s.", released.version, released.cluster, released.folder)
                     self._adapters.keep_only(followed)
                 except (Refused, UserError, OSError) as error:
                     if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                         raise
                     self._given_up.add(attempt)
+                    if isinstance(error, Refused):  # a later number, even of weights that it has, would shut this out
+                        self._given_up.update((hello.round, *each) for each in hello.released.items())
                     log.warning("Version %d of %s is not fetched yet: %s", version, cluster, error)
                 finally:
                     self._limits.settle()
