@@ -10,6 +10,9 @@
 
 **Failed attempt.** A device counted only what it had trained on. It was then handed a leg's version below one that it had fetched, which breaks promise 2, as two of `tests/promises` showed. That was undone.
 
+**Still open.** If a full disk puts one download off and the next succeeds, the first is shut out, as a tester showed with real devices. Keeping later numbers waiting after that too was not tried.
+`test_nor_is_one_that_a_full_disk_put_off` is expected to fail.
+
 **Test.** `test_a_device_that_missed_one_tasks_release_can_fetch_it_after_it_has_trained_another`, `test_a_release_that_the_cap_put_off_is_not_shut_out_by_a_later_number_of_another_task` and `test_a_fetched_version_counts_as_one_that_the_device_has_had`.
 
 **Cost.** Such a release has several numbers. Devices that have its weights do not fetch them again.

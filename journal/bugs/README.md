@@ -174,7 +174,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 167 | [A held night took a whole fleet back to the task that it had left](167-a-held-night-took-a-fleet-back-to-its-former-task.md) | open in part |
 | 168 | [A `fetch` by root that was killed left files that the device could not write](168-a-killed-fetch-left-roots-files.md) | mended |
 | 169 | [A long pause ended a store node, and could keep the store down](169-a-long-pause-ended-a-store-node.md) | mended |
-| 170 | [A device of two tasks could not fetch a release that it had missed](170-a-missed-release-stayed-out-of-reach.md) | mended |
+| 170 | [A device of two tasks could not fetch a release that it had missed](170-a-missed-release-stayed-out-of-reach.md) | open in part |
 | 171 | [A near copy of a file, beside its original, was trained again](171-a-near-copy-was-trained-again.md) | mended |
 | 172 | [After a lost disk, a new file with an old one's first line was unsure](172-a-new-file-with-an-old-first-line-is-unsure.md) | mended |
 | 173 | [A new task whose lines came first was joined to the old task for good](173-a-new-task-in-front-was-joined-to-the-old.md) | mended |
