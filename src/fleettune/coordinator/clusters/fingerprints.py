@@ -23,7 +23,8 @@ class Report(NamedTuple):
 
     @classmethod
     def of(cls, request: pb.CheckInRequest) -> "Report":
-        sighting = Sighting(request.grouping, request.sighting.nearest, sorted(set(request.sighting.overlaps)))
+        seen = request.sighting
+        sighting = Sighting(request.grouping, seen.nearest, sorted(set(seen.overlaps)), request.is_surely_stray)
         return cls(request.fingerprint, sighting if request.HasField("sighting") else None)
 
 

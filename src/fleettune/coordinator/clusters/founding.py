@@ -25,6 +25,7 @@ class Sighting(NamedTuple):
     grouping: int
     nearest: int
     overlaps: list[int]
+    fits_no_cluster: bool = False
 
 
 class Founding(NamedTuple):
@@ -67,7 +68,8 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
             proposed += [centres[index] for index in new]
     if len(proposed) == len(state.proposed):
         return None
-    why = f"{len(founders)} devices do work that no cluster does" if founded else "more groups do the same work"
+    who = "1 device does" if len(founders) == 1 else f"{len(founders)} devices do"
+    why = f"{who} work that no cluster does" if founded else "more groups do the same work"
     return Founding(Regroup(state.grouping, kept, founded, why, proposed), founders)
 
 

@@ -74,6 +74,12 @@ def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discov
     return Regroup(state.grouping, kept, [], why, proposed)
 
 
+def centre_of(fingerprint: bytes) -> bytes | None:
+    """None if it is mostly noise."""
+    blur = blur_of(point := wire.decode([fingerprint]))
+    return wire.encode_centre(mean_of(point), blur) if blur <= MOST_BLUR else None
+
+
 def _centres_in(state: State) -> list[_Centre]:
     names, centres = [name for name, _ in state.all_centres], [centre for _, centre in state.all_centres]
     means_CD, taken = wire.decode_centres(centres), state.retired_centres

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import NoReturn
 
-from fleettune.coordinator.clusters import founding, proposing
+from fleettune.coordinator.clusters import founding, lone_devices, proposing
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
@@ -33,11 +33,11 @@ class Regrouper:
 
     def __init__(self, discovers: bool = True) -> None:
         self._discovers, self._has_put_off = discovers, False
-        self._night, self._foundings = 0, Counter[str]()
+        self._night, self._foundings, self._lone_proposals = 0, Counter[str](), Counter[str]()
 
     def next_record(self, state: State, reports: Mapping[str, Report]) -> Regroup | Retire | None:
         if state.round.number != self._night:
-            self._night, self._foundings = state.round.number, Counter()
+            self._night, self._foundings, self._lone_proposals = state.round.number, Counter(), Counter()
         members = Counter(each.cluster for each in state.devices.values() if each.cluster and not each.revoked)
         in_use = {each.uses for each in state.devices.values() if not each.revoked}
         for name in state.centres.keys() - members.keys() - in_use:
@@ -55,7 +55,10 @@ class Regrouper:
                     return sharper
                 self._foundings.update(verdict.founders)
                 return verdict.record
-        return proposing.propose(state, fingerprints, fleet_size, self._discovers) if reports else None
+        proposal = proposing.propose(state, fingerprints, fleet_size, self._discovers) if reports else None
+        if proposal or not self._discovers:
+            return proposal
+        return lone_devices.next_record(state, reports, self._lone_proposals)
 
 
 async def keep_clusters(view: FleetView, discovers: bool, leads: Callable[[], bool]) -> NoReturn:

@@ -1,0 +1,65 @@
+"""In a small fleet, a task that one device does gets a cluster. In a larger one, one device's word founds none."""
+
+import numpy as np
+import pytest
+
+from fleettune.coordinator.clusters.fingerprints import Report
+from fleettune.coordinator.clusters.founding import Sighting
+from fleettune.coordinator.clusters.lone_devices import MOST_PROPOSALS, SMALL_FLEET
+from fleettune.ledger import records
+from fleettune.wire import fingerprint as wire
+from tests.device.test_placing import chats
+from tests.support.fleets import SKETCHER, Day, Fleet, SimulatedDevice
+from tests.support.servers import sums
+
+
+def vans(count: int, night: int = 1) -> dict[str, Day]:
+    return {f"van{row}": [("sum", each) for each in sums(200, 200 * (row + count * night))] for row in range(count)}
+
+
+def chatting(count: int, first: int = 0) -> Day:
+    return [("chat", each) for each in chats(count, first)]
+
+
+@pytest.mark.parametrize("others", [1, 3, SMALL_FLEET - 1])
+def test_a_task_that_one_device_of_a_small_fleet_does_is_trained_in_a_cluster_of_its_own(others):
+    (fleet := Fleet()).night(vans(others))
+    night = fleet.night(vans(others, 2) | {"desk": chatting(200)})
+    assert night.trained == {("sum", "c1"): 200 * others, ("chat", "c2"): 200}
+    night = fleet.night(vans(others, 3) | {"desk": chatting(200, 200), "another": chatting(200, 400)})
+    assert night.trained == {("sum", "c1"): 200 * others, ("chat", "c2"): 400}
+
+
+def test_so_is_the_second_task_of_a_fleets_only_device():
+    (fleet := Fleet()).night(vans(1))
+    assert fleet.night({"van0": chatting(48)}).trained == {("chat", "c2"): 48}
+
+
+def test_two_devices_of_one_task_are_not_left_out_beside_a_centre_that_blends_it_with_a_third_devices():
+    fleet, days = Fleet(), vans(2) | {"desk": chatting(200)}
+    sum_D, chat_D = (SKETCHER.mean(SimulatedDevice(days[name], 0).examples.some(0, 200)) for name in ("van0", "desk"))
+    blend = records.NewCluster(wire.encode_centre(0.4 * sum_D + 0.6 * chat_D), None)
+    fleet.write(records.Regroup(0, {}, [blend], ""))
+    night = fleet.night(days)
+    assert not night.unplaced and not night.misplaced
+
+
+def test_one_device_of_a_larger_fleet_founds_nothing():
+    (fleet := Fleet()).night(vans(SMALL_FLEET))
+    assert fleet.night(vans(SMALL_FLEET, 2) | {"desk": chatting(200)}).unplaced == {"desk"}
+
+
+def test_nor_does_one_whose_fingerprint_is_mostly_noise():
+    (fleet := Fleet()).night(vans(3))
+    assert fleet.night(vans(3, 2) | {"desk": chatting(30)}).unplaced == {"desk"}
+
+
+def test_a_liar_founds_only_a_few_in_a_night():
+    (fleet := Fleet()).night(vans(3))
+    state, dice = fleet.state, np.random.default_rng(0)
+    for _ in range(3 * MOST_PROPOSALS):
+        made_up = wire.encode(512 * dice.normal(0, 0.05, wire.WIDTH), 512)
+        for _ in range(2):
+            fleet.reports["van0"] = Report(made_up, Sighting(state.grouping, len(state.all_centres) - 1, [], True))
+            fleet.regroup()
+    assert len(state.centres) == 1 + MOST_PROPOSALS
