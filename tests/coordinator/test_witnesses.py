@@ -231,6 +231,22 @@ def test_a_rollback_reaches_a_cluster_for_which_the_withdrawn_release_stands_in(
     assert fleet.cluster.released.weights == good.weights and not fleet.breaches(tmp_path)
 
 
+@pytest.mark.parametrize("earlier_nights", [0, 1])
+def test_so_it_does_while_that_clusters_verdict_is_awaited(tmp_path, earlier_nights):
+    fleet = Fleet()
+    fleet.night("right")
+    good = fleet.cluster.released
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    for _ in range(earlier_nights):
+        fleet.work("other"), fleet.review()
+    fleet.work("other")
+    fleet.propose(r.Rollback("c1", good.number))
+    assert {fleet.cluster.compared_on(name).weights for name in fleet.kinds} == {good.weights}
+    assert fleet.review().outcome == "unmeasured"
+    assert fleet.cluster.released.weights == good.weights and not fleet.breaches(tmp_path)
+
+
 @pytest.mark.parametrize(("on", "outcome"), [(7, "unmeasured"), (8, "released")])
 def test_a_large_fleet_of_which_few_are_on_gets_its_release(on, outcome):
     fleet = Fleet(devices=80)

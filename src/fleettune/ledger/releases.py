@@ -128,7 +128,7 @@ def overrule(state: State, record: Release) -> str | None:
 
 
 def roll_back(state: State, record: Rollback) -> str | None:
-    """The operator's verdict on every night since. Of other clusters it touches only a stand-in."""
+    """The operator's verdict on every night since. Of other clusters it touches only what they have borrowed of it."""
     if (cluster := state.clusters.get(record.cluster)) is None:
         return "there is no such cluster"
     if (target := next((each for each in cluster.versions if each.number == record.version), None)) is None:
@@ -144,9 +144,13 @@ def roll_back(state: State, record: Rollback) -> str | None:
     cluster.unreviewed, cluster.is_chosen_by_hand = {}, True
     withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
     serving.withhold_as_before(cluster, verdict.withheld if verdict else [], {target.weights, *withdrawn})
-    for other in state.clusters.values():
-        if other.stands_in and other is not cluster and other.released.weights in withdrawn:
+    for other in (each for each in state.clusters.values() if each is not cluster):
+        if other.stands_in and other.released.weights in withdrawn:
             _stand_in(state, other, target)
+        if measuring := other.measuring:
+            if measuring.released.weights in withdrawn and not other.has_own_release:
+                measuring.released = target
+            measuring.guests |= {each: target for each, had in measuring.guests.items() if had.weights in withdrawn}
     _release_head(state, cluster)
     return None
 
