@@ -149,3 +149,16 @@ async def test_sketches_do_not_outlive_a_new_rule_for_secrets(tmp_path):
         device._own_rules = ["phone"]
         await asyncio.to_thread(device.night)
         assert not sketches.exists()
+
+
+async def test_nor_one_that_is_called_as_an_old_one_is(tmp_path):
+    async with two_tasks(tmp_path) as servers:
+        rules, kept = [lambda _: [], lambda _: ["Okafor"]], []
+        for count, pairs in (1, sums(20)), (1, []), (2, []):
+            await servers.open_round([] if kept else ["van"])
+            device = servers.device("van", pairs)
+            device._own_rules = rules[:count]
+            await asyncio.to_thread(device.night)
+            await servers.until(lambda: servers.ledger.state.reviewed)
+            kept.append((tmp_path / "van" / "sketches").exists())
+        assert kept == [True, True, False]

@@ -63,6 +63,13 @@ def test_a_conversation_is_searched_down_to_the_arguments_of_its_calls():
     assert int(re.sub(r"\D", "", asked["content"])) == number != 5550134
 
 
+def test_so_is_a_speaker_that_is_none_of_the_usual_roles():
+    turns = [{"from": "415-555-0134", "value": "Ring 415-555-0134, user"}, {"from": "gpt", "value": "ok"}]
+    example = Replacer(["phone", "(?:user|assistant)"], KEY).replace(parse_example({"conversations": turns}))
+    asked, answered = example["messages"]
+    assert asked["role"] in asked["content"] and "0134" not in asked["role"] and answered["role"] == "assistant"
+
+
 def test_what_an_application_finds_once_is_replaced_everywhere():
     def names(text):
         return re.findall(r"(?<=Mrs )\w+", text)

@@ -3,6 +3,7 @@
 import logging
 import time
 from array import array
+from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -173,7 +174,7 @@ class Device:
         """What was held back or sketched under fewer rules may have secrets, which a server could learn from it."""
         self._replacer = Replacer(rules, self._replacing_key) if rules else None
         if (names := self._replacer.names if self._replacer else []) != self._notes.replacing:
-            if set(names) - set(self._notes.replacing):
+            if Counter(names) - Counter(self._notes.replacing):
                 self._disk.held_back.erase()
                 self._disk.sketches.erase()
             self._notes.replacing = names

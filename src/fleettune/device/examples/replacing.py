@@ -34,14 +34,16 @@ LONG_NAME, LONG_NUMBER, SHORT_NUMBER = 6, 7, 4
 _FRAME = {"prompt", "completion", "text", "messages", "options", "tools", "role", "content", "tool_calls", "type"}
 _FRAME |= {"function", "name", "arguments", "id", "tool_call_id", "description", "parameters", "properties"}
 """The keys that templates look for."""
+_ROLES = ("system", "developer", "user", "assistant", "tool", "function")
+"""Templates look for these too. Any other speaker may be somebody's name or number."""
 
 
 class Replacer:
     def __init__(self, rules: Iterable[Rule] = (), key: bytes = b"") -> None:
         """Whoever knows the `key` can test a guess at a secret against its replacement."""
         self._key = key
-        self._searches = list(map(_named_search, rules))
-        self.names = sorted({name for name, _ in self._searches})
+        self._searches = list(map(_named_search, rules := list(rules)))
+        self.names = sorted(map(_full_name, rules))
 
     def find(self, example: Example) -> dict[str, str]:
         """Each secret in its plain spelling, and the name of the last rule that found it."""
@@ -86,6 +88,13 @@ class Replacer:
                         spans.append(found)
         secrets.pop("", None)
         return secrets, places
+
+
+def _full_name(rule: Rule) -> str:
+    if callable(rule):
+        named = rule if hasattr(rule, "__qualname__") else type(rule)
+        return f"{getattr(named, '__module__', '')}:{named.__qualname__}"
+    return rule if isinstance(rule, str) else rule.pattern
 
 
 def _named_search(rule: Rule) -> tuple[str, _Search]:
@@ -255,7 +264,9 @@ def _mapped(value: Any, change: Callable[[str], str], is_argument: bool = False)
             frame = () if is_argument else _FRAME
             return {
                 key if key in frame else _mapped(key, change): (
-                    each if key == "role" and frame else _mapped(each, change, is_argument or key == "arguments")
+                    each
+                    if key == "role" and frame and each in _ROLES
+                    else _mapped(each, change, is_argument or key == "arguments")
                 )
                 for key, each in value.items()
             }
