@@ -1,6 +1,6 @@
 # 192. An honest tail was cut off for nothing
 
-**Open** in part: an honest tail that does spoil the fleet's answers is still lost. [Bug 145's fix](145-made-up-labels-spoil-a-tail.md) caused it.
+[Bug 145's fix](145-made-up-labels-spoil-a-tail.md) caused it.
 
 **Showed.** The answers changed, the evaluation set did not, and one device had more lines than the rest. Its tail taught the new answers a little better, and so raised the set's loss from 14.2 to 15.7.
 It was cut off in two nights of five, once with 596 of 1,318 examples, and the earlier version was held anyway. After `release`, the device got none of its own labels right.
@@ -13,8 +13,11 @@ With no set, an honest latecomer in a fleet of four lost all its 792 examples fo
 **Fix.** `harm_of_tail` leaves the tail to the witnesses if the set would hold the earlier version too. Once the cluster has a release, the set does not cut a tail in which the witnesses see no harm: it can still hold the night.
 A rise counts only beyond a loss of ln 2, below which the right answer is likelier than all others together. A slighter one is cut off only if the night would be held with it and not without, or one thief could cost every device its night.
 
-**Still open.** In a small cluster, a latecomer with only labels of its own can truly spoil the fleet's answers: 11 of 32 were left in one run with no cut. Nothing tells it from a thief, and no version with the tail is kept for `release`.
+**The second fix.** In a small cluster, a latecomer with only labels of its own can truly spoil the fleet's answers: 11 of 32 were left in one run with no cut. Nothing tells it from a thief, so it is still cut off, and `status` names it.
+But that was for good. Now the version with the tail is kept until a later night closes. It can be tried and exported as a held one can, and `release --with-tail` overrules the cut as `release` does a hold.
+It has an option of its own, since a plain `release` after a hold must not bring a thief's tail back.
 
-**Test.** `tests/coordinator/test_tails.py`, where what is open is expected to fail.
+**Test.** `tests/coordinator/test_tails.py`, and with the real commands `tests/ops/operator/test_spoilt_tail.py`.
 
 **Cost.** A thief's tail can leave a first release less sure of its right answers, down to even odds. One that only the evaluation set shows, on a later night, has the whole night held.
+After a cut the store keeps one more version, and a cluster's state has one more field.

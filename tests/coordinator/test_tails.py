@@ -8,7 +8,8 @@ from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import Marks
 from fleettune.coordinator.releases.measurements import to_measure
 from fleettune.ledger import records as r
-from fleettune.ledger.recovery import needed_blobs
+from fleettune.ledger.recovery import do_without, needed_blobs
+from fleettune.ledger.state import Version
 from fleettune.ops.operator.versions import in_words
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.explain import explain_update
@@ -194,13 +195,72 @@ def test_it_is_cut_off_only_if_that_saves_the_night_from_a_hold(before, is_cut):
     assert bool(harm_by_set(fleet, GUESS, before, GOOD)) == is_cut
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A cut keeps no version with the tail.")
 def test_an_honest_tail_that_was_cut_off_can_be_had_by_hand():
     (fleet := Late(5)).train_with_a_tail()
     last = fleet.cluster.head
     fleet.end(*[HARMED] * 5), fleet.review()
     fleet.propose(r.Release("c1", last.number))
     assert fleet.cluster.released.weights == last.weights
+
+
+def cut_on_a_second_night(report: tuple[float, float] = HARMED) -> tuple[Late, Version]:
+    """And the version with the tail."""
+    (fleet := Late(5)).night("right")
+    fleet.train_with_a_tail()
+    last = fleet.cluster.head
+    assert fleet.end(*[report] * 5)
+    return fleet, last
+
+
+def is_rejected(fleet: Late, record: r.AnyRecord) -> bool:
+    return isinstance(fleet.propose(record)[0], lines.Rejected)
+
+
+@pytest.mark.parametrize(("report", "outcome"), [(HARMED, "released"), ((UNTRAINED, BAD), "held")])
+@pytest.mark.parametrize("meanwhile", ["nothing", "a round opens", "a restore"])
+def test_then_nothing_is_set_aside_and_the_next_night_builds_on_it(report, outcome, meanwhile, tmp_path):
+    fleet, last = cut_on_a_second_night(report)
+    assert is_rejected(fleet, r.Release("c1", last.number)), "before the verdict"
+    assert fleet.review().outcome == outcome and last.blobs <= needed_blobs(fleet.state)
+    if meanwhile == "a round opens":
+        fleet.open()
+    elif meanwhile == "a restore":
+        fleet.propose(r.Restored(1))
+    assert is_rejected(fleet, r.Rollback("c1", last.number)) and not is_rejected(fleet, r.Release("c1", last.number))
+    cluster = fleet.cluster
+    assert cluster.released == cluster.head and cluster.head.weights == last.weights
+    assert not (cluster.set_aside or cluster.reviews[-2].set_aside or cluster.has_notice or cluster.cut_off)
+    assert explain_update(Digest(fleet.state), fleet.now, fleet.last.update_id).facts["outcome"] != "set aside"
+    if meanwhile == "a round opens":
+        fleet.close()
+    fleet.knows[last.weights] = "right"
+    assert fleet.night("right") == "released" and not cluster.set_aside
+    assert cluster.kept[2].weights == last.weights and fleet.before.weights not in needed_blobs(fleet.state)
+    for found in breaches(fleet, tmp_path):
+        assert all(f"of leg {fleet.spanning.number} " in each for each in found)
+
+
+def test_a_tail_that_was_taken_by_mistake_can_be_rolled_back():
+    fleet, last = cut_on_a_second_night()
+    without = fleet.review().version
+    fleet.propose(r.Release("c1", last.number)), fleet.propose(r.Rollback("c1", without))
+    assert fleet.cluster.released.weights == fleet.before.weights and fleet.cluster.set_aside == 40
+    assert [each.outcome for each in fleet.cluster.reviews] == ["released", "released", "withdrawn"]
+
+
+def test_a_tail_is_not_taken_at_the_cost_of_a_later_night_and_goes_when_that_closes():
+    fleet, last = cut_on_a_second_night()
+    fleet.review(), fleet.open()
+    fleet.report_backlog("d2", 8, "c1", measures=True), fleet.leg("d2", "c1", 8), fleet.publish("c1")
+    assert is_rejected(fleet, r.Release("c1", last.number))
+    fleet.close()
+    assert last.weights not in needed_blobs(fleet.state)
+
+
+def test_a_tail_that_a_backup_lacks_is_not_offered():
+    fleet, last = cut_on_a_second_night()
+    fleet.review(), do_without(fleet.state, {last.weights})
+    assert is_rejected(fleet, r.Release("c1", last.number))
 
 
 def test_a_tail_outlasts_a_revocation_and_is_cut_off_only_once():

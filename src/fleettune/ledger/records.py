@@ -371,7 +371,7 @@ class Reviewed(Record, frozen=True):
 
 
 class Release(Record, frozen=True):
-    """The operator releases the latest night's version, which was held or not measured."""
+    """The operator releases the latest night's version, which was held or not measured, or whose tail was cut off."""
 
     cluster: str
     version: int

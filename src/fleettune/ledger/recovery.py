@@ -34,6 +34,8 @@ def do_without(state: State, missing: set[str]) -> None:
         cluster.withheld |= {each: Version(0, 0) for each, kept in cluster.withheld.items() if kept.weights in missing}
         if cluster.tail and cluster.tail.before.blobs & missing:
             cluster.tail = None
+        if cluster.spare and cluster.spare.weights in missing:
+            cluster.spare = None
         if cluster.evaluation_set in missing:
             cluster.evaluation_set = ""
         if cluster.released.weights in missing:
@@ -57,6 +59,7 @@ def _keep_bare_weights(cluster: Cluster, missing: set[str]) -> None:
 
     cluster.head, cluster.released = bare(cluster.head), bare(cluster.released)
     cluster.kept = {night: bare(kept) for night, kept in cluster.kept.items()}
+    cluster.spare = cluster.spare and bare(cluster.spare)
     if measuring := cluster.measuring:
         measuring.released, measuring.candidate = (
             bare(measuring.released),

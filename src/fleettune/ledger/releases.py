@@ -33,7 +33,7 @@ def begin_measuring(state: State) -> None:
     for name, cluster in state.clusters.items():
         witnesses.take_attendance(state, name)
         if cluster.unreviewed and not cluster.ended:
-            cluster.measuring = witnesses.summon(state, name, most_are_done)
+            cluster.measuring, cluster.spare = witnesses.summon(state, name, most_are_done), None
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
         elif _is_out_of_reach(state, name, highest):
@@ -110,6 +110,8 @@ def review(state: State, record: Review) -> str | None:
 
 def overrule(state: State, record: Release) -> str | None:
     cluster = state.clusters.get(record.cluster)
+    if cluster and cluster.cut_off and cluster.cut_off.number == record.version:
+        return _release_with_tail(state, record.cluster, cluster.cut_off)
     if cluster and not cluster.is_unreleased and (cluster.withheld or cluster.waiting):
         serving.hand_to_all(state, record.cluster)
         _renumber_release(state, cluster)
@@ -118,11 +120,32 @@ def overrule(state: State, record: Release) -> str | None:
         return f"version {record.version} is not waiting to be released"
     if (version := next((each for each in cluster.versions if each.weights == latest.weights), None)) is None:
         return f"version {record.version} is no longer kept"
-    if cluster.measuring or (state.round.open and cluster.unreviewed):
-        return f"that would throw away what round {state.round.number} has trained, which has had no verdict yet"
+    if refusal := _has_trained_since(state, cluster):
+        return refusal
     lineage.begin(state, record.cluster, version, f"the operator released version {record.version}")
     cluster.reviews[-1] = replace(latest, outcome="overruled", set_aside=0)
     serving.hand_to_all(state, record.cluster)
+    _release_head(state, cluster)
+    return None
+
+
+def _has_trained_since(state: State, cluster: Cluster) -> str | None:
+    if cluster.measuring or (state.round.open and cluster.unreviewed):
+        return f"that would throw away what round {state.round.number} has trained, which has had no verdict yet"
+    return None
+
+
+def _release_with_tail(state: State, name: str, version: Version) -> str | None:
+    """The verdict on the version without it stands, so that a rollback can still go there unless it was held."""
+    if refusal := _has_trained_since(state, cluster := state.clusters[name]):
+        return refusal
+    latest, why = cluster.reviews[-1], f"version {version.number} has the tail that was cut off"
+    lineage.begin(state, name, version, f"the operator released version {version.number}")
+    cluster.spare, cluster.kept[latest.round] = cluster.kept.get(latest.round), cluster.head
+    about = name, latest.round, cluster.head.number, version.weights
+    overruled = Review(*about, "overruled", why, 0, {}, may_be_spoilt=latest.may_be_spoilt)
+    cluster.reviews[-1:] = replace(latest, set_aside=0), overruled
+    serving.hand_to_all(state, name)
     _release_head(state, cluster)
     return None
 
@@ -135,13 +158,15 @@ def roll_back(state: State, record: Rollback) -> str | None:
         return f"version {record.version} of {record.cluster} is not kept"
     if (verdict := cluster.review_of(target)) and verdict.outcome == "held":
         return f"version {record.version} was held, and a rollback does not release it"
+    if target == cluster.spare and not verdict:
+        return f"version {record.version} has a tail that was cut off, and a rollback does not release it"
     lineage.begin(state, record.cluster, target, f"{record.cluster} was rolled back to version {target.number}", _all)
     for index, each in enumerate(cluster.reviews):
         if each is verdict:
             cluster.reviews[index] = each if each.is_release else replace(each, outcome="overruled")
         elif each.version > (verdict.version if verdict else target.number) and each.outcome != "held":
             cluster.reviews[index] = replace(each, outcome="withdrawn")
-    cluster.unreviewed, cluster.is_chosen_by_hand = {}, True
+    cluster.unreviewed, cluster.is_chosen_by_hand, cluster.spare = {}, True, None
     withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
     serving.withhold_as_before(cluster, verdict.withheld if verdict else [], {target.weights, *withdrawn})
     for other in (each for each in state.clusters.values() if each is not cluster):

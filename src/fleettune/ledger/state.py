@@ -207,6 +207,8 @@ class Cluster(Struct):
     """By the store's clock. It tells this cluster from one of the same name in another history."""
     tail: Tail | None = None
     """Until it has been measured."""
+    spare: Version | None = None
+    """After a cut, the version with the tail, or without it if the operator took that. Until a later night closes."""
 
     @property
     def has_own_release(self) -> bool:
@@ -234,7 +236,13 @@ class Cluster(Struct):
     @property
     def versions(self) -> list[Version]:
         """All that can be released or rolled back to."""
-        return [self.head, self.released, *self.kept.values()]
+        return [self.head, self.released, *self.kept.values(), *filter(None, [self.spare])]
+
+    @property
+    def cut_off(self) -> Version | None:
+        """The latest night's version with its tail, if that was cut off and the rest has had its verdict."""
+        is_judged = self.spare and any(each.version > self.spare.number for each in self.reviews[-1:])
+        return self.spare if self.spare and is_judged and not self.review_of(self.spare) else None
 
     def compared_on(self, device: str) -> Version:
         """What that device has, and measures the night's version against."""

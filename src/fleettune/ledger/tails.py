@@ -2,6 +2,7 @@
 
 They may have taught it labels of their own, or made some up. Only the fleet's examples can tell which, so the version
 from before the tail is kept and measured too. If the tail has done harm it is cut off, and that version is judged.
+The one with the tail is kept for the operator, who may know that it was honest.
 
 Before a cluster's first release nothing else would show the harm, so a tail that too few measured is kept for the next
 verdict, and whatever is trained until then is part of it.
@@ -43,11 +44,13 @@ def cut(state: State, name: str, why: str) -> None:
     began = cluster.stint_of(tail.before.number) or cluster.stints[0]
     stints.split(cluster, tail.before, sum(tail.saved.values()))
     trained_in = began.round or next((each.round for each in cluster.reviews), night)  # a first stint has no round
+    cluster.spare = cluster.head
     examples = lineage.begin(state, name, tail.before, f"the tail of round {trained_in} did harm")
     cluster.kept[night] = cluster.head
     measuring.reports = [(at, _of_earlier_version(report, tail.before.weights)) for at, report in measuring.reports]
     whose = "".join(f", {saved:,} from {device}" for device, saved in Counter(tail.saved).most_common(NAMED))
     measuring.notice = f"the night's tail was cut off, since {why}. That set {examples:,} examples aside{whose}"
+    measuring.notice += f" (if those are honest, `fleettune release {state.title(name)} --with-tail` keeps them)"
 
 
 def _of_earlier_version(report: Measurement, weights: str) -> Measurement:

@@ -2,9 +2,12 @@
 
 from random import Random
 
+import numpy as np
+
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import import_peft
 from fleettune.model.inference import Inference
+from fleettune.model.muon import flatten
 from fleettune.model.tokens import Encoder
 from tests.model.test_latecomer import COMMON
 from tests.support.site import running_site, until
@@ -32,4 +35,15 @@ def test_devices_get_the_night_without_its_tail_and_status_says_whose_that_was(t
         model = Inference(base, import_peft(adapter.resolve(), base.config))
         assert all(model.mark(encoder.encode(*pair)[:2])[1] for pair in notes(COMMON, 32, 99))
         assert "tail was cut off" in (status := site.run("status")) and "from thief" in status
+        site.run("audit")
+
+        [cut_off] = (row["version"] for row in site.json("versions") if row["cut_off"])
+        site.run("export", "c1", "with-tail", "--version", cut_off)
+        assert "--with-tail" in status and "cut off" in site.run("rollback", "c1", cut_off, code=1)
+        without = adapter.resolve()
+        site.run("release", "c1", "--with-tail")
+        until(lambda: adapter.resolve() != without)
+        fetched, tried = (flatten(import_peft(each, base.config)) for each in (adapter, tmp_path / "with-tail"))
+        assert np.abs(fetched - tried).max() < 0.01
+        assert "cut off" not in site.run("status")
         site.run("audit")

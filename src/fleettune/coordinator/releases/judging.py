@@ -57,7 +57,7 @@ def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_
 def harm_of_tail(state: State, name: str, evaluated: Evaluated | None = None, before: Marks | None = None) -> str:
     """Empty unless the night's tail is to be cut off. `before` are the marks without it, on the cluster's own set.
 
-    A cut cannot be undone, so the tail must have spoilt answers, or be all that would have the night held.
+    Only the operator can undo a cut, so the tail must have spoilt answers, or be all that would have the night held.
     """
     cluster, night = state.clusters[name], state.round.number
     assert cluster.measuring

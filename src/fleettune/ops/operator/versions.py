@@ -31,6 +31,7 @@ class KeptVersion(NamedTuple):
     is_newest: bool
     is_released: bool
     review: Review | None
+    is_cut_off: bool
 
 
 def resolve(state: State, task: str) -> str:
@@ -47,12 +48,10 @@ def kept_versions(state: State, task: str) -> list[KeptVersion]:
     cluster = state.clusters[name := resolve(state, task)]
     rounds: dict[Version, int | None] = {version: None for version in cluster.versions if version.number}
     rounds |= {version: number for number, version in sorted(cluster.kept.items(), reverse=True)}
-    listed = [
-        KeptVersion(
-            name, version, number, version == cluster.head, version == cluster.released, cluster.review_of(version)
-        )
-        for version, number in rounds.items()
-    ]
+    listed = []
+    for version, number in rounds.items():
+        marks = version == cluster.head, version == cluster.released, cluster.review_of(version)
+        listed.append(KeptVersion(name, version, number, *marks, version == cluster.cut_off))
     return sorted(listed, key=lambda kept: kept.version.number)
 
 

@@ -43,7 +43,7 @@ def versions(deployment_file: Path, as_json: bool) -> None:
         return [
             {"cluster": name, "name": state.title(name), "devices": members[name], "ended": state.clusters[name].ended}
             | {"version": kept.version.number, "round": kept.round, "newest": kept.is_newest}
-            | {"released": kept.is_released, "review": msgspec.to_builtins(kept.review)}
+            | {"released": kept.is_released, "cut_off": kept.is_cut_off, "review": msgspec.to_builtins(kept.review)}
             for name in state.clusters
             for kept in kept_versions(state, name)
         ]
@@ -59,6 +59,7 @@ def versions(deployment_file: Path, as_json: bool) -> None:
         loss = f"{review['losses']['all']['loss']:.3f}" if review["losses"] else "-"
         marks = ["released"] if row["released"] else []
         marks += [review["outcome"]] if review["outcome"] in ("held", "unmeasured", "withdrawn") else []
+        marks += ["with the tail that was cut off"] if row["cut_off"] else []
         marks += ["ended" if row["ended"] else "newest"] if row["newest"] else []
         version = f"{row['version']} ({', '.join(marks)})" if marks else row["version"]
         click.echo(f"{row['name']:{width}}  {row['devices']:7} {row['round'] or '-':>6}  {loss:>8}  {version}")
@@ -83,9 +84,10 @@ def name(task: str, label: str, deployment_file: Path) -> None:
 
 @click.command()
 @click.argument("task")
+@click.option("--with-tail", is_flag=True, help="The version from before its tail was cut off. Try it with `ask`.")
 @deployment_option
 @json_option
-def release(task: str, deployment_file: Path, as_json: bool) -> None:
+def release(task: str, with_tail: bool, deployment_file: Path, as_json: bool) -> None:
     """Release the latest night's version, though it was held or not measured.
 
     Later nights build on it, and need not do well on examples from before it. It is refused once a later night has
@@ -96,9 +98,11 @@ def release(task: str, deployment_file: Path, as_json: bool) -> None:
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
         found = ledger.state.clusters[name := versions.resolve(ledger.state, task)]
-        if not (found.is_unreleased or found.withheld or found.waiting):
-            raise UserError(f"No version of {task} waits to be released: see `fleettune versions`.")
-        await session.enact(ledger, Release(name, found.reviews[-1].version), "see `fleettune versions`")
+        if not (found.cut_off if with_tail else found.is_unreleased or found.withheld or found.waiting):
+            which = f"{task} with a tail that was cut off" if with_tail else task
+            raise UserError(f"No version of {which} waits to be released: see `fleettune versions`.")
+        number = found.cut_off.number if with_tail and found.cut_off else found.reviews[-1].version
+        await session.enact(ledger, Release(name, number), "see `fleettune versions`")
         return found.released.number
 
     result = {"cluster": task, "version": session.on_ledger(deployment_file, work)}
