@@ -18,7 +18,9 @@ A leg that cannot close, as when its split server has died, asks an aggregator f
 The counts are still the split server's, which reach the ledger through the owner. It gets none that would count a pass whose gradient it never had.
 In an emulated night of 24 devices and 13,439 examples, split servers were killed six times, paused once and cut off once. The audit found 2,136 examples that moved a replica and were trained again before this, and none with it.
 
-**Still open.** A device that dies, or that no aggregator answers in time, or that loses the reply to a pass which is then stored, or whose pass is stored over 6 s late, or that is stopped while it waits. A tester saw 32 to 128 examples of a leg learnt twice so, in 2 of 4 power cuts of the store's leader, and in 2 of 3 such stops. A longer wait was not tried: it would add to a stall that is already near 30 s. Such a pass cannot be taken out, for the reason in [10](10-a-revocation-missed-a-cluster-that-its-device-had-left.md). The next leg could leave those examples out of the replica's sum,
+A device that was stopped gave up its wait for the recount, and so had examples learnt twice in 2 of 3 such stops. It now waits as any other does.
+
+**Still open.** A device that dies, or that no aggregator answers in time, or that loses the reply to a pass which is then stored, or whose pass is stored over 6 s late. A tester saw 32 to 128 examples of a leg learnt twice so, in 2 of 4 power cuts of the store's leader. A longer wait was not tried: it would add to a stall that is already near 30 s. Such a pass cannot be taken out, for the reason in [10](10-a-revocation-missed-a-cluster-that-its-device-had-left.md). The next leg could leave those examples out of the replica's sum,
 but no server can tell that they are the same examples, and if the device's files had changed it would acknowledge some that were never learnt. That would need a bookmark with each pass, and was not built.
 
 **Failed attempt.** The ledger counted a lost leg's stored examples as saved when its device asked for the next. A real device was killed after 160 of its 400 examples, and started again. None was trained twice.
@@ -31,4 +33,4 @@ A recount does not help a device that has died. Its own layers' gradient and its
 **Cost.** A device holds half an update's bytes for each pass that its receipt does not count yet: at rank 4, 10 KB with the small model and 0.2 MB at 1B. Its plan does not count them: with the small model, a long leg that gets no receipt at all holds 0.8 MB, where the least plan has 6.7 and the usual one 23.
 A roll call has one more field, and a round's last versions wait up to 3 s for a split server that does not answer it.
 The recount is a new call, and each leg in a version's record has two more counts. After a lost split server a device waits until its last pass is 6 s old, if that is not stored sooner.
-It asks at most three aggregators, twice, for 3 s each, and its update reaches its disk that much later.
+It asks at most three aggregators, twice, for 3 s each, and its update reaches its disk that much later. A stop at such a time takes that much longer too.

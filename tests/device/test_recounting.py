@@ -1,9 +1,12 @@
 """A leg that loses its split server is saved as far as its passes are stored, and no further."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
+from fleettune.device import recounting
+from fleettune.device.limits import Limits
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -75,3 +78,16 @@ async def test_a_device_gets_no_receipt_for_anothers_leg(tmp_path):
         aggregators = []
         await trained(servers, Meddler(servers.link("a"), ask_as_another))
     assert set(reasons) == {Reason.LEG_VOID}
+
+
+def test_a_device_that_is_stopped_still_waits_for_its_last_pass_to_be_stored(monkeypatch):
+    monkeypatch.setattr(recounting, "STORED_WITHIN_S", 1.0)
+    stepped_at, limits = time.monotonic(), Limits()
+    limits.stopping.set()
+
+    def answer(*_) -> pb.RecountReply:
+        stored = pb.Receipt(steps=3 if time.monotonic() > stepped_at + 0.9 else 2)
+        return pb.RecountReply(receipt=pb.Sealed(body=stored.SerializeToString()))
+
+    receipt = recounting.recount(SimpleNamespace(call=answer), ["aggregator"], limits, 0, pb.Stamp(step=3), stepped_at)
+    assert pb.Receipt.FromString(receipt.body).steps == 3

@@ -22,7 +22,7 @@ CALL_BYTES = 12_000
 def recount(
     link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, stamp: pb.Stamp, stepped_at: float
 ) -> pb.Sealed | None:
-    """Asks at once, and if some passes are not stored yet, again when they have had time to be."""
+    """Asks at once, and if some passes are not stored yet, again when they have had time to be, even if stopped."""
 
     def ask() -> pb.Sealed | None:
         for address in aggregators[:MOST_ASKED]:
@@ -38,6 +38,6 @@ def recount(
     with suppress(Refused):
         receipt = ask()
         if is_early and not (receipt and pb.Receipt.FromString(receipt.body).steps == stamp.step):
-            limits.stopping.wait(stored_by - time.monotonic())
+            time.sleep(max(stored_by - time.monotonic(), 0.0))
             receipt = ask() or receipt
     return receipt
