@@ -82,6 +82,10 @@ class Fleet(Script):
         nights = [each.night for each in counted[-4:] if each.night == night or not is_new] * 8
         new, released = ([self.loss(weights, self.labels[each]) for each in nights] for weights in (head, in_use))
         tonights = [UNTRAINED, self.swapped_loss(head, labels)]
+        if self.cluster.tail:
+            before = fourth.pop()
+            lies.setdefault("before_tail_losses", [self.loss(before, self.labels[each]) for each in nights])
+            lies.setdefault("before_tail_swapped_losses", [self.swapped_loss(before, labels)] * nights.count(night))
         for weights in fourth:
             tonights += [self.loss(weights, labels), self.swapped_loss(weights, labels)]
         about = (self.home, night, head, name, self.kinds[name], name == "d1")

@@ -142,6 +142,19 @@ def test_a_tail_that_too_few_measured_is_judged_before_the_first_release(heard, 
         assert all(f"of leg {fleet.spanning.number} " in each for each in found)
 
 
+@pytest.mark.parametrize(("reports", "set_aside"), [([THIEF, *[HARMED] * 4], 32), ([UNHARMED] * 5, 0)])
+def test_what_is_trained_after_an_unmeasured_first_night_is_judged_as_a_tail(reports, set_aside):
+    (fleet := Late(5)).work("right")
+    first = fleet.cluster.head.weights
+    assert fleet.review().outcome == "unmeasured"
+    fleet.open()
+    for name in fleet.kinds:
+        fleet.report_backlog(name, 32 * (name == "d0"), "c1", measures=True)
+    fleet.leg("d0", "c1", 32), fleet.publish("c1")
+    assert bool(fleet.end(*reports)) == bool(set_aside) and fleet.review().outcome == "released"
+    assert (fleet.cluster.released.weights == first) == bool(set_aside) and fleet.cluster.set_aside == set_aside
+
+
 def harm_by_set(fleet: Late, last: float, before: float, released: float = UNTRAINED) -> str:
     new, earlier, in_use, base = (
         Marks(np.full(50, loss), np.full(50, float(loss < 1))) for loss in (last, before, released, UNTRAINED)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fleettune.ledger import lineage, serving, tails, witnesses
 from fleettune.ledger.records import CutTail, EvaluationSet, Measurement, NameCluster, Release, Rollback
 from fleettune.ledger.review import Review
-from fleettune.ledger.state import Cluster, State, Version
+from fleettune.ledger.state import Cluster, State, Tail, Version
 
 KEPT_REVIEWS = 30
 
@@ -97,6 +97,8 @@ def review(state: State, record: Review) -> str | None:
         _renumber_release(state, cluster)
     if not (record.outcome == "unmeasured" and record.is_unheard):
         cluster.tail = None
+    elif not cluster.has_own_release:
+        cluster.tail = cluster.tail or Tail(cluster.head, {})
     cluster.measuring, cluster.is_chosen_by_hand = None, False
     cluster.reviews = [*cluster.reviews, replace(record, strays=[])][-KEPT_REVIEWS:]
     if cluster.has_own_release:

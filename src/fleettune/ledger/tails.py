@@ -5,7 +5,7 @@ from before the tail is kept and measured too. If the tail has done harm it is c
 The one with the tail is kept for the operator, who may know that it was honest.
 
 Before a cluster's first release nothing else would show the harm, so a tail that too few measured is kept for the next
-verdict, and whatever is trained until then is part of it.
+verdict, and whatever is trained until then is part of it. If such a night had none, one begins where it ended.
 """
 
 from collections import Counter
