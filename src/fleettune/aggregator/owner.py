@@ -109,6 +109,7 @@ class Owner:
         await self._ledger.propose(records.Tick())  # so that this replica's number is above every earlier one's
         state, cluster, night = self._ledger.state, self._cluster, self._ledger.state.round.number
         began_in, draft = (night, state.round.open, cluster.ended, self._term), await self._load()
+        return_freed_memory()  # what loading has freed, since a cluster may never have another version
 
         def is_current() -> bool:
             is_same_round = (state.round.number, state.round.open, cluster.ended, cluster.term) == began_in

@@ -23,6 +23,7 @@ from fleettune.ledger.records import Lead, LegSteps, SlowStep
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import Codec, encode_flat
+from fleettune.model.heap import return_freed_memory
 from fleettune.model.muon import flatten
 from fleettune.model.probe import flat_probe
 from fleettune.model.replica import MIXED_PASSES, Replica, Stride
@@ -177,22 +178,25 @@ class Stepper:
                 judge_at = began + 100 * (time.monotonic() - began)
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
-        """Each step is taken by a replica of the lane's own, which begins as a copy of the cluster's."""
         while True:
             self._sort_again(lane)
-            if not lane.legs:
-                lane.fork = None
-                await asyncio.sleep(IDLE_S)
+            if lane.legs:
+                await self._take_slow_step(lane)
                 continue
-            if (fork := lane.fork) is None or fork.weights != self._weights:
-                async with self._fixed:
-                    fork = lane.fork = Fork(
-                        await asyncio.to_thread(self._replica.fork), self._weights, self._parameters
-                    )
-            await self._gather(lane, gathered := Gathered())
-            if gathered.passes:
-                async with self._fixed:
-                    await self._merge(fork, gathered)
+            if lane.fork:
+                lane.fork = None
+                return_freed_memory()
+            await asyncio.sleep(IDLE_S)
+
+    async def _take_slow_step(self, lane: Lane) -> None:
+        """By a replica of the lane's own, which begins as a copy of the cluster's."""
+        if lane.fork is None or lane.fork.weights != self._weights:
+            async with self._fixed:
+                lane.fork = Fork(await asyncio.to_thread(self._replica.fork), self._weights, self._parameters)
+        await self._gather(lane, gathered := Gathered())
+        if gathered.passes:
+            async with self._fixed:
+                await self._merge(lane.fork, gathered)
 
     async def _call_rolls(self) -> NoReturn:
         """Keeps legs alive while their lane's step is long in ending, on any worker or in the optimizer."""
