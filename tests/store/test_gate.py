@@ -9,7 +9,8 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.store.client import Store
 from fleettune.store.gate import vouch_for_disk
-from fleettune.store.positions import Holding, read_holdings, read_positions
+from fleettune.store.layout import LOG_STREAM
+from fleettune.store.positions import Holding, raft_path, read_holdings, read_positions, stream_path
 from tests.support.store import Trio, running_trio
 from tests.support.store_traffic import read_log
 
@@ -128,6 +129,7 @@ async def test_a_node_stays_out_while_its_running_peers_cannot_commit(tmp_path):
 async def test_the_operator_can_go_on_without_a_node_that_will_never_return(tmp_path):
     async with running_trio(tmp_path) as trio:
         store = await trio.connect()
+        await trio.wait_until_level()  # or a survivor may have no log yet, as in the next test
         await store.log.append(b"before")
         key = await store.blobs.put("version.1", b"weights")
         trio.kill(0, 1, 2)
@@ -148,6 +150,30 @@ async def test_the_operator_can_go_on_without_a_node_that_will_never_return(tmp_
         trio.start(1)
         await asyncio.sleep(3)
         assert trio.server(1) is None
+
+
+async def test_a_survivor_with_no_log_yet_asks_for_a_third_node_and_goes_on_with_an_empty_one(tmp_path, capfd):
+    async with running_trio(tmp_path) as trio, asyncio.timeout(300):
+        store = await trio.connect()
+        await store.log.append(b"before")
+        await trio.wait_until_level()
+        trio.kill(0, 1, 2)
+        group = next(
+            name for name, each in read_holdings(trio.nodes[2].data_folder).items() if each.stream == LOG_STREAM
+        )
+        for path in raft_path(group), stream_path(LOG_STREAM):
+            shutil.rmtree(trio.nodes[2].data_folder / path)
+        vouch_for_disk(trio.nodes[2].folder)
+        trio.start(1, 2)
+        said = ""
+        while "vouching cannot help" not in (said := said + capfd.readouterr().err):
+            assert trio.server(2) is None
+            await asyncio.sleep(0.1)
+
+        trio.swap_disk(0, None)
+        trio.start(0)
+        store = await trio.connect()
+        assert [entry.data for entry in await read_log(store)] == [b"before"]
 
 
 async def test_after_two_disks_are_lost_the_store_waits_for_the_operator_to_copy_the_third(tmp_path):

@@ -28,6 +28,7 @@ from fleettune.store.gate_rules import (
     Report,
     Step,
     decide,
+    has_every_log,
     has_stalled,
     holds_a_peer_back,
     is_slow_alone,
@@ -50,6 +51,7 @@ logger = logging.getLogger(__name__)
 
 _VOUCHED_FILE = "vouched"
 _VOUCHED = "the operator vouches for this disk"
+_NO_LOG = "vouching cannot help, as this disk lacks a stream's log; start an empty node in the lost one's place"
 _MARKED = "it has lost messages, or NATS has found a corrupt file"
 _SYNC_TIME = "sync time"
 _SPELL_OF = "spell of "
@@ -178,7 +180,10 @@ class Gate:
 
     async def _consult(self, me: Report) -> Decision:
         if self._vouched.exists():
-            return Decision(Step.START, _VOUCHED, identity=identity_of(self._node.data_folder))
+            if me.damage or has_every_log(me, len(self._node.streams)):
+                return Decision(Step.START, _VOUCHED, identity=identity_of(self._node.data_folder))
+            logger.error("%s: %s", self._node.name, _NO_LOG)
+            self._vouched.unlink(missing_ok=True)
         peers = await self._ask_peers()
         # Two equal answers from each peer prove that there was one moment at which all of them were true.
         while peers != (again := await self._ask_peers()):

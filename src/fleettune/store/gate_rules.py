@@ -157,6 +157,11 @@ def _first_to_start(reports: Sequence[Report]) -> Sequence[Report]:
     return max(combinations(reports, 2), key=rank)
 
 
+def has_every_log(me: Report, stream_count: int) -> bool:
+    """Without that a node is of no use in a pair: see `_missing_log`."""
+    return len(_groups([me])) >= stream_count
+
+
 def must_stop(me: Report, peers: Sequence[Report | None]) -> bool:
     """A running node has no quorum if both peers wait, and they can go on only once it waits with them."""
     if all(peer is not None and peer.is_running and peer.identity != me.identity for peer in peers):
