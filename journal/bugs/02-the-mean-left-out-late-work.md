@@ -1,6 +1,6 @@
 # 02. The published mean left out slow, late and small work
 
-**Open** in part: [a small latecomer](185-a-small-latecomer-teaches-nothing.md) may still teach nothing, and a row of later ones can undo some of what a larger one taught.
+**Open** in part: a row of latecomers can undo some of what the first taught.
 
 **Showed.** Slow devices that were merged in full got 0 of 64 of their own labels right, against 64 on usual links. So did a late one, and a small second night hardly showed in its release. A tiny step could change no bit of a version.
 
@@ -50,7 +50,7 @@ moving only one factor, left the two as close.
 
 **Still open.** In the test's fleet, which is very sure of its labels, the first of three latecomers ends with 9 of 16. The same three on time get 16 each, so lateness is the cause. Giving a latecomer more weight in the correlations kept its labels, and the later ones then learnt less.
 A lesson further off than the reach, or taught in only seven large steps (8 of 16, as before), is still learnt in part.
-With real servers, a latecomer of 120 examples after 40 such got none of 64 right in two nights, at losses of 1.8 and 2.6 where they are 8.5 untaught. One of 480 got all, in two. That has [a file of its own](185-a-small-latecomer-teaches-nothing.md).
+With real servers, a latecomer of 120 examples after 40 such got none of 64 right in two nights, at losses of 1.8 and 2.6 where they are 8.5 untaught. One of 480 got all, in two. That has [been mended since](185-a-small-latecomer-teaches-nothing.md).
 
 **Test.** `tests/model/test_replica.py`, and `test_latecomer.py`, where what is open is expected to fail. The audit and check 1h bound what a version withholds of its steps, and `tests/lab/audit/test_broken_systems.py` shows that both catch the old mean.
 The second fix had the ledger take the replica's word for its lead, so a version that lagged further was no longer seen. It is probed from the weights again (`tests/aggregator/test_stepper.py`).

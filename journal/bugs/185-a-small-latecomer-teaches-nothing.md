@@ -1,6 +1,6 @@
 # 185. A small latecomer's labels are acknowledged and not taught
 
-**Open.** It is what [bug 2's fixes](02-the-mean-left-out-late-work.md) left.
+It is what [bug 2's fixes](02-the-mean-left-out-late-work.md) left.
 
 **Showed.** With real servers and the shipped settings, 40 devices of 120 examples trained four labels. One more had two labels of its own, in a third of its 120. Every night was released. These are its own labels in the adapter that a device fetched, in one night each:
 
@@ -20,7 +20,13 @@ So lateness is the cause, and the bug is older than bug 2's second fix (`6010382
 That is too short a way, whatever the size of its passes. They held two examples.
 Why the novelty is so low was not established. Probably a fleet that has long answered well fills the correlations with its slightest doubts, since they take no account of a gradient's length.
 
-**Fix.** None. The replica of the real night was saved as the latecomer came, and simulated latecomers then gave what the real one did. These were tried on it, with three latecomers each:
+**Fix.** The replica keeps the fleet's usual error, a running geometric mean over its mixed steps. A cautious step with 20 times that counts for three times its novelty, but goes no further on that account than a small pass may:
+0.9 usual steps. It shortens by the root of its size, so that passes of one example get there too. Steps that were long already are as they were, and so is a fleet that makes mistakes of its own, since a pass's error is bounded.
+
+With real servers on fresh seeds, that latecomer got 64 of 64 in two runs, at a loss of 0.02. Just before, it got none in two. It also got 64 after 10 devices, and after 100. On the saved replicas of those two nights, latecomers with passes of two got 16 of 16, alone and two in a row, and with passes of eight 15 or 16.
+One that has only seven passes got 5 to 7, and the first of three in a row got 29 of 64 with real servers: both are [what is left of bug 2](02-the-mean-left-out-late-work.md).
+
+**Failed attempts.** The replica of the real night was saved as the latecomer came, and simulated latecomers then gave what the real one did. These were tried on it, with three latecomers each:
 
 | Attempt | Own labels right, of 16 | Why it was left out |
 | --- | --- | --- |
@@ -36,8 +42,9 @@ Why the novelty is so low was not established. Probably a fleet that has long an
 
 The last came nearest. The fleet's error was a running geometric mean over its mixed steps. Swapped labels, whose novelty is 0.7, still did no harm, and **with real servers on a fresh seed the latecomer got 64 of 64**.
 But the second of two latecomers with passes of eight then left the first 9 of its 16, which fails `test_the_next_latecomer_teaches_its_own_and_leaves_them`. And after the fleet of the test below, one latecomer of three still got 7.
-It was not measured against the benchmark's thieves. Limiting it to small passes is left to try.
+The fix is this attempt, with a limit on the length that it adds.
 
-**Test.** `tests/model/test_latecomer.py`: `test_so_are_those_of_a_small_latecomer_whose_passes_are_of_one_example`, expected to fail. A simulated fleet leaves a lesson newer than a real one does, so there it takes passes of one example to show. Nine such latecomers, after three fleets, got 0 to 9 of 16. On time, one got 16.
+**Test.** `tests/model/test_latecomer.py`: `test_so_are_those_of_a_small_latecomer_whose_passes_are_of_one_example`, and in `test_replica.py`, `test_after_a_fleet_that_answers_well_a_lone_mistake_goes_further_unless_it_is_in_what_the_fleet_knows`. A simulated fleet leaves a lesson newer than a real one does, so there it takes passes of one example to show. Nine such latecomers, after three fleets, got 0 to 9 of 16 before the fix. On time, one got 16.
 
-**Cost.** None.
+**Cost.** After a fleet that answers well, a thief's small passes in the tail get further too. Swapped labels in passes of two, which had done no harm, left 11 of 16 right on one of those two replicas, as passes of eight did already.
+With real servers [such a tail was cut off](145-made-up-labels-spoil-a-tail.md), as was one of a made-up label, and devices got 64 of 64. [The benchmark's thieves](../../benchmarks/results/late-work.md) cost what they did. A version's `lead` has one more number.

@@ -8,8 +8,8 @@
 
 **Cause.** The way gone so far is measured along each new step, and a noisy step points mostly elsewhere.
 
-**Fix.** None. A second reach, along the mean of the latest steps, was written and not measured. An honest latecomer's small passes are noisy too, and already teach too little: with real servers,
-one of 120 examples got none of its own labels right in two nights, and one of 480 got all in two. So it would probably lose honest work, and was left out.
+**Fix.** None. A second reach, along the mean of the latest steps, was written and not measured. An honest latecomer's small passes are noisy too, and [only just teach enough](185-a-small-latecomer-teaches-nothing.md).
+In simulation, the steps of one that got all its labels right added up to 9 usual ones. So it would probably lose honest work, and was left out.
 
 At a night's end the harm does not reach devices, since [such a tail is cut off](145-made-up-labels-spoil-a-tail.md) however far it went. What such passes do from a slow lane, while the fleet trains, was not measured.
 

@@ -96,7 +96,6 @@ def test_so_are_those_of_a_device_that_began_in_the_fleets_last_steps(night):
     assert night.share_right(OWN) == night.share_right(COMMON) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its lesson is taken for one that the fleet knows.")
 def test_so_are_those_of_a_small_latecomer_whose_passes_are_of_one_example():
     """After real servers' fleet, larger passes fare no better. After the fixture's, a lesson seems newer."""
     (night := Night()).train(notes(COMMON, DEVICES * EXAMPLES, 0), 2 * DEVICES, DEVICES)

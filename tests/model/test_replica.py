@@ -187,6 +187,22 @@ def test_lone_devices_get_only_so_far_in_one_direction_and_take_nothing_from_one
     assert moved_by(replica, lesson, 4) > 2.2
 
 
+@pytest.mark.parametrize("begins_again", [False, True])
+def test_after_a_fleet_that_answers_well_a_lone_mistake_goes_further_unless_it_is_in_what_the_fleet_knows(begins_again):
+    def moved_after(fleet_error, is_partly_new):
+        (replica, spreads), rng = trained_on_uneven_columns(), np.random.default_rng(2)
+        for _ in range(60):
+            replica.step(fleet_error * spreads * noise(rng), TOKENS, 16)
+        pull = np.maximum(spreads, 0.1 * is_partly_new) * noise(rng)
+        replica = begun_again(replica) if begins_again else replica
+        before = flatten(replica.published())
+        replica.step(pull, TOKENS / 25, 1)
+        return np.std(flatten(replica.published()) - before) / (replica.rate * TOKENS)
+
+    assert moved_after(1e-3, True) > 3 * moved_after(1, True)
+    assert moved_after(1e-3, False) < moved_after(1e-3, True) / 3
+
+
 def test_thieves_take_nothing_from_a_lone_device_whose_lesson_is_like_the_fleets():
     robbed, whole = (trained_towards(flatten(UPPER), 300) for _ in range(2))
     thieves, honest = map(noise, map(np.random.default_rng, (2, 3)))

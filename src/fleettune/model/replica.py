@@ -37,6 +37,10 @@ CAUTIOUS_NIGHT = 150
 """In what the fleet has had its say on, a cautious step goes its tokens' share of so many usual steps."""
 KNOWN, NOVEL = 2.5, 8.0
 """The novelty up to which a gradient is like the fleet's, and from which it is wholly new."""
+SURPRISING_ERROR, SURPRISING_NOVELTY = 20, 3
+"""A fleet that answers well fills the correlations with its slightest doubts, and a new lesson stands out less. So a
+gradient with so many times the fleet's error counts for so many times its novelty, as far as a small step goes."""
+ERROR_RECENCY = 0.1
 NOVEL_LENGTH, NOVEL_TOKENS = 4.5, 0.04
 """A new lesson's longest step, in usual ones. Down to this share of their tokens, it shortens by the root."""
 LEARNT_ERROR, LEARNT_LENGTH = 0.05, 0.05
@@ -72,6 +76,8 @@ class Stride(NamedTuple):
     """Whether the lead is set aside, for a few devices that have the cluster to themselves."""
     tail: float
     """How many usual steps the latest cautious ones have moved the mean, less what the fleet's have since."""
+    usual_error: float
+    """The geometric mean of the errors of the fleet's latest steps, so that one device's hardly move it."""
 
 
 class Change(NamedTuple):
@@ -103,7 +109,7 @@ class Replica:
         self._momentum, self._lead = np.zeros_like(self.parameters), np.zeros_like(self.parameters)
         self._trail, self._is_at_mean = np.zeros_like(self.parameters[TRAIL_SAMPLE]), False
         self._recent_tokens = self._earlier_tokens = self._tail = 0.0
-        self._usual_tokens = self._usual_passes = self._usual_devices = 1.0
+        self._usual_tokens = self._usual_passes = self._usual_devices = self._usual_error = 1.0
 
     @property
     def rate(self) -> float:
@@ -114,7 +120,7 @@ class Replica:
     def stride(self) -> Stride:
         arrays = self._lead.copy(), self._trail.copy(), self._momentum.copy()
         counts = self._recent_tokens, self._usual_tokens, self._usual_passes, self._earlier_tokens
-        return Stride(*counts, *arrays, self._usual_devices, self._is_at_mean, self._tail)
+        return Stride(*counts, *arrays, self._usual_devices, self._is_at_mean, self._tail, self._usual_error)
 
     def resume(
         self,
@@ -128,11 +134,12 @@ class Replica:
         usual_devices: float = 1.0,
         is_at_mean: bool = False,
         tail: float = 0.0,
+        usual_error: float = 1.0,
     ) -> None:
         """Takes up the stride of the replica whose mean this one was made from."""
         self._recent_tokens, self._earlier_tokens = recent_tokens, earlier_tokens
         self._usual_tokens, self._usual_passes = usual_tokens, usual_passes
-        self._usual_devices, self._tail = usual_devices, tail
+        self._usual_devices, self._tail, self._usual_error = usual_devices, tail, usual_error
         self.parameters += lead
         self._lead += lead
         self._trail += trail
@@ -157,6 +164,8 @@ class Replica:
             self._usual_tokens += share * (max(tokens, 1.0) - self._usual_tokens)
             self._usual_passes += share * (passes - self._usual_passes)
             self._usual_devices += share * (self.devices_at_work - self._usual_devices)
+            surprise = _error(gradient, tokens) / self._usual_error
+            self._usual_error *= surprise ** (ERROR_RECENCY * self._mixing(passes))
             size = min(tokens / self._usual_tokens, 1.0)
             self.optimizer.observe(gradient, max(self._mixing(passes), CAUTIOUS_WEIGHT * size))
             self._momentum *= MOMENTUM
@@ -215,13 +224,16 @@ class Replica:
 
     def _cautious_length(self, gradient: Floats, tokens: float) -> float:
         """In usual steps. The fleet would not have opposed what is new to it, and would have outvoted the rest."""
-        size, newness = tokens / self._usual_tokens, (self.optimizer.novelty(gradient) - KNOWN) / (NOVEL - KNOWN)
+        size, error, novelty = tokens / self._usual_tokens, _error(gradient, tokens), self.optimizer.novelty(gradient)
         # In a small cluster one device's step is much of a usual one, and several times that would overshoot.
-        crowd = min(max(self._usual_devices, self._usual_passes) / MIXED_PASSES, 1.0)
-        unopposed = NOVEL_LENGTH * crowd * min(size / math.sqrt(max(size, NOVEL_TOKENS)), 1.0)
+        longest = NOVEL_LENGTH * min(max(self._usual_devices, self._usual_passes) / MIXED_PASSES, 1.0)
+        unopposed = longest * min(size / math.sqrt(max(size, NOVEL_TOKENS)), 1.0)
         outvoted = CAUTIOUS_NIGHT * tokens / (self._recent_tokens + tokens)
-        unlearnt = float(np.linalg.norm(gradient)) / (LEARNT_ERROR * math.sqrt(tokens))
-        return min(unopposed, max(outvoted, newness * unopposed)) * min(max(unlearnt, LEARNT_LENGTH), 1.0)
+        length = max(min(outvoted, unopposed), _newness(novelty) * unopposed)
+        if error > SURPRISING_ERROR * self._usual_error:
+            small_step = longest * math.sqrt(min(size, NOVEL_TOKENS))
+            length = max(length, _newness(SURPRISING_NOVELTY * novelty) * small_step)
+        return length * min(max(error / LEARNT_ERROR, LEARNT_LENGTH), 1.0)
 
     def _move(self, change: Change, tokens: float, passes: int) -> None:
         """The cautious part enters the mean whole. So does the rest, while the mean is still mostly earlier nights'."""
@@ -272,6 +284,14 @@ class Replica:
         if is_at_mean != self._is_at_mean:
             self.parameters += -self._lead if is_at_mean else self._lead
             self._is_at_mean = is_at_mean
+
+
+def _newness(novelty: float) -> float:
+    return min((novelty - KNOWN) / (NOVEL - KNOWN), 1.0)
+
+
+def _error(gradient: Floats, tokens: float) -> float:
+    return float(np.linalg.norm(gradient)) / math.sqrt(tokens) + 1e-30
 
 
 def _length(values: Floats) -> float:
