@@ -6,13 +6,12 @@
 
 **Cause.** A device may fetch nothing older than it has trained on, and a cluster with no work got no new number. The device also counted what it had only fetched as trained on, so one task's release shut out another's.
 
-**Fix.** At a close, a cluster with no work has its release numbered anew if a device that it serves has trained on a later version. A device whose cap puts a download off takes no later number until it has that one.
+**Fix.** At a close, a cluster with no work has its release numbered anew if a device that it serves has trained on a later version. A device whose cap or full disk puts a download off takes no later number until it has that one.
+At first only the cap did so, and a tester showed with real devices that a full disk still shut a release out.
 
 **Failed attempt.** A device counted only what it had trained on. It was then handed a leg's version below one that it had fetched, which breaks promise 2, as two of `tests/promises` showed. That was undone.
 
-**Still open.** If a full disk puts one download off and the next succeeds, the first is shut out, as a tester showed with real devices. Keeping later numbers waiting after that too was not tried.
-`test_nor_is_one_that_a_full_disk_put_off` is expected to fail.
+**Test.** `test_a_device_that_missed_one_tasks_release_can_fetch_it_after_it_has_trained_another`, `test_a_release_that_the_cap_put_off_is_not_shut_out_by_a_later_number_of_another_task`, `test_nor_is_one_that_a_full_disk_put_off`,
+`test_a_number_that_comes_later_in_the_round_waits_too_and_both_are_fetched_in_the_next` and `test_a_fetched_version_counts_as_one_that_the_device_has_had`.
 
-**Test.** `test_a_device_that_missed_one_tasks_release_can_fetch_it_after_it_has_trained_another`, `test_a_release_that_the_cap_put_off_is_not_shut_out_by_a_later_number_of_another_task` and `test_a_fetched_version_counts_as_one_that_the_device_has_had`.
-
-**Cost.** Such a release has several numbers. Devices that have its weights do not fetch them again.
+**Cost.** Such a release has several numbers. Devices that have its weights do not fetch them again. While a disk has no room for one task's release, a later one of another task waits too, with a warning each night.

@@ -179,7 +179,6 @@ def test_a_release_that_the_cap_put_off_is_not_shut_out_by_a_later_number_of_ano
     assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (5, 6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the cap keeps later numbers waiting")
 def test_nor_is_one_that_a_full_disk_put_off(coordinator):
     wake = subscribed(coordinator, Limits(), "c1", "c2")
     coordinator.release("c1", 4), wake()
@@ -187,6 +186,14 @@ def test_nor_is_one_that_a_full_disk_put_off(coordinator):
     coordinator.meddle = Mock(side_effect=[OSError("No space left on device"), *[None] * 1000])
     wake(), wake(round=2)
     assert in_use(coordinator) == 5
+
+
+def test_a_number_that_comes_later_in_the_round_waits_too_and_both_are_fetched_in_the_next(coordinator):
+    wake = subscribed(coordinator, Limits(), "c1", "c2")
+    coordinator.release("c1", 5), coordinator.release("c2", 6)
+    coordinator.meddle = Mock(side_effect=[OSError("No space left on device"), *[None] * 1000])
+    wake(), coordinator.release("c2", 7), wake(), wake(round=2)
+    assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (5, 7)
 
 
 def test_a_fetched_version_counts_as_one_that_the_device_has_had(coordinator):

@@ -27,6 +27,7 @@ class Subscription:
         self._servers, self._disk, self._folder, self._limits = servers, disk, folder, limits
         self._adapters = AdapterFolder(folder)
         self._given_up: set[tuple[int, str, int]] = set()
+        self._lacked_room: set[tuple[int, str, int]] = set()
         self._warned: dict[str, int] = {}
 
     def follow(self, cluster: str, night: int) -> None:
@@ -51,7 +52,7 @@ class Subscription:
         return hello.epoch <= self._disk.notes.epoch
 
     def fetch(self, hello: pb.HelloReply, config: ModelConfig) -> None:
-        """Oldest first, so that versions only move forward. What the cap does not allow waits for the next round's."""
+        """Oldest first, so that versions only move forward. What the cap or the disk has no room for waits a round."""
         notes = self._disk.notes
         self._warn_of_failing(hello)
         for cluster in self._followed(hello).intersection(hello.serving) - notes.clusters.keys():
@@ -67,7 +68,8 @@ class Subscription:
         self._prefer(hello.cluster, followed)  # first, so that `adapter` does not follow a link that it is to leave
         for version, cluster in sorted((hello.released.get(name, 0), name) for name in followed):
             is_new = version > self._adapters.version_of(cluster) and version >= notes.highest_version
-            if is_new and (attempt := (hello.round, cluster, version)) not in self._given_up:
+            attempt = hello.round, cluster, version
+            if is_new and attempt not in self._given_up:
                 try:
                     released = adapters.update(cluster, note)
                     log.info("Version %d of %s is in %s.", released.version, released.cluster, released.folder)
@@ -76,14 +78,16 @@ class Subscription:
                     if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                         raise
                     self._given_up.add(attempt)
-                    if isinstance(error, Refused):  # a later number, even of weights that it has, would shut this out
-                        self._given_up.update((hello.round, *each) for each in hello.released.items())
+                    if isinstance(error, Refused | OSError):
+                        self._lacked_room.add(attempt)
                     log.warning("Version %d of %s is not fetched yet: %s", version, cluster, error)
                 finally:
                     self._limits.settle()
                     notes.spending = self._limits.booked
                     self._disk.save_notes()
                     self._disk.record(hello.round, "rested", **self._limits.traffic.report())
+            if is_new and attempt in self._lacked_room:
+                break  # a later number, even of weights that it has, would shut this one out
         self._prefer(hello.cluster, followed)
 
     def drop_undone(self, hello: pb.HelloReply) -> None:
