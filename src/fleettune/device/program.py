@@ -41,6 +41,9 @@ from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
 
+MOST_READINGS = 3
+"""Of files that keep moving as they are read. The last is trained as it is."""
+
 
 class Device:
     _base: BaseModel
@@ -247,14 +250,14 @@ class Device:
         del backlog, self._chooser
         return self._read()
 
-    def _read(self) -> Backlog:
+    def _read(self, tries: int = MOST_READINGS) -> Backlog:
         held, sources = self._disk.held_back, self._sources(self._night)
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
         backlog = self._queue(sources, most)
         newest = backlog.held_back.some(0, most)
         tasks = self._chooser.sure_runs(newest, backlog.held_back_tasks) if newest else {}
-        runs = [*tasks]
+        runs, places = [*tasks], None
         for run in self._chooser.put_off_runs() if most else ():  # they alone can measure a cluster founded for them
             if not held.waits_for(backlog.examples.digests[run.start : run.stop]):
                 runs.append(range(run.start + len(newest), run.stop + len(newest)))
@@ -262,6 +265,11 @@ class Device:
             places = places_in_runs(runs, most, tasks)  # only a reading shows that the newest may be of another task
             del backlog, self._chooser
             backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
+        if tries > 1 and any(source.has_moved() for source in sources):
+            log.info("Reading again, since files were moved meanwhile.")
+            del backlog, self._chooser
+            return self._read(tries - 1)
+        if places is not None:
             self._disk.record(self._night, "held_back_from_runs", runs=len(places))
             held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places, backlog.examples.digests)
         else:

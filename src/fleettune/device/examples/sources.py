@@ -41,10 +41,12 @@ class Source:
     """The operator's name for the task of its examples, if the application knows it."""
     links: tuple[str, ...] = ()
     """Other names of the same file."""
+    has_moved: Callable[[], bool] = lambda: False
+    """Whether its lines may have gone to another name since it was listed, as in a rotation."""
 
 
 def jsonl_source(path: Path, name: str = "") -> Source:
-    return Source(name or path.name, lambda: _read(path))
+    return Source(name or path.name, lambda: _read(path), has_moved=_watch(path))
 
 
 def folder_sources(folder: Path) -> list[Source]:
@@ -110,6 +112,23 @@ def _identity(path: Path) -> object:
         status = path.stat()
         return (status.st_dev, status.st_ino) if status.st_ino and status.st_nlink > 1 else path.resolve()
     return path
+
+
+def _watch(path: Path) -> Callable[[], bool]:
+    """A rotation leaves no file under the name, or another, or a shorter one."""
+    try:
+        listed = path.stat()
+    except OSError as error:
+        has_gone = isinstance(error, FileNotFoundError) and not path.is_symlink()
+        return lambda: has_gone
+
+    def has_moved() -> bool:
+        with suppress(OSError):
+            now = path.stat()
+            return now.st_ino != listed.st_ino or now.st_size < listed.st_size
+        return True
+
+    return has_moved
 
 
 def _read(path: Path) -> Iterator[object]:
