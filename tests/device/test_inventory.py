@@ -243,6 +243,43 @@ def test_a_days_part_of_a_list_is_trained_though_its_file_replaces_the_day_befor
         assert machine.night() == machine.files["day"]
 
 
+@pytest.mark.parametrize("order", [list, sorted])
+@pytest.mark.parametrize(("items", "a_day"), [(100, 60), (1000, 300), (1000, 800)])
+def test_none_of_a_days_part_of_a_list_is_called_saved_before_it_is_trained(items, a_day, order):
+    rng, machine = random.Random(items), Machine()
+    for day in range(12):
+        machine.files["day"] = order(rng.sample(range(items), a_day))
+        trained = machine.night()
+        assert (machine.called_saved(), machine.counts["unsure"]) == (trained, a_day - len(trained))
+        if day % 3 == 2:
+            machine.inventory.retrain_unsure()
+            assert sorted(trained + machine.night()) == sorted(machine.files["day"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that was edited looks the same")
+def test_nor_is_any_if_each_day_has_nearly_all_of_the_list():
+    rng, machine = random.Random(0), Machine()
+    for _ in range(2):
+        machine.files["day"] = sorted(rng.sample(range(1000), 970))
+        assert machine.night() == machine.called_saved()
+
+
+REWRITES = {
+    "filtered and added to": run(0, 200)[::3] + NEW,
+    "filtered, with new lines on top": NEW + run(0, 200)[::3],
+    "every twelfth corrected": [5000 + each if each % 12 == 0 else each for each in run(0, 200)],
+    "shuffled among new lines": NEAR_COPIES["shuffled among new lines"],
+}
+
+
+@pytest.mark.parametrize("rewrite", REWRITES)
+def test_a_rewritten_file_that_keeps_its_order_or_all_its_lines_leaves_no_doubt(rewrite):
+    machine = Machine(day=run(0, 200))
+    machine.night()
+    machine.files["day"] = lines = REWRITES[rewrite]
+    assert (machine.night(), machine.called_saved()) == ([each for each in lines if each >= 200], lines)
+
+
 def test_a_file_that_is_sorted_is_not_trained_again_on_a_device_whose_other_lines_repeat():
     machine = Machine(scans=random.Random(0).choices(run(1000, 1200), k=500), day=run(0, 200))
     machine.night()

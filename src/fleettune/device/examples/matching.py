@@ -40,10 +40,11 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines]) -> Match:
         if free[index][0] and known.free[start]:
             known.claim(files[index], free[index], np.arange(count), start + np.arange(count))
     unmatched = [(file, is_free) for file, is_free in zip(files, free, strict=True) if is_free.any()]
-    for file, is_free in unmatched:
-        known.claim_runs(file, is_free)
+    origins = [known.claim_runs(file, is_free) for file, is_free in unmatched]
     known.doubt_copies([(file, is_free) for file, is_free in unmatched if is_free.all()])
-    repeated = sum(known.claim_scattered(file, is_free) for file, is_free in unmatched)
+    repeated = sum(known.claim_scattered(*each, origin) for each, origin in zip(unmatched, origins, strict=True))
+    for (file, _), origin in zip(unmatched, origins, strict=True):
+        known.doubt_selection(file, origin)
     if unmatched:
         is_new = known.except_waiting(joined(files)["digest"], np.concatenate(free))
         _doubt_twins(files, is_new)
@@ -169,9 +170,12 @@ class _Known:
     def claim(self, file: Lines, is_free: np.ndarray, rows: np.ndarray, known_rows: np.ndarray) -> None:
         file[rows], is_free[rows], self.free[known_rows] = self._lines[known_rows], False, False
 
-    def claim_runs(self, file: Lines, is_free: np.ndarray) -> None:
-        """Matches runs of lines, as after old lines were erased, or files were cut, joined or edited."""
-        digests, passed = file["digest"], 0
+    def claim_runs(self, file: Lines, is_free: np.ndarray) -> np.ndarray:
+        """Matches runs of lines, as after old lines were erased, or files were cut, joined or edited.
+
+        Returns each line's origin: the known row that it was matched with, or -1.
+        """
+        digests, passed, origin = file["digest"], 0, np.full(len(file), -1)
         for row in np.flatnonzero(is_free & (self._copies(digests) > 0)).tolist():
             if row >= passed:
                 start, count = self._longest_run(digests[row:], self.free)
@@ -179,7 +183,9 @@ class _Known:
                 # Where a file opens with the end of an earlier one, there was only one place for chance to do that.
                 if self._is_rare(digests[row : row + count], 1 if is_overlap else len(file) * len(self.free) * ODDS):
                     self.claim(file, is_free, row + np.arange(count), start + np.arange(count))
+                    origin[row : row + count] = start + np.arange(count)
                 passed = row + count
+        return origin
 
     def doubt_copies(self, files: list[tuple[Lines, np.ndarray]]) -> None:
         """A second file with the lines of one that is still there may be a backup, or the same work done again."""
@@ -190,7 +196,7 @@ class _Known:
                 file[:count], is_free[:count] = self._lines[start : start + count], False
                 file["status"][:count] = Status.UNSURE
 
-    def claim_scattered(self, file: Lines, is_free: np.ndarray) -> int:
+    def claim_scattered(self, file: Lines, is_free: np.ndarray, origin: np.ndarray) -> int:
         """Matches single lines, as after a file was sorted or filtered. Returns how many it put down to chance."""
         if not self._copies(file["digest"][is_free]).any():
             return 0
@@ -205,9 +211,19 @@ class _Known:
         if _is_chance(len(rows), usual * is_free.sum()):
             return len(rows)
         self.claim(file, is_free, rows, known_rows)
+        origin[rows] = known_rows
         if len(rows) < min(FEW, len(file)):
             file["status"][rows] = Status.UNSURE
         return 0
+
+    def doubt_selection(self, file: Lines, origin: np.ndarray) -> None:
+        """Part of a former file, out of its order or mixed with new lines, may be another day's work from one list."""
+        if len(rows := np.flatnonzero((origin >= 0) & is_settled(file))) < FEW:
+            return
+        new_so_far = np.cumsum(self._copies(file["digest"]) == 0)
+        breaks = (np.diff(origin[rows]) < 0) | (np.diff(new_so_far[rows]) > 0)
+        if FEW * breaks.sum() > len(rows) and self._is_from_whole_file(origin[rows]).mean() < NEARLY_ALL:
+            file["status"][rows] = Status.UNSURE
 
     def except_waiting(self, digests: np.ndarray, is_free: np.ndarray) -> np.ndarray:
         """The free lines, less untrained ones that have only moved: those are no copies of their own copies."""
@@ -252,6 +268,15 @@ class _Known:
         files, count = self._bounds.searchsorted(rows, "right") - 1, len(self._bounds) - 1
         share, sizes = _share_repeated(copies), np.bincount(files, minlength=count)
         return share, np.where(sizes, np.bincount(files, copies[kinds] > 1, count) / np.maximum(1, sizes), share)
+
+    def _is_from_whole_file(self, rows: np.ndarray) -> np.ndarray:
+        """For each of these rows, whether nearly all of its file's settled lines are still in the folder."""
+        files, places = np.unique(self._bounds.searchsorted(rows, "right") - 1, return_inverse=True)
+        parts = (slice(*self._bounds[file : file + 2]) for file in files)
+        return (
+            np.array([1 - self.free[part][is_settled(self._lines[part])].mean() for part in parts])[places]
+            >= NEARLY_ALL
+        )
 
     def _waiting(self) -> np.ndarray:
         """The untrained lines that have left their place."""
