@@ -158,5 +158,17 @@ def test_the_nights_of_a_retired_clusters_successor_add_up_until_it_is_as_good(e
     assert told(fleet) == "c2" and not fleet.breaches(tmp_path)
 
 
+def test_so_they_do_once_newcomers_outnumber_its_old_devices():
+    fleet = after_a_retirement_with_no_heir()
+    away = [name for name in fleet.kinds if name != "d0"]
+    for newcomers in (), ("new1", "new2"):
+        for name in newcomers:
+            fleet.join(name)
+        fleet.work("right", off=away)
+        for name in ("d0", *newcomers):
+            fleet.measure(name, is_new=True, losses=[BAD] * 8)
+        assert fleet.review().outcome == "unmeasured" and not fleet.cluster.set_aside
+
+
 def test_a_retired_clusters_successor_is_still_held_for_noise():
     assert after_a_retirement_with_no_heir().night("shuffled") == "held"

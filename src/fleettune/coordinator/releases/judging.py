@@ -127,7 +127,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
             dissent = f"the devices would have {'held' if would_hold else 'released'} it: {devices.why}"
         if devices.outcome == "changed" and verdict.outcome == "released":
             verdict = verdict._replace(outcome="changed")
-    if verdict.is_behind and _succeeds_a_retired_cluster(state, measuring):
+    if verdict.is_behind and _succeeds_a_retired_cluster(state, cluster, measuring):
         verdict = Verdict("unmeasured", verdict.why.removesuffix(SECOND_NIGHT) + BEHIND)
     head, (outcome, why, is_noise, drift, _) = cluster.head, verdict
     handover = Handover(state, name, evidence, outcome, is_gated=bool(settings.held_back))
@@ -139,9 +139,12 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings, *rest)
 
 
-def _succeeds_a_retired_cluster(state: State, measuring: Measuring) -> bool:
+def _succeeds_a_retired_cluster(state: State, cluster: Cluster, measuring: Measuring) -> bool:
     """It did not begin from that one's weights, so each hold would take it back to where it is far worse still."""
-    return bool(measuring.home and state.clusters[measuring.home].ended)
+    if measuring.home:
+        return state.clusters[measuring.home].ended
+    retired = (each.released.weights for each in state.clusters.values() if each.ended)
+    return cluster.stands_in and measuring.released.weights in retired
 
 
 def _may_be_old_work(state: State, cluster: Cluster, evidence: Evidence) -> bool:
