@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from tests.coordinator.test_releases import BAD, GOOD, Fleet
 from tests.support.servers import running_servers
 
@@ -32,6 +34,15 @@ def test_two_failed_devices_of_six_do_not_hide_each_other():
     for name in fleet.kinds:
         fleet.measure(name, losses=[4.0 if name in ("d4", "d5") else GOOD] * 8)
     assert fleet.review().failed == ["d4", "d5"]
+
+
+@pytest.mark.parametrize("devices", [2, 4])
+def test_nor_does_half_of_a_small_cluster_hide_behind_the_other_half(devices):
+    fleet, failed = Fleet(devices), [f"d{row}" for row in range(devices // 2)]
+    fleet.work("right")
+    for name in fleet.kinds:
+        fleet.measure(name, losses=[4.0 if name in failed else GOOD] * 8)
+    assert fleet.review().failed == failed and fleet.cluster.has_notice
 
 
 async def test_a_device_that_answers_the_same_prompts_otherwise_is_warned(tmp_path, caplog):

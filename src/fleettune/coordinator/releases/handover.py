@@ -6,6 +6,7 @@ The verdict speaks for most of a cluster, since it clips the votes at each end. 
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cached_property
+from statistics import median_low
 
 import numpy as np
 
@@ -33,7 +34,7 @@ class Handover:
         self._users = {*cluster.served, *(each for each, device in state.devices.items() if device.uses == name)}
         has_release = is_gated and (self._is_released or cluster.has_own_release)
         measured = [each for each in self._reports.values() if has_release and self._has_measured_the_release(each)]
-        self._usual = float(np.median([self._served(each).mean() for each in measured] or 0))
+        self._usual = float(median_low([self._served(each).mean() for each in measured] or [0]))
         self.better_off = {each for review in cluster.reviews[-1:] for each in review.better_off}
         silent = cluster.served.keys() - self._reports.keys() if outcome == "changed" else set()
         early = silent - self.better_off  # their answers may have changed before the others'
