@@ -18,6 +18,9 @@ But the new cluster began from another task's adapter, and was measured against 
 Then the command refused a cluster with devices, unless the operator named its heir. That broke what the documents promise of `retire`, and the cases of bugs [27](27-wrong-labels-founded-a-cluster.md) and 41,
 which retire such a cluster to take a bad adapter off its devices, and to join two unlike groups. It was undone.
 
+No third try was made, since the two demands contradict each other on one input. Bug 41's case retires the only cluster of one of two unrelated tasks, and requires that their devices then share a cluster.
+This bug's test does the same, and requires that they do not.
+
 **Test.** `tests/coordinator/test_retiring.py`, expected to fail. `test_the_devices_of_a_retired_cluster_keep_its_adapter_until_another_is_as_good` shows the rest.
 
 **Cost.** None.

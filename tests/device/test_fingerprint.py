@@ -82,6 +82,16 @@ def test_an_example_enters_one_fingerprint_through_restarts_new_examples_and_a_n
     assert sent(tmp_path, old[::-1]) == sent(tmp_path, new, first=30) == last
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Neither disk knows what the other has sent.")
+def test_an_example_enters_one_fingerprint_though_its_disk_is_cloned(tmp_path):
+    trained, shared, own = (made_up(Random(seed), 40) for seed in range(3))
+    (original := tmp_path / "original").mkdir()
+    sent(original, trained)
+    clone = shutil.copytree(original, tmp_path / "clone")
+    fingerprints = {sent(original, shared), sent(clone, shared + own)}
+    assert sum(map(counted, fingerprints)) <= len(shared + own)
+
+
 def test_a_device_with_few_examples_says_nothing_without_noise():
     centres = pb.Centres(grouping=1, centres=[wire.encode_centre(np.zeros(wire.WIDTH))], clusters=["c1"])
 

@@ -39,6 +39,8 @@ NEAR = 0.22
 """The distance in form within one task. Depots of free text are within 0.14, and most tasks 0.25 apart."""
 NEAR_DECLARED = 0.3
 """The distance that counts as near to a declared centre, which is the mean of only a few examples."""
+LABELLED = 0.13
+"""The repeats above which answers are labels, and not free text. A dozen even labels have twice that."""
 EXCUSED = 0.6
 """The share of a centre's blur that is taken off its distance. With all, a blurred one would win by luck."""
 LUCK = 1.75

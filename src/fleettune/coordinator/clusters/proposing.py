@@ -25,6 +25,7 @@ MOST_BLUR = 0.4
 """About the square of a form's length. A noisier mean is worse than none, and is shrunk towards zero."""
 SHARP = 0.005
 """A centre with less blur never moves."""
+MOST_PARTS = 4
 
 
 def quorum(fleet_size: float) -> int:
@@ -94,11 +95,12 @@ def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list
     if len(centres) >= MOST_CENTRES:
         centres = _without_spares(centres, fleet, fewest)
     if len(centres) == 1 and not centres[0].cluster and len(fleet) >= fewest:  # the whole fleet's mean is no group's
-        centres = [_Centre.of(divide(fleet, fewest, MOST_CENTRES)[0])]
+        centres = [_Centre.of(_one_task_of(divide(fleet, fewest, MOST_CENTRES)[0]))]
     room = max(MOST_CENTRES, len(centres))
     for _ in range(2):  # the second mends the first, whose cuts may go through a task
         for centre, members in _members(centres, fleet):
             groups = divide(members, fewest, MOST_CENTRES) if len(members) >= fewest else []
+            groups = [each for each in map(_one_task_of, groups) if len(each) >= fewest]
             _sharpen(centre, groups)
             for group in groups:
                 if _is_apart(group, centres) and len(own := _without_strangers(group, centres)) >= fewest:
@@ -141,6 +143,16 @@ def _without_strangers(group: Points, centres: list[_Centre]) -> Points:
     """Devices of a known task, too few to have been cut off, would make the group's mean a blend of two tasks."""
     apart = [side for side in divide(group, 1, 2) if _is_apart(side, centres)]
     return apart[0] if len(apart) == 1 else group
+
+
+def _one_task_of(group: Points) -> Points:
+    """The largest part of a group whose odd devices were too few to be cut off. Its whole mean would be no task's.
+
+    Parts that all give labels stay together, since they may be depots with favourites.
+    """
+    parts = divide(group, 1, MOST_PARTS)
+    are_depots = all(mean_of(part, wire.REPEATS)[0] > wire.LABELLED for part in parts)
+    return group if are_depots else max(parts, key=lambda part: (len(part), -blur_of(part)))
 
 
 def _part_twins(centre: _Centre, members: Points, fewest: int) -> list[_Centre]:

@@ -28,8 +28,6 @@ STOCK = 1 / 25
 """An answer that is this share of a run may be its depot's own."""
 MORE_REPEATS = 0.04
 """Answers that repeat this much more than a centre's are not its. In all else, rare labels look like free text."""
-LABELLED = 0.13
-"""The repeats above which answers are labels, and not free text. A dozen even labels have twice that."""
 BLIND = 0.04
 """The blur from which noise hides a centre's favourite labels."""
 FAR = 2 * wire.SAME_FORM
@@ -54,9 +52,9 @@ def fits_no_cluster(likeness: Likeness, centres: pb.Centres, overlaps: Sequence[
 
 def may_be_another_depot(likeness: Likeness, centres: pb.Centres, overlaps: Sequence[int]) -> bool:
     """Whether its labels could be those of a cluster that is too blurred to show an overlap."""
-    if likeness.form_F[wire.REPEATS] < LABELLED or any(centres.clusters[index] for index in overlaps):
+    if likeness.form_F[wire.REPEATS] < wire.LABELLED or any(centres.clusters[index] for index in overlaps):
         return False
-    is_labelled_C = wire.decode_centres(centres.centres)[:, wire.REPEATS.start] > LABELLED
+    is_labelled_C = wire.decode_centres(centres.centres)[:, wire.REPEATS.start] > wire.LABELLED
     is_blind_C = is_labelled_C & (wire.blurs(centres.centres) > BLIND)
     return any(compress(centres.clusters, is_blind_C & likeness.could_be(centres.centres, np.array(FAR))))
 
@@ -174,7 +172,7 @@ class Chooser:
             if sighting or run.start + wire.TELLING <= run.stop == len(self._examples):
                 request.is_surely_stray = fits_no_cluster(likeness, centres, request.sighting.overlaps)
                 request.is_stray |= request.is_surely_stray
-            if sighting and likeness.form_F[wire.REPEATS] > centres_CD[own, wire.REPEATS] + LABELLED:
+            if sighting and likeness.form_F[wire.REPEATS] > centres_CD[own, wire.REPEATS] + wire.LABELLED:
                 del request.sighting.overlaps[:]  # it is not that centre's, so it must not join it to another
             if sighting and not centres.clusters[own] and may_be_another_depot(likeness, centres, sighting.overlaps):
                 request.ClearField("sighting")
