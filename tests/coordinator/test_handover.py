@@ -140,6 +140,40 @@ def test_the_devices_of_a_retired_cluster_keep_its_adapter_until_another_is_as_g
 
 
 @pytest.mark.parametrize(
+    ("peers_losses", "adapters"),
+    [([BAD, BAD, GOOD], ["c1", "c1", "c2"]), ([GOOD], ["c2"]), ([None, None, GOOD], ["c1", "c1", "c2"])],
+    ids=["worse at first", "as good", "nobody measures at first"],
+)
+def test_one_of_them_that_does_not_measure_goes_by_those_that_do(peers_losses, adapters):
+    fleet, seen = two_tasks("other"), []
+    fleet.propose(r.Retire("c1", "", "c2"))
+    for loss in peers_losses:
+        fleet.work("other")
+        for name in ("d2", "d3", "d4"):
+            fleet.measure(name)
+        if loss:
+            had = {"released_losses": [GOOD] * 8, "candidate_losses": [GOOD] * 8}
+            fleet.measure("d0", is_new=True, losses=[loss] * 8, **had)
+        assert fleet.review().outcome == "released"
+        seen.append(told(fleet, "d1"))
+    assert seen == adapters
+
+
+@pytest.mark.parametrize(("tonights", "earlier"), [([GOOD, UNTRAINED], 0), ([GOOD, GOOD], 8)])
+def test_nor_does_one_move_because_tonights_examples_are_too_few_to_show_the_harm(tonights, earlier):
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c1", "", "c2"))
+    for losses in [*tonights, *[UNTRAINED] * earlier], [GOOD, UNTRAINED]:
+        fleet.work("other", off=["d1"])
+        for name in ("d2", "d3", "d4"):
+            fleet.measure(name)
+        nights, had = [fleet.state.round.number] * 2 + [1] * (len(losses) - 2), [GOOD] * len(losses)
+        others = dict.fromkeys(["base_losses", "swapped_losses", "candidate_swapped_losses"], [UNTRAINED] * 2)
+        fleet.measure("d0", nights=nights, losses=losses, released_losses=had, candidate_losses=[GOOD] * 2, **others)
+        assert fleet.review().outcome == "released" and told(fleet) == "c1"
+
+
+@pytest.mark.parametrize(
     ("losses", "is_given"),
     [
         ({"losses": 2 * UNTRAINED, "swapped_losses": 3 * UNTRAINED}, False),

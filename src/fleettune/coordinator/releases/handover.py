@@ -121,7 +121,9 @@ class Handover:
             return False
         is_guest, is_waiting = name in self._measuring.guests, name in cluster.waiting
         if (old := self._state.clusters[device.uses]).ended:
-            return is_guest or self._says(name, self._has_caught_up, if_untold=not (is_gated and is_waiting))
+            if is_guest and device.uses == self._measuring.home:
+                return True  # the verdict compared it with that cluster's release
+            return self._says(name, self._has_caught_up, if_untold=not (is_gated and (is_guest or is_waiting)))
         is_back = name in cluster.served and not is_waiting
         if is_back and self._says(name, self._knew_its_answers, if_untold=not is_gated):
             return True
@@ -150,10 +152,16 @@ class Handover:
         return 2 * sum(said) > len(said) if said else if_untold and not report
 
     def _has_caught_up(self, report: Measurement) -> bool:
-        """With the retired cluster's adapter that it uses."""
+        """With the retired cluster's adapter that it uses. A large rise forbids it, however few examples show that."""
+        if report.device in self._measuring.guests:
+            is_tonights_E = np.equal(report.nights, self._night)
+            rows_E = is_tonights_E | (is_tonights_E.sum() < FEWEST_EXAMPLES)
+            rises_E = (badness(report.losses) - badness(report.released_losses))[rows_E]
+            return report.device not in self.withheld and bool(rises_E.mean() <= MARGIN)
         if report.device not in self._measuring.retired or not report.candidate_losses:
-            return report.device in self._measuring.guests and report.device not in self.withheld
-        return rise([self._tonights(report, report.losses) - badness(report.candidate_losses)]) != Rise.CLEAR
+            return False
+        rises_E = self._tonights(report, report.losses) - badness(report.candidate_losses)
+        return bool(rises_E.mean() <= MARGIN) and rise([rises_E]) != Rise.CLEAR
 
     def _knew_its_answers(self, report: Measurement) -> bool:
         """Whether the last release did, as well as it knows those of its own nights. Tonight's may all be spoilt."""
