@@ -65,6 +65,23 @@ def test_so_has_one_whose_runs_are_all_shorter_than_three_others(turns, are_name
     assert {*held} == {*turns} and len(held) <= 8
 
 
+@pytest.mark.parametrize("length", [1, 2, 4])
+def test_and_so_has_one_whose_runs_are_too_short_to_give_an_example_each(tmp_path, length):
+    task_E = np.tile(np.repeat([0, 1], [length, 12]), 8)
+    runs = runs_of(np.eye(2)[task_E], list(map(str, task_E)))
+    tasks = {range(run.start, run.stop): int(run.task) for run in runs}
+    places = places_in_runs([*tasks], 8, tasks)
+    lines = [index for place in places.values() for index in place]
+    queue = [index for index in range(len(task_E)) if index not in lines]
+    (held := HeldBack(tmp_path / "held")).add_runs(1, 0, [([index], 1) for index in sorted(lines)], places, queue)
+    for task in (1, 0):
+        held.note_leg(1, 0, {index for index in queue if task_E[index] == task}, f"c{task}")
+    assert {(task_E[ids[0]], each.cluster) for each in held.nights for ids, _ in each.examples} == {
+        (0, "c0"),
+        (1, "c1"),
+    }
+
+
 def test_lines_that_two_tasks_share_tie_no_examples_to_the_other(tmp_path):
     held, queue = HeldBack(tmp_path / "held"), [1, 2, 3, 2, 4, 2**64 - 1]
     held.add(1, 0, [([1, 2], 1)], neighbours_in(queue, range(3, 6), range(3, 6)))

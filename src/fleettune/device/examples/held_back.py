@@ -1,6 +1,7 @@
 """The few examples that a device keeps out of training, as tokens, so that it can measure versions on them."""
 
 import json
+from bisect import bisect_left
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import asdict, dataclass, field, fields, replace
 from pathlib import Path
@@ -27,15 +28,22 @@ def how_many(new_examples: int, most: int) -> int:
 def places_in_runs(runs: Sequence[range], most: int, tasks: Mapping[range, int] = {}) -> dict[range, range]:
     """Which examples to hold back, in equal shares, from the longest runs of a device that has done several tasks.
 
-    They are from each run's middle, where no other task's are. Each of the `tasks` has a run before any has two.
+    They are from each run's middle, where no other task's are. Each of the `tasks` has a run before any has two. One
+    whose runs are all too short has an example of its second longest, which goes where its longest does.
     """
-    by_length = sorted((run for run in runs if how_many(len(run), most)), key=len, reverse=True)
+    by_length = sorted(runs, key=len, reverse=True)
+    spares = {}
+    for task in set(tasks.values()):
+        first, *others = (run for run in by_length if tasks.get(run) == task)
+        if len(first) < FEWEST <= len(first) + sum(map(len, others)):
+            spares[first] = others[0][:1]
+    by_length = [run for run in by_length if run in spares or how_many(len(run), most)]
     firsts = {tasks.get(run): run for run in reversed(by_length)}.values()
     longest = sorted(by_length, key=lambda run: run not in firsts)[: min(max(MOST_RUNS, len(firsts)), most)]
-    return {
-        run: run[len(run) // 2 :][: how_many(len(run), most // len(longest))]
-        for run in sorted(longest, key=lambda run: run.start)
+    places = {
+        run: spares.get(run) or run[len(run) // 2 :][: how_many(len(run), most // len(longest))] for run in longest
     }
+    return dict(sorted(places.items(), key=lambda pair: pair[1].start))
 
 
 def neighbours_in(queue: Sequence[int], run: range, beside: range) -> list[int]:
@@ -99,10 +107,10 @@ class HeldBack:
         self, night: int, position: int, examples: list[Any], places: dict[range, range], queue: Sequence[int]
     ) -> None:
         """`examples` are those at the `places`, and `queue` has the digests of all the others."""
-        held = 0
+        held, all_held = 0, [index for place in places.values() for index in place]
         for run, place in places.items():
-            rest = range(run.start - held, run.stop - held - len(place))
-            beside = range(rest.start + len(run) // 4, place.start + 1 - held)
+            rest = range(*(index - bisect_left(all_held, index) for index in (run.start, run.stop)))
+            beside = range(rest.start + len(run) // 4, place.start + 1 - held) if place.start in run else rest
             self.add(night, position, examples[held : held + len(place)], neighbours_in(queue, rest, beside))
             held += len(place)
 
