@@ -69,6 +69,9 @@ class AdapterFolder:
     def version_of(self, cluster: str) -> int:
         return facts.version if (facts := Facts.read(self.link_of(cluster))) else 0
 
+    def has_none(self) -> bool:
+        return not (self.in_use.exists() or any(map(self.version_of, self._own())))
+
     def put_in_use(self, offer: pb.AdapterReply) -> None:
         """Call `alone`, once the weights are in their place."""
         link, place = self.link_of(offer.cluster), self.place_for(offer)

@@ -381,6 +381,7 @@ class Device:
             lost_leg=self._legs.lost_leg,
             layers=self._download.layers,
             measures=self._will_measure,
+            has_no_adapter=self._fetches and self._subscription.has_no_adapter(),
             backlog=backlog.summary(),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )

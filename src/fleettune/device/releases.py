@@ -93,6 +93,9 @@ class Subscription:
     def drop_undone(self, hello: pb.HelloReply) -> None:
         self._adapters.drop_undone(self._servers, hello.era)
 
+    def has_no_adapter(self) -> bool:
+        return self._adapters.has_none()
+
     def is_left_without(self, hello: pb.HelloReply) -> bool:
         """Whether a restore has left it without a release, which will be too old for it once it has trained again."""
         released = self._followed(hello).intersection(hello.released)

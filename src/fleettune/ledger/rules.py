@@ -10,7 +10,7 @@ from typing import assert_never
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery, releases, stints, tails
+from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery, releases, serving, stints, tails
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.rebasing import rebase
@@ -185,6 +185,8 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         device.excuse = record.excuse
     if record.cluster in state.clusters and not state.clusters[record.cluster].ended:
         device.cluster, state.clusters[record.cluster].used_in = record.cluster, record.round
+    if record.has_no_adapter:
+        serving.note_lost_adapters(state, record.device)
     clusters.go_home(state, device)
     return None
 

@@ -62,7 +62,7 @@ def withhold_as_before(cluster: Cluster, failed: Collection[str], not_to_keep: C
 
 
 def note_lost_adapters(state: State, device: str) -> None:
-    """One that joins again has lost its state folder or its servers' keys, and with those what it had kept."""
+    """One that joins again has lost its state folder or its servers' keys. A restore can take its adapters too."""
     for cluster in state.clusters.values():
         if device in cluster.withheld:
             cluster.withheld[device] = Version(0, 0)
