@@ -4,7 +4,7 @@ import pytest
 
 from fleettune.coordinator.releases.measurements import to_measure
 from fleettune.ledger import records as r
-from fleettune.ledger.recovery import needed_blobs
+from fleettune.ledger.recovery import do_without, needed_blobs
 from fleettune.ledger.state import Version
 from tests.coordinator.test_handover import is_offered, night_that_fails_d0, night_with, told, two_tasks, visit
 from tests.coordinator.test_releases import BAD, GOOD, UNTRAINED, Fleet
@@ -52,6 +52,18 @@ def test_the_store_keeps_its_version_for_as_long_as_it_does():
     assert {night_that_fails_d0(fleet, good) for _ in range(16)} == {"released"}
     assert good not in fleet.cluster.versions and good.weights in needed_blobs(fleet.state)
     assert not is_offered(fleet, "d0")
+
+
+def test_so_it_does_while_it_compares_another_clusters_version_with_that_one():
+    fleet, good = with_d0_withheld()
+    assert {night_that_fails_d0(fleet, good) for _ in range(16)} == {"released"}
+    fleet.home = fleet.found("c1")
+    fleet.work("other", off=[*fleet.kinds][1:])
+    fleet.propose(r.Release("c1", fleet.state.clusters["c1"].released.number))
+    assert good in to_measure(fleet.cluster, "d0") and good.weights in needed_blobs(fleet.state)
+
+    do_without(fleet.state, {good.weights})
+    assert good not in to_measure(fleet.cluster, "d0") and good.weights not in needed_blobs(fleet.state)
 
 
 def test_it_has_no_vote_on_a_release_that_it_does_not_use():

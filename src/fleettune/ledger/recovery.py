@@ -15,9 +15,14 @@ def needed_blobs(state: State) -> set[str]:
     keys |= {key for each in state.clusters.values() if each.tail for key in each.tail.before.blobs}
     for cluster in state.clusters.values():
         keys |= {cluster.evaluation_set, *(key for version in cluster.versions for key in version.blobs)}
-        keys |= {version.weights for version in cluster.withheld.values()}
+        keys |= {version.weights for devices in _on_devices(cluster) for version in devices.values()}
         keys |= {saved.update.factors for saved in cluster.pending.values()}
     return keys - {""}
+
+
+def _on_devices(cluster: Cluster) -> list[dict[str, Version]]:
+    """The versions that single devices keep, and are asked to measure. No cluster need have them any more."""
+    return [cluster.withheld, *([cluster.measuring.guests, cluster.measuring.retired] if cluster.measuring else [])]
 
 
 def lost_updates(cluster: Cluster, missing: set[str]) -> list[Saved]:
@@ -31,7 +36,8 @@ def do_without(state: State, missing: set[str]) -> None:
             _give_up(state, cluster, saved)
         _keep_bare_weights(cluster, missing)
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
-        cluster.withheld |= {each: Version(0, 0) for each, kept in cluster.withheld.items() if kept.weights in missing}
+        for devices in _on_devices(cluster):
+            devices |= {each: Version(0, 0) for each, kept in devices.items() if kept.weights in missing}
         if cluster.tail and cluster.tail.before.blobs & missing:
             cluster.tail = None
         if cluster.spare and cluster.spare.weights in missing:
