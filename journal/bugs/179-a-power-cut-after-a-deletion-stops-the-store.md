@@ -1,10 +1,10 @@
 # 179. A power cut just after a deletion leaves a sound store unable to start
 
-**Open.** It breaks the runbook's promise that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
+**Open** in part: the store still waits if fewer than two disks show what happened. The runbook promises that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
 
 **Showed.** Each node had its own ext4 file system, which was shut down so that unsynced writes were really lost. After 24 blobs, a restart, the deletion of the last 6 and a cut of all three
 a second later, every gate said "more than one disk is damaged" and went on waiting. Under load, one cut ended with "the newest log lacks older messages, and no peer has them all", and no blob could be written.
-With no deletion, or with `kill -9` in place of the cut, the store went on. The promise check only kills, and so missed it.
+A trim of the ledger's log past its snapshot did the same. With no deletion, or with `kill -9` in place of the cut, the store went on. The promise check only kills, and so missed it.
 
 **Found by.** A tester of [the store's fix for damaged files](202-one-damaged-file-erased-the-sound-copies.md).
 
@@ -12,19 +12,29 @@ With no deletion, or with `kill -9` in place of the cut, the store went on. The 
 that file, and writes a tombstone to a new one to remember where the stream ends. The removal survives the cut, and the new file comes back empty. So every disk ends before its snapshot
 (`Holding.last < Holding.needed`), and each node waits to fetch from a peer messages that were deleted. That is older than the check for damage. The check adds a false alarm: if `index.db` is valid, it takes the disk for cut short.
 
-**Fix.** None. It was found too late to change the gate safely. No setting of NATS brings the sync back; an older release was not tried.
+**Fix.** The gate writes the tombstone anew, where two disks agree that it is due.
 
-A repair by hand worked, after a real cut and in the test's case: the store started, the kept blobs were read, and a scrub was clean. With all three nodes stopped, and their folders copied first, append the lost
-tombstone to the newest `.blk` of the stream on each disk whose holding is not whole. With the names of `store/blocks.py`, and `needed` from `read_holdings`:
+- `store/shortening.py` calls a disk *shortened* if its files end before its snapshot, its newest file holds no message, and its Raft log, after the snapshot, deletes a blob or trims all that
+  the snapshot has. Its index is dropped, so the node is merely behind and no longer "damaged". If a peer can lead or supply the messages, that is all.
+- Otherwise `_missing_end` in `gate_rules.py` needs two shortened disks. Only one is bad at a time, so what both lack was deleted. The one with the earliest snapshot first copies
+  whatever more the other has, and then appends the tombstone. Its own log has all that came later, and the others catch up from it.
 
-```python
-head = _HEADER.pack(30, DELETED | needed, time.time_ns(), 0)
-tombstone = head + hashes([_key(f"{stream}-{path.stem}")], [head[4:20]])[0]
-```
+With real cuts the store now starts by itself, every kept blob is on all three nodes, no deleted one is back, and a scrub is clean: after a deletion, of the newest blobs or of all; after a trim;
+with three different snapshots; with one disk emptied; with one node long away; with one or two nodes cut; and with a second cut just after the start.
+With the newest file removed from all three disks and no deletion, it still waits, and no message file changes. Those trials also found [zeros that were taken for damage](new-zeros-after-a-power-cut-were-taken-for-damage.md).
 
-**It is safe only if none of the three disks holds a message after `last` and up to `needed`, and each file ends on a whole record.** Otherwise it makes a hole, which NATS spreads to the peers. It declares those
-messages deleted, so a gate that did this should also see the deletion in the Raft log after the snapshot. Restoring a backup into empty nodes works too, and loses what came after the backup.
+**Not done.**
 
-**Test.** `tests/store/test_power_cut.py`: `test_the_store_starts_after_a_power_cut_just_after_its_newest_blobs_were_deleted`, expected to fail. It kills the nodes and empties the unsynced file, and passes if the file is left alone.
+- One shortened disk looks like one that lost its newest file beside a deletion, or like a fetching node's after a cut. A tombstone there would erase messages that an absent disk still has.
+- NATS removes the empty file when it starts, so a disk shows nothing after that. If the node that wrote the tombstone is lost before another has caught up, the store waits. That was seen once, with a forced fault.
+- A file that was emptied only because its last chunks were sent again leaves no deletion in the log, and the store waits. This was reasoned, not reproduced. Any write would have to count as evidence, and lost files would then pass.
+- The deletion need not be of the missing blobs, whose names were in the file. If the same newest file is really lost from two disks beside a deletion and a cut, and the third cannot supply it, the store goes on without it. A scrub then names what the ledger needs.
+- NATS 2.14 syncs each write. It was not tried: the gate's rules for damage rest on 2.15's writing later messages anew.
 
-**Cost.** None.
+Where the store waits, and you know that no disk has lost a file, the repair can be made by hand. With all three nodes stopped, and their folders copied first, take the disk that was not catching up and
+reaches furthest. Add an empty `.blk` with the next number if its newest holds messages, and call `shortening.mark_end` with its holding from `positions.read_holdings`.
+**That declares deleted whatever the disk lacks up to its snapshot, and NATS spreads it to the peers.** Restoring a backup into empty nodes works too, and loses what came after the backup.
+
+**Test.** `tests/store/test_power_cut.py`, which kills the nodes and empties the unsynced file, and `test_known_limits.py` for what is open.
+
+**Cost.** The gates' reports have one more field. A disk that ends before its snapshot has its Raft log read once more at a start. The gate now reads the form in which NATS logs a purge, and writes one of its records.

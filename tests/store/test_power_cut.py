@@ -1,49 +1,181 @@
 """A power cut loses what was not synced, which killing a process does not."""
 
 import asyncio
+import os
+from dataclasses import replace
 
 import pytest
 
 from fleettune.store.blocks import oldest_first
-from fleettune.store.positions import messages_folder
-from tests.store.test_holes import fill, stop, wait_until_up
+from fleettune.store.damage import find_damage
+from fleettune.store.gate_rules import Report, Step, decide
+from fleettune.store.positions import messages_folder, stream_path
+from fleettune.store.shortening import find_shortened
+from tests.store.test_gate_rules import stopped
+from tests.store.test_gate_stall import BEHIND, FETCHING, LEADER, lose_messages
+from tests.store.test_holes import asides, blob_file, change, fill, lacking, stop, wait_until_up
 from tests.support.store import NODES, Trio, running_trio
+from tests.support.store_traffic import read_log
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only an unsynced tombstone says where the stream of blobs ends."
-)
-async def test_the_store_starts_after_a_power_cut_just_after_its_newest_blobs_were_deleted(tmp_path, capfd):
-    async with running_trio(tmp_path) as trio:
-        blobs = await fill(trio, 12)
-        stop(trio, *NODES)
-        trio.start(*NODES)
-        await wait_until_up(trio)
-        store = await trio.connect()
-        for key in list(blobs)[9:]:
-            await store.blobs.delete(key)
-            del blobs[key]
-        await cut_the_power_once_the_newest_file_is_gone(trio)
-
-        capfd.readouterr()
-        trio.start(*NODES)
-        connecting, said = asyncio.create_task(trio.connect()), ""
-        try:
-            async with asyncio.timeout(120):
-                while not (await asyncio.wait([connecting], timeout=0.2))[0]:
-                    said += capfd.readouterr().err
-                    assert "more than one disk is damaged" not in said
-        finally:
-            connecting.cancel()
-        assert {key: await connecting.result().blobs.get(key) for key in blobs} == blobs
+async def restart(trio: Trio, *indices: int) -> None:
+    """Which leaves a snapshot."""
+    await trio.wait_until_level()
+    stop(trio, *indices)
+    trio.start(*indices)
+    await wait_until_up(trio)
 
 
-async def cut_the_power_once_the_newest_file_is_gone(trio: Trio) -> None:
-    """NATS has then begun a third file with a tombstone, and has not synced it."""
-    folders = [messages_folder(node.data_folder, "BLOBS") for node in trio.nodes]
+async def delete(trio: Trio, blobs: dict[str, bytes], which: slice) -> None:
+    store = await trio.connect()
+    for key in list(blobs)[which]:
+        await store.blobs.delete(key)
+        del blobs[key]
+
+
+async def cut_the_power_once_the_newest_file_is_gone(trio: Trio, stream: str = "BLOBS", files=("1.blk", "3.blk")):
+    """NATS has then begun another file, and has not synced it."""
+    folders = [messages_folder(node.data_folder, stream) for node in trio.nodes]
     async with asyncio.timeout(60):
-        while any([path.name for path in oldest_first(folder)] != ["1.blk", "3.blk"] for folder in folders):
+        while any(tuple(path.name for path in oldest_first(folder)) != files for folder in folders):
             await asyncio.sleep(0.1)
     trio.kill(*NODES)
     for folder in folders:
-        (folder / "3.blk").write_bytes(b"")
+        (folder / files[-1]).write_bytes(b"")
+
+
+async def start_with_no_alarm(trio: Trio, capfd) -> None:
+    capfd.readouterr()
+    trio.start(*NODES)
+    starting, said = asyncio.create_task(wait_until_up(trio)), ""
+    try:
+        while not (await asyncio.wait([starting], timeout=0.2))[0]:
+            said += capfd.readouterr().err
+            assert "is damaged" not in said and "no peer has them all" not in said
+    finally:
+        starting.cancel()
+    starting.result()
+    assert asides(trio) == [0, 0, 0]
+
+
+@pytest.mark.parametrize("third", ["likewise", "emptied", "with a later snapshot"])
+async def test_the_store_starts_after_a_power_cut_just_after_its_newest_blobs_were_deleted(tmp_path, capfd, third):
+    async with running_trio(tmp_path) as trio:
+        blobs = await fill(trio, 12)
+        await restart(trio, *NODES)
+        if third == "with a later snapshot":
+            blobs |= await fill(trio, 1)
+            await restart(trio, 0)
+        await delete(trio, blobs, slice(9, None))
+        blobs |= await fill(trio, 2)
+        await cut_the_power_once_the_newest_file_is_gone(trio)
+        if third == "emptied":
+            trio.swap_disk(0, None)
+
+        await start_with_no_alarm(trio, capfd)
+        assert await lacking(trio, blobs) == [0, 0, 0]
+        assert await (await trio.connect()).blobs.keys() == sorted(blobs)
+
+
+async def test_so_it_does_just_after_the_log_was_trimmed_past_its_snapshot(tmp_path, capfd):
+    async with running_trio(tmp_path) as trio:
+        store, entries = await trio.connect(), [os.urandom(900_000) for _ in range(11)]
+        for data in entries[:8]:
+            await store.log.append(data)
+        await restart(trio, *NODES)
+        for data in entries[8:]:
+            await store.log.append(data)
+        await store.log.trim(9)
+        await cut_the_power_once_the_newest_file_is_gone(trio, "LOG", ("2.blk",))
+
+        await start_with_no_alarm(trio, capfd)
+        for index in NODES:
+            following = (await trio.connect(only=index)).log.follow(9)
+            assert [(await anext(following)).data for _ in range(2)] == entries[9:]
+            await following.aclose()
+
+
+async def test_zeros_after_a_streams_first_messages_are_no_damage(tmp_path, capfd):
+    async with running_trio(tmp_path) as trio:
+        await restart(trio, *NODES)
+        await (await trio.connect()).log.append(b"first")
+        await trio.wait_until_level()
+        trio.kill(*NODES)
+        for node in trio.nodes:
+            change(messages_folder(node.data_folder, "LOG") / "1.blk", lambda data: data + bytes(81))
+
+        await start_with_no_alarm(trio, capfd)
+        assert [each.data for each in await read_log(await trio.connect())] == [b"first"]
+
+
+async def test_a_newest_file_that_is_really_lost_is_not_taken_for_deleted(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        blobs = await fill(trio, 12)
+        await restart(trio, 0)
+        await restart(trio, 1)
+        await (store := await trio.connect()).blobs.keys()  # a purge, of nothing
+        await trio.wait_until_level()
+        trio.kill(0)
+        await store.blobs.delete(next(iter(blobs)))
+        trio.kill(1, 2)
+        blob_file(trio, 0).write_bytes(b"")  # with no deletion in its log
+        blob_file(trio, 1).unlink()  # with no newer file
+        for node in trio.nodes[:2]:
+            assert not find_shortened(node.data_folder) and find_damage(node.data_folder)
+
+
+async def test_one_that_is_lost_beside_a_deletion_comes_back_from_the_peers(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        blobs = await fill(trio, 12)
+        await restart(trio, *NODES)
+        await delete(trio, blobs, slice(1))
+        await trio.wait_until_level()
+        trio.kill(*NODES)
+        for index in (0, 1):
+            blob_file(trio, index).write_bytes(b"")
+            assert find_shortened(trio.nodes[index].data_folder)
+        trio.start(*NODES)
+        assert await lacking(trio, blobs) == [0, 0, 0]
+
+
+async def test_a_peers_files_are_not_copied_as_they_are_if_the_cut_has_left_a_hole_in_them(tmp_path):
+    """The end of one file is lost, and the next was written out. The peer's own Raft log makes up for that."""
+    async with running_trio(tmp_path) as trio:
+        blobs = await fill(trio, 6)
+        await restart(trio, *NODES)
+        synced = blob_file(trio, BEHIND, 1).stat().st_size
+        blobs |= await fill(trio, 4)
+        await restart(trio, FETCHING)
+        await trio.make_leader(LEADER)
+        trio.kill(BEHIND)
+        blobs[await (await trio.connect()).blobs.put("half.1", b"last")] = b"last"
+        trio.kill(LEADER, FETCHING)
+        os.truncate(blob_file(trio, BEHIND, 1), synced)
+        lose_messages(trio.nodes[FETCHING])
+        trio.swap_disk(LEADER, None)
+        trio.start(*NODES)
+        assert await lacking(trio, blobs) == [0, 0, 0]
+
+
+def shortened(index: int, last: int, needed: int) -> Report:
+    return replace(stopped(index, blobs=(9, last, needed), log=(1, 0, 0)), shortened=("blobs",))
+
+
+def steps(*reports: Report) -> list[Step]:
+    return [decide(me, [peer for peer in reports if peer is not me], 2).step for me in reports]
+
+
+def test_the_end_is_marked_at_the_earliest_snapshot_whose_log_has_all_that_came_later():
+    behind = stopped(2, blobs=(2, 6, 0), log=(1, 0, 0))
+    assert steps(shortened(0, 4, 8), shortened(1, 4, 7), behind) == [Step.WAIT, Step.MARK_END, Step.WAIT]
+
+
+def test_a_node_first_copies_the_messages_that_another_shortened_disk_still_has():
+    source = shortened(0, 6, 8)
+    copy = decide(shortened(1, 4, 7), [source, stopped(2)], 2).copy
+    assert copy and (copy.source, copy.paths) == (source, (stream_path("blobs"),))
+
+
+def test_one_shortened_disk_proves_nothing():
+    fetching = stopped(1, blobs=(9, 4, 8), log=(1, 0, 0))
+    assert Step.MARK_END not in steps(shortened(0, 4, 8), fetching, stopped(2))

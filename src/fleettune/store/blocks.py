@@ -2,6 +2,7 @@
 
 import hashlib
 import struct
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -52,7 +53,7 @@ def verified(paths: Iterable[Path]) -> Iterator[Block]:
     for batch in _batches(paths):
         keys, messages, claims = [], [], []
         for path, tiles in batch.items():
-            data, key = path.read_bytes(), _key(f"{path.parents[1].name}-{path.stem}")
+            data, key = path.read_bytes(), _key_of(path)
             keys += [key] * len(tiles)
             messages += [_hashed_part(data, record) for record in tiles]
             claims += [data[record.end - _HASH_BYTES : record.end] for record in tiles]
@@ -62,6 +63,13 @@ def verified(paths: Iterable[Path]) -> Iterator[Block]:
             yield Block(path, sound, (sound[-1].end if sound else 0) == path.stat().st_size)
 
 
+def tombstone(path: Path, sequence: int) -> bytes:
+    """The record that says, in that file, that the message is deleted."""
+    header = _HEADER.pack(_HEADER.size + _HASH_BYTES, DELETED | sequence, time.time_ns(), 0)
+    [checksum] = hashes([_key_of(path)], [header[4:20]])
+    return header + checksum
+
+
 def indexed_last(folder: Path) -> int:
     """The last sequence in the folder's index. NATS takes whatever the blocks lack up to there for deleted."""
     with suppress(FileNotFoundError):
@@ -69,6 +77,17 @@ def indexed_last(folder: Path) -> int:
         if hashes([_key(folder.parent.name)], [index[:-_HASH_BYTES]]) == [index[-_HASH_BYTES:]]:
             return list(varints(index[2:60]))[4]  # after: messages, bytes, first sequence, its time
     return 0
+
+
+def drop_misleading_indexes(data_folder: Path) -> None:
+    """NATS trusts an index that has the last hash of the newest file, and for an empty file that is zeros.
+
+    A power cut may leave zeros after what has been written since, and NATS would then call the file corrupt.
+    """
+    for index in list(data_folder.rglob("msgs/index.db")):
+        with suppress(OSError):  # the disk takes no writes, which is said elsewhere
+            if any(path.read_bytes().endswith(bytes(_HASH_BYTES)) for path in oldest_first(index.parent)[-1:]):
+                index.unlink()
 
 
 def varints(data: bytes) -> Iterator[int]:
@@ -96,6 +115,10 @@ def _hashed_part(data: bytes, record: Record) -> bytes:
     _, start, body, end = record
     payload = body + (4 if _HEADER.unpack_from(data, start)[0] & _HAS_HEADERS else 0)
     return data[start + 4 : start + 20] + data[start + _HEADER.size : body] + data[payload : end - _HASH_BYTES]
+
+
+def _key_of(block: Path) -> bytes:
+    return _key(f"{block.parents[1].name}-{block.stem}")
 
 
 def _key(name: str) -> bytes:

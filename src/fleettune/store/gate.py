@@ -17,7 +17,8 @@ from pathlib import Path
 import msgspec
 
 from fleettune.errors import UserError
-from fleettune.store.damage import find_damage
+from fleettune.store.blocks import drop_misleading_indexes
+from fleettune.store.damage import find_damage, unbroken_holdings
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.gaps import Gaps
@@ -38,10 +39,11 @@ from fleettune.store.gate_rules import (
 from fleettune.store.identity import identity_of, mark_disk, new_stamp, replaced_by
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer
-from fleettune.store.positions import raft_path, read_holdings, read_positions, stream_path
+from fleettune.store.positions import Holding, raft_path, read_holdings, read_positions, stream_path
 from fleettune.store.replay import replay
 from fleettune.store.routes import Routes
 from fleettune.store.server import DATA_FOLDER, StoreNode
+from fleettune.store.shortening import find_shortened, mark_end
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
 from fleettune.store.transfer import put_in_place, receive_folder, send_folder
@@ -122,7 +124,9 @@ class Gate:
                 return
             if decision.copy is not None:
                 await self._copy(decision.copy)
-            if decision.copy is not None or (self._node.damage_mark.exists() and not me.damage):
+            if decision.end is not None:
+                await self._mark_end(decision.end)
+            if decision.copy or decision.end or (self._node.damage_mark.exists() and not me.damage):
                 self._report = me = await asyncio.to_thread(self._read_disk)
             await asyncio.sleep(pause)
             pause = min(1.2 * pause, _SLOWEST_POLL_S)
@@ -147,11 +151,12 @@ class Gate:
 
     def _read_disk(self) -> Report:
         data = self._node.data_folder
-        me = Report(self._node.index, new_stamp(), positions=read_positions(data), holdings=read_holdings(data))
-        me = replace(me, route_certificate=self.routes.certificate)
+        me = Report(self._node.index, new_stamp(), positions=read_positions(data), holdings=unbroken_holdings(data))
+        me = replace(me, route_certificate=self.routes.certificate, shortened=find_shortened(data))
         if damage := _MARKED if self._node.damage_mark.exists() else find_damage(data):
             logger.error("%s: its disk is damaged: %s", self._node.name, damage)
             return replace(me, damage=damage)
+        drop_misleading_indexes(data)
         return replace(me, identity=identity_of(data), replaces=replaced_by(data))
 
     async def _has_lost_nothing(self) -> bool:
@@ -327,6 +332,12 @@ class Gate:
             logger.error("%s: the copy failed, and will be tried again: %r", self._node.name, error)
         finally:
             shutil.rmtree(scratch, ignore_errors=True)
+
+    async def _mark_end(self, holding: Holding) -> None:
+        try:
+            await asyncio.to_thread(mark_end, self._node.data_folder, holding)
+        except OSError as error:
+            logger.error("%s: the note failed, and will be tried again: %r", self._node.name, error)
 
     async def _ask_peers(self) -> Sequence[Report | None]:
         return await asyncio.gather(*map(self._ask, self._node.peers))

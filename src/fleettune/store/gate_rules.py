@@ -34,6 +34,7 @@ class Report:
     replaces: tuple[str, ...] = ()  # the stores that a restore put that one in place of
     route_certificate: str = ""
     damage: str = ""  # what is wrong with its files
+    shortened: tuple[str, ...] = ()  # while it waits: the groups of which it seems to lack only deleted messages
 
     @property
     def is_unfit(self) -> bool:
@@ -49,6 +50,7 @@ class Step(Enum):
     START = "start"
     START_AFTER_BARRIER = "start once the other two have committed a write without this node"
     COPY = "copy a stream from a peer"
+    MARK_END = "note where a stream ends"
 
 
 @dataclass(frozen=True)
@@ -67,6 +69,7 @@ class Decision:
     invited: tuple[str, ...] = ()
     copy: Copy | None = None
     identity: str = ""  # of the store in which the node starts
+    end: Holding | None = None  # the one to mark
 
 
 _TWO_STORES = (
@@ -95,8 +98,12 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
         return Decision(Step.WAIT, _TWO_STORES.format(whose))
     if all(peer.is_running for peer in heard):
         return Decision(Step.START_AFTER_BARRIER, "both peers are running", identity=identity)
-    reports = [each if each.identity == identity else replace(each, positions={}, holdings={}) for each in reports]
+    reports = [each if each.identity == identity else _as_empty(each) for each in reports]
     return replace(_compare_disks(me, reports, stream_count), identity=identity)
+
+
+def _as_empty(report: Report) -> Report:
+    return replace(report, positions={}, holdings={}, shortened=())
 
 
 def _agreed_identity(reports: Sequence[Report]) -> str | None:
@@ -132,7 +139,9 @@ def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> 
         return Decision(Step.START, "the first boot is not over, so nothing has been acknowledged", everyone)
     pair = _first_to_start(reports)
     if copy := _missing_messages(reports) or _missing_log(pair):
-        return Decision(Step.COPY, copy.reason, copy=copy) if copy.target == me else Decision(Step.WAIT, copy.reason)
+        return _part_in(copy, me)
+    if decision := _missing_end(me, reports):
+        return decision
     warning = ""
     if not all(_able_to_lead(reports, group) for group in _groups(reports)):
         warning = "; the newest log lacks older messages, and no peer has them all: if this repeats, see docs/store.md"
@@ -140,6 +149,10 @@ def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> 
     if me.spell in chosen:
         return Decision(Step.START, f"all three are stopped, and this disk is among the newest{warning}", chosen)
     return Decision(Step.WAIT, f"all three are stopped, and the peers' disks are the newest{warning}")
+
+
+def _part_in(copy: Copy, me: Report) -> Decision:
+    return Decision(Step.COPY, copy.reason, copy=copy) if copy.target == me else Decision(Step.WAIT, copy.reason)
 
 
 def _first_to_start(reports: Sequence[Report]) -> Sequence[Report]:
@@ -226,6 +239,27 @@ def _missing_messages(reports: Sequence[Report]) -> Copy | None:
             if holding is not None and holding.is_whole and source.position(group) >= snapshot > NOTHING:
                 reason = f"node {target.index} has the newest log of {stream}, node {source.index} its older entries"
                 return Copy(target, source, (stream_path(stream), raft_path(group)), reason, group)
+    return None
+
+
+def _missing_end(me: Report, reports: Sequence[Report]) -> Decision | None:
+    """Only one disk is bad at a time. So what two shortened ones both lack, up to the earlier snapshot, was deleted.
+
+    The node with that snapshot notes so, once it has all that the others have. It is then whole, and its Raft log has
+    whatever came later.
+    """
+    for group in _groups(reports):
+        shortened = [each for each in reports if group in each.shortened]
+        if len(shortened) < 2 or _able_to_lead(reports, group):
+            continue
+        source = max(shortened, key=lambda each: each.holdings[group].last)
+        target = min(shortened, key=lambda each: (each.holdings[group].needed, -each.holdings[group].last))
+        stream, last, needed, _ = holding = target.holdings[group]
+        if last < source.holdings[group].last:
+            reason = f"node {target.index} has the earliest snapshot of {stream}, node {source.index} more of its files"
+            return _part_in(Copy(target, source, (stream_path(stream),), reason), me)
+        reason = f"messages {last + 1} to {needed} of {stream} were deleted, and node {target.index} lost the note"
+        return Decision(Step.MARK_END, reason, end=holding) if target == me else Decision(Step.WAIT, reason)
     return None
 
 
