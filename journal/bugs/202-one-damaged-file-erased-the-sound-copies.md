@@ -24,6 +24,12 @@ what should be there, since its log may since have deleted a blob by name, and t
 one, which alone may have applied a deletion. So a lost file is noticed only beside running peers, after two looks. If in those seconds one node catches up
 from it, and the other goes down and falls a snapshot behind, the messages are lost. This was reasoned, not reproduced.
 
+A later try to reproduce it lost nothing, four times of four. One node was 30 blobs behind, all three were killed, and the newest lost a file. In the three runs whose logs were read it led, and gave up the lead
+16 s after its start. The node that was behind kept its messages, probably since a leader sends the snapshot that it has, which is from before the loss. If so, the leader must also make a new one in those seconds.
+
+Two fixes were weighed and not written. Counting a disk's messages against its snapshot's is exact only while the log has no later deletion or chunk, so it would pass the test below and miss any store that was in use.
+Having a starting node wait until the leader has checked itself guards only that one way of catching up, and makes every start depend on one more answer.
+
 **Test.** `tests/store/test_holes.py`, and `test_known_limits.py` for what is open.
 
 **Cost.** Every start reads the whole disk, at about 7 s of one core for each GB and with up to 400 MB of memory; `fleettune restart` waits that much longer. A start
