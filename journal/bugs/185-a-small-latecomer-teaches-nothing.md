@@ -1,6 +1,6 @@
 # 185. A small latecomer's labels are acknowledged and not taught
 
-It is what [bug 2's fixes](02-the-mean-left-out-late-work.md) left.
+**Open** in part: one with only a few dozen examples is still taught in part. It is what [bug 2's fixes](02-the-mean-left-out-late-work.md) left.
 
 **Showed.** With real servers and the shipped settings, 40 devices of 120 examples trained four labels. One more had two labels of its own, in a third of its 120. Every night was released. These are its own labels in the adapter that a device fetched, in one night each:
 
@@ -26,6 +26,10 @@ Why the novelty is so low was not established. Probably a fleet that has long an
 With real servers on fresh seeds, that latecomer got 64 of 64 in two runs, at a loss of 0.02. Just before, it got none in two. It also got 64 after 10 devices, and after 100. On the saved replicas of those two nights, latecomers with passes of two got 16 of 16, alone and two in a row, and with passes of eight 15 or 16.
 One that has only seven passes got 5 to 7, and the first of three in a row got 29 of 64 with real servers: both are [what is left of bug 2](02-the-mean-left-out-late-work.md).
 
+**Still open.** With real servers, a latecomer of 48 examples got 27 of 64, at a loss of 1.1, and on time it got 64. On the saved replicas, eight such got 7 to 16 of 16 where they had got none, and eight of 24 examples still got none.
+Steps of 0.9 however small the pass, or of 1.3, only moved that line: six or five of the eight got all, and none of those with 24. They would give a thief's least pass a whole step, so they were left out.
+Nor can such examples be left on their device: whether a lesson was learnt shows only once its passes are in the adapter.
+
 **Failed attempts.** The replica of the real night was saved as the latecomer came, and simulated latecomers then gave what the real one did. These were tried on it, with three latecomers each:
 
 | Attempt | Own labels right, of 16 | Why it was left out |
@@ -45,6 +49,7 @@ But the second of two latecomers with passes of eight then left the first 9 of i
 The fix is this attempt, with a limit on the length that it adds.
 
 **Test.** `tests/model/test_latecomer.py`: `test_so_are_those_of_a_small_latecomer_whose_passes_are_of_one_example`, and in `test_replica.py`, `test_after_a_fleet_that_answers_well_a_lone_mistake_goes_further_unless_it_is_in_what_the_fleet_knows`. A simulated fleet leaves a lesson newer than a real one does, so there it takes passes of one example to show. Nine such latecomers, after three fleets, got 0 to 9 of 16 before the fix. On time, one got 16.
+`test_so_are_those_of_a_latecomer_with_a_few_dozen_examples` is expected to fail.
 
 **Cost.** After a fleet that answers well, a thief's small passes in the tail get further too. Swapped labels in passes of two, which had done no harm, left 11 of 16 right on one of those two replicas, as passes of eight did already.
 With real servers [such a tail was cut off](145-made-up-labels-spoil-a-tail.md), as was one of a made-up label, and devices got 64 of 64. [The benchmark's thieves](../../benchmarks/results/late-work.md) cost what they did. A version's `lead` has one more number.

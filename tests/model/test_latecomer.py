@@ -106,6 +106,12 @@ def test_so_are_those_of_a_small_latecomer_whose_passes_are_of_one_example():
         assert night.share_right(OWN) == night.share_right(COMMON) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its few passes end before they have gone far enough.")
+def test_so_are_those_of_a_latecomer_with_a_few_dozen_examples(night):
+    night.receive(notes(COMMON | OWN, 24, 1), at_once=1)
+    assert night.share_right(OWN) == 1
+
+
 def test_the_next_latecomer_teaches_its_own_and_leaves_them(night):
     for seed, desks in enumerate((OWN, OTHERS[0]), 1):
         night.receive(notes(COMMON | desks, EXAMPLES, seed))

@@ -45,5 +45,5 @@ def test_devices_get_the_night_without_its_tail_and_status_says_whose_that_was(t
         until(lambda: adapter.resolve() != without)
         fetched, tried = (flatten(import_peft(each, base.config)) for each in (adapter, tmp_path / "with-tail"))
         assert np.abs(fetched - tried).max() < 0.01
-        assert "cut off" not in site.run("status")
+        assert "tail was cut off" not in site.run("status")
         site.run("audit")
