@@ -16,12 +16,20 @@ An owner also kept the 8 MB that loading a cluster had freed, until some cluster
 | After another cluster was loaded | 223.5 | 186.9 |
 | Replicas alive then, for two clusters | 4 | 2 |
 
-Threads, arenas, huge pages, cached updates and cycles of garbage were measured too, and had no part in it.
+Threads, huge pages and cycles of garbage were measured too, and had no part in it.
 
 **Fix.** A slow step is a function of its own, so only the lane holds the replica. The freed memory is returned when a lane falls idle, and after a load. The fuzzer's test is unchanged.
 
 What still varies is 7 MB, by design: an optimizer's settled correlations and the next to be so are one object just after a newcomer, and otherwise two.
 A split server keeps a lane's weights for 30 s, at 5 MB each, and reuses what it frees. The two late gradients raised it by up to 10.5 MB.
+
+In whole runs on crowded cores, two before and three after, the aggregator's readings went from 190–207 MB to 179–190. A rise of 15 fails the test, and none of the five had one:
+
+| In MB | Worst rise, before | After | Widest swing within a run, before | After |
+| --- | --- | --- | --- | --- |
+| Aggregator | 2.0 | -3.1 | 16.3 | 10.6 |
+| Coordinator | 2.8 | 3.5 | 7.1 | 8.0 |
+| Split server | 0.3 | 1.6 | 16.7 | 14.0 |
 
 **Test.** `tests/aggregator/test_idle_owner.py`.
 
