@@ -37,7 +37,8 @@ class Scene:
         for module in (presence, takeover):
             monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.ledger = Mock(state=State(clusters={"c1": Cluster(Version(0, 0), owner="a")}), propose=AsyncMock())
-        context = SimpleNamespace(name="b", store=Mock(log=Mock(last_sequence=self.commit)))
+        self.store = Mock(log=Mock(last_sequence=self.commit), is_in_reach=True)
+        context = SimpleNamespace(name="b", store=self.store)
         self.standby = takeover.Standby(context, self.ledger, self.roster)
 
     async def takes_over_within(self, seconds: float, **heard: dict) -> bool:
@@ -78,6 +79,16 @@ async def test_one_that_has_just_regained_the_store_does_not_take_its_peers_for_
     assert not await (scene := Scene(monkeypatch)).takes_over_within(60, a=CUT_OFF, b=CUT_OFF)
     assert not await scene.takes_over_within(2.5, a=CUT_OFF, b=WELL)
     assert await scene.takes_over_within(1, a=CUT_OFF, b=WELL)
+
+
+async def test_one_that_reaches_a_single_node_and_hears_no_peer_there_takes_nothing(monkeypatch):
+    await (scene := Scene(monkeypatch)).takes_over_within(5, a=WELL, b=WELL)
+    await scene.takes_over_within(2.5, b=WELL)
+    scene.store.is_in_reach = False
+    assert not await scene.takes_over_within(60, b=CUT_OFF)
+    scene.store.is_in_reach = True
+    assert not await scene.takes_over_within(1, b=WELL)
+    assert not await scene.takes_over_within(10, a=WELL, b=WELL)
 
 
 async def test_a_slow_store_delays_a_takeover_by_one_write(monkeypatch):

@@ -24,6 +24,9 @@ class Standby:
         """When each absent owner may be replaced."""
 
     async def take_what_is_due(self) -> None:
+        if not self._context.store.is_in_reach:  # it could take no step, and may not hear those that can
+            self._lost_at = {}
+            return
         me, clusters, serving = self._context.name, self._ledger.state.clusters, self._peers.serving()
         able = [peer.name for peer in serving if not peer.is_cut_off] or [peer.name for peer in serving]
         heirs = choose_owners(self._ledger.state, able)
