@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fleettune.ledger import records as r
+from fleettune.ledger.witnesses import REMEMBERED_ROUNDS
 from fleettune.wire import fleet_pb2 as pb
 from tests.coordinator.test_handover import downloads, is_offered, night_with
 from tests.coordinator.test_releases import BAD, GOOD, UNTRAINED, Fleet
@@ -106,6 +107,22 @@ def test_nor_does_one_that_takes_back_another():
     fleet.propose(r.Rollback("c1", second.number))
     assert not is_offered(fleet, "d0") and is_offered(fleet, "d1")
     assert fleet.cluster.withheld["d0"].weights == first.weights
+
+
+def test_a_rollback_reaches_a_device_that_has_long_been_off_and_keeps_a_withdrawn_release():
+    fleet = Fleet(6)
+    fleet.night("right")
+    first = fleet.cluster.released
+    fleet.night("right")
+    assert night_with(fleet, "right", "d0", losses=BAD, released_losses=GOOD, swapped_losses=UNTRAINED) == "released"
+    for _ in range(REMEMBERED_ROUNDS + 1):
+        fleet.open()
+        for name in [*fleet.kinds][1:]:
+            fleet.report_backlog(name, 0, "c1")
+        fleet.close()
+    assert "d0" in fleet.cluster.withheld and "d0" not in fleet.cluster.served
+    fleet.propose(r.Rollback("c1", first.number))
+    assert fleet.cluster.released.weights == first.weights and is_offered(fleet, "d0")
 
 
 def test_a_release_by_hand_reaches_a_withheld_device_that_has_trained_since(tmp_path):

@@ -59,6 +59,7 @@ def withhold_as_before(cluster: Cluster, failed: Collection[str], not_to_keep: C
             cluster.withheld.pop(device, None)
         elif cluster.released.weights not in not_to_keep:
             cluster.withheld.setdefault(device, cluster.released)
+    cluster.withheld = {device: kept for device, kept in cluster.withheld.items() if kept.weights not in not_to_keep}
 
 
 def note_lost_adapters(state: State, device: str) -> None:
