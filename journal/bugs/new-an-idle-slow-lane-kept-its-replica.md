@@ -23,7 +23,7 @@ Threads, huge pages and cycles of garbage were measured too, and had no part in 
 What still varies is 7 MB, by design: an optimizer's settled correlations and the next to be so are one object just after a newcomer, and otherwise two.
 A split server keeps a lane's weights for 30 s, at 5 MB each, and reuses what it frees. The two late gradients raised it by up to 10.5 MB.
 
-In whole runs on crowded cores, two before and three after, the aggregator's readings went from 190–207 MB to 179–190. A rise of 15 fails the test, and none of the five had one:
+In whole runs on crowded cores, two before and four after, the aggregator's readings went from 190–207 MB to 179–190. A rise of 15 fails the test, and none of the six had one:
 
 | In MB | Worst rise, before | After | Widest swing within a run, before | After |
 | --- | --- | --- | --- | --- |
