@@ -65,11 +65,24 @@ def test_a_release_that_only_guesses_its_answers_does_not_count_as_knowing_them(
     assert small_night(fleet, 1.0, GOOD) == "released" and used(fleet) == {"c2"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sure guess is taken for knowing the answer")
 def test_nor_does_one_that_happens_to_give_a_spoilt_nights_one_label_for_any_prompt():
     fleet = fleet_that_left()
     small_night(fleet, GOOD, GOOD, swapped=(GOOD,))
     assert used(fleet) == {"c2"}
+
+
+def test_a_fleet_goes_back_if_any_of_its_answers_fits_only_its_own_prompt():
+    fleet = fleet_that_left()
+    small_night(fleet, GOOD, GOOD, swapped=(BAD,))
+    assert used(fleet) == {"c1"}
+
+
+def test_so_does_one_that_has_one_label_all_night_if_its_prompts_have_changed():
+    fleet = fleet_that_left()
+    fleet.work("right")
+    for name in fleet.kinds:
+        fleet.measure(name, swapped_losses=[GOOD] * 8, is_new_work=True)
+    assert fleet.review().outcome == "released" and used(fleet) == {"c1"}
 
 
 def test_one_that_does_not_measure_goes_back_with_those_that_do():

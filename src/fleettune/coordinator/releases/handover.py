@@ -3,7 +3,7 @@
 The verdict speaks for most of a cluster, since it clips the votes at each end. Here each device speaks for itself.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from statistics import median_low
@@ -124,7 +124,7 @@ class Handover:
             if is_guest and device.uses == self._measuring.home:
                 return True  # the verdict compared it with that cluster's release
             return self._says(name, self._has_caught_up, if_untold=not (is_gated and (is_guest or is_waiting)))
-        is_back = name in cluster.served and not is_waiting
+        is_back = name in cluster.served and not is_waiting and device.uses not in self._have_one_answer
         if is_back and self._says(name, self._knew_its_answers, if_untold=not is_gated):
             return True
         is_proven = self._evidence.earlier or self._outcome == "changed"
@@ -196,6 +196,16 @@ class Handover:
         for report in filter(None, map(self._telling, self._reports)):
             lead[self._state.devices[report.device].uses] += 1 if report.is_new_work else -1
         return {cluster for cluster, devices in lead.items() if devices > 1}
+
+    @cached_property
+    def _have_one_answer(self) -> set[str | None]:
+        """The clusters whose users kept their prompts, and gave answers that fit any. A release may just guess those."""
+        rises = defaultdict[str | None, list[float]](list)
+        for report in self._reports.values():
+            if report.swapped_losses and not report.is_new_work:
+                rises_E = badness(report.swapped_losses) - self._tonights(report, report.losses)
+                rises[self._state.devices[report.device].uses].extend(rises_E)
+        return {cluster for cluster, each in rises.items() if len(each) >= FEWEST_EXAMPLES and max(each) <= MARGIN}
 
     def _is_usual(self, own_E: np.ndarray) -> bool:
         return bool(len(own_E)) and rise([own_E - self._usual], MARGIN) != Rise.CLEAR
