@@ -6,7 +6,7 @@
 
 **Cause.** A device may fetch nothing older than it has trained on, and a cluster with no work got no new number. The device also counted what it had only fetched as trained on, so one task's release shut out another's.
 
-**Fix.** At a close, a cluster with no work has its release numbered anew if a device that it serves has trained on a later version. A device whose cap or full disk puts a download off takes no later number until it has that one.
+**Fix.** At a close, a cluster with no work has its release numbered anew if any device may have had a later version. A device whose cap or full disk puts a download off takes no later number until it has that one.
 At first only the cap did so, and a tester showed with real devices that a full disk still shut a release out.
 
 **Failed attempt.** A device counted only what it had trained on. It was then handed a leg's version below one that it had fetched, which breaks promise 2, as two of `tests/promises` showed. That was undone.

@@ -116,6 +116,27 @@ def test_a_device_that_missed_one_tasks_release_can_fetch_it_after_it_has_traine
     assert offer.version and fleet.cluster.released.weights == missed.weights and not fleet.breaches(tmp_path)
 
 
+def test_it_still_can_when_that_task_has_had_no_work_for_over_a_week(tmp_path):
+    fleet = Fleet()
+    fleet.night("right")
+    dormant, fleet.home = fleet.cluster, fleet.found("c1")
+    for _ in range(3 + witnesses.REMEMBERED_ROUNDS):
+        fleet.night("other")
+    offer = asyncio.run(downloads(fleet).fetch("d0", pb.AdapterRequest(cluster="c1")))
+    assert offer.version and not dormant.served and not fleet.breaches(tmp_path)
+
+
+def test_a_release_that_a_device_may_have_passed_over_for_a_later_one_is_numbered_anew_though_nobody_trains():
+    fleet = Fleet()
+    fleet.night("right")
+    passed_over, fleet.home = fleet.cluster, fleet.found("c1")
+    fleet.night("other")
+    fleet.propose(r.Rollback("c2", fleet.cluster.released.number))
+    assert passed_over.released.number < fleet.cluster.released.number
+    fleet.open(), fleet.close()
+    assert passed_over.released.number == fleet.cluster.released.number
+
+
 @pytest.mark.parametrize("is_measuring", [False, True])
 def test_a_revoked_guest_does_not_wait_for_a_release(is_measuring):
     fleet = two_tasks("wrong")

@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from fleettune.coordinator.releases import adapter_downloads
 from fleettune.device.adapter import Adapters
+from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
-from fleettune.device.limits import Limits
-from fleettune.device.releases import Subscription
+from fleettune.device.limits import _SMALL_CALLS_BYTES, Limits
+from fleettune.device.releases import FOLLOWED_NIGHTS, Subscription
 from fleettune.errors import UserError
 from fleettune.ledger.state import Version
 from fleettune.model.adapter import VERSION_CODEC, Factors, initial_adapter, pack
@@ -194,6 +195,46 @@ def test_a_number_that_comes_later_in_the_round_waits_too_and_both_are_fetched_i
     coordinator.meddle = Mock(side_effect=[OSError("No space left on device"), *[None] * 1000])
     wake(), coordinator.release("c2", 7), wake(), wake(round=2)
     assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (5, 7)
+
+
+def test_two_tasks_take_turns_under_a_cap_that_has_room_for_one_download_a_night(coordinator):
+    limits, fetched = Limits(bytes_a_night=1 << 20), []
+    wake = subscribed(coordinator, limits, "c1", "c2")
+    coordinator.meddle = lambda reply: setattr(limits.traffic, "down", limits.traffic.down + len(reply.data))
+    for round in range(1, 5):
+        coordinator.release("c1", 10 * round), coordinator.release("c2", 10 * round + 1)
+        limits.count_from(round)
+        limits.bytes_a_night = _SMALL_CALLS_BYTES + 3 * max(map(len, coordinator.blobs.values())) // 2
+        wake(round), wake(round)
+        fetched.append([AdapterFolder(coordinator.folder).version_of(name) for name in ("c1", "c2")])
+    assert fetched == [[10, 0], [10, 21], [30, 21], [30, 41]]
+
+
+def test_a_release_that_is_later_than_was_announced_shuts_out_a_lower_one_that_was_due(coordinator):
+    coordinator.release("c1", 7), coordinator.release("c2", 6)
+    hello = pb.HelloReply(round=1, cluster="c1", released={"c1": 5, "c2": 6}, serving=["c2"])
+    Subscription(coordinator, Disk(coordinator.folder), coordinator.folder, Limits()).fetch(hello, CONFIG)
+    assert [AdapterFolder(coordinator.folder).version_of(name) for name in ("c1", "c2")] == [7, 0]
+
+
+def test_a_cap_with_room_for_both_passes_neither_over(coordinator):
+    wake = subscribed(coordinator, Limits(bytes_a_night=1 << 30), "c1", "c2")
+    coordinator.release("c2", 3), coordinator.release("c1", 4), wake()
+    coordinator.release("c1", 5), coordinator.release("c2", 6), wake(round=2)
+    assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (5, 6)
+
+
+@pytest.mark.parametrize("label", ["route", ""])
+def test_a_named_task_is_kept_and_followed_however_long_it_has_no_examples(coordinator, label):
+    disk, clusters = Disk(coordinator.folder), coordinator.state.clusters
+    subscription, clusters["c2"].label = Subscription(coordinator, disk, coordinator.folder, Limits()), label
+    subscription.follow("c2", 1)
+    for round in range(1, 3 + FOLLOWED_NIGHTS):
+        subscription.follow("c1", round)
+        coordinator.release("c2", 10 * round), coordinator.release("c1", 10 * round + 1)
+        released = {name: each.released.number for name, each in clusters.items()}
+        subscription.fetch(pb.HelloReply(round=round, cluster="c1", released=released), CONFIG)
+    assert AdapterFolder(coordinator.folder).version_of("c2") == (released["c2"] if label else 0)
 
 
 def test_a_fetched_version_counts_as_one_that_the_device_has_had(coordinator):

@@ -102,6 +102,12 @@ class Adapters:
             return Released(link, have.cluster, have.version)
         raise UserError(f"No version of {offer.cluster} has been released for this device: try after the next round.")
 
+    def download_size(self, cluster: str) -> int:
+        """Nothing if its release has no weights, or ones that the device has."""
+        offer = self._servers.adapter(pb.AdapterRequest(cluster=cluster))
+        has_weights = offer.cluster == cluster and offer.version and not offer.is_base
+        return self._size(offer) if has_weights and not Facts.read(self._folder.place_for(offer)) else 0
+
     def _offer(self, task: str) -> pb.AdapterReply:
         offer = self._servers.adapter(pb.AdapterRequest(cluster=task))
         self._folder.drop_undone(self._servers, offer.era)

@@ -72,6 +72,11 @@ class AdapterFolder:
     def has_none(self) -> bool:
         return not (self.in_use.exists() or any(map(self.version_of, self._own())))
 
+    def is_named(self, cluster: str) -> bool:
+        """Whether it has this cluster's adapter, under a name that the operator has given."""
+        facts = Facts.read(self.link_of(cluster)) if CLUSTER_NAME.fullmatch(cluster) else None
+        return facts is not None and facts.cluster != cluster
+
     def put_in_use(self, offer: pb.AdapterReply) -> None:
         """Call `alone`, once the weights are in their place."""
         link, place = self.link_of(offer.cluster), self.place_for(offer)

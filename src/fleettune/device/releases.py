@@ -19,7 +19,7 @@ log = logging.getLogger(__name__)
 
 LONGEST_REST_S = 60.0
 FOLLOWED_NIGHTS = 7
-"""A device follows a cluster until it has trained for so many nights without it."""
+"""A device follows a cluster that has no name until it has trained for so many nights without it."""
 
 
 class Subscription:
@@ -66,28 +66,26 @@ class Subscription:
             notes.highest_version = max(notes.highest_version, offer.version)
 
         self._prefer(hello.cluster, followed)  # first, so that `adapter` does not follow a link that it is to leave
-        for version, cluster in sorted((hello.released.get(name, 0), name) for name in followed):
-            is_new = version > self._adapters.version_of(cluster) and version >= notes.highest_version
-            attempt = hello.round, cluster, version
-            if is_new and attempt not in self._given_up:
-                try:
-                    released = adapters.update(cluster, note)
-                    log.info("Version %d of %s is in %s.", released.version, released.cluster, released.folder)
-                    self._adapters.keep_only(followed)
-                except (Refused, UserError, OSError) as error:
-                    if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
-                        raise
-                    self._given_up.add(attempt)
-                    if isinstance(error, Refused | OSError):
-                        self._lacked_room.add(attempt)
-                    log.warning("Version %d of %s is not fetched yet: %s", version, cluster, error)
-                finally:
-                    self._limits.settle()
-                    notes.spending = self._limits.booked
-                    self._disk.save_notes()
-                    self._disk.record(hello.round, "rested", **self._limits.traffic.report())
-            if is_new and attempt in self._lacked_room:
-                break  # a later number, even of weights that it has, would shut this one out
+        for version, cluster in self._due(hello, followed, adapters):
+            if version < notes.highest_version:  # the last one was later than `hello` said
+                continue
+            try:
+                released = adapters.update(cluster, note)
+                log.info("Version %d of %s is in %s.", released.version, released.cluster, released.folder)
+                self._adapters.keep_only({*followed, *filter(self._adapters.is_named, hello.failing)})
+            except (Refused, UserError, OSError) as error:
+                if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
+                    raise
+                log.warning("Version %d of %s is not fetched yet: %s", version, cluster, error)
+                if isinstance(error, Refused | OSError):
+                    self._lacked_room.add((hello.round, cluster, version))
+                    break
+                self._given_up.add((hello.round, cluster, version))
+            finally:
+                self._limits.settle()
+                notes.spending = self._limits.booked
+                self._disk.save_notes()
+                self._disk.record(hello.round, "rested", **self._limits.traffic.report())
         self._prefer(hello.cluster, followed)
 
     def drop_undone(self, hello: pb.HelloReply) -> None:
@@ -101,6 +99,24 @@ class Subscription:
         released = self._followed(hello).intersection(hello.released)
         has_all = self._adapters.in_use.exists() and all(map(self._adapters.version_of, released))
         return hello.open and hello.era != self._disk.notes.era and bool(released) and not has_all
+
+    def _due(self, hello: pb.HelloReply, followed: set[str], adapters: Adapters) -> list[tuple[int, str]]:
+        """The releases to fetch now, in order. Each shuts out lower numbers until a close renumbers them."""
+        has, highest = self._adapters.version_of, self._disk.notes.highest_version
+        due = [
+            (version, cluster)
+            for version, cluster in sorted((hello.released.get(name, 0), name) for name in followed)
+            if version > has(cluster) and version >= highest and (hello.round, cluster, version) not in self._given_up
+        ]
+        if any((hello.round, cluster, version) in self._lacked_room for version, cluster in due):
+            return []
+        if len(due) < 2 or self._limits.bytes_a_night is None:
+            return due
+        sizes = {each: size for each in due if (size := adapters.download_size(each[1]))}
+        if len(sizes) < 2 or self._limits.affords(sum(sizes.values())):
+            return due
+        longest_waiting = min(sizes, key=lambda each: has(each[1]))  # or the lowest would take each round's allowance
+        return due[due.index(longest_waiting) :]
 
     def _prefer(self, cluster: str, followed: set[str]) -> None:
         if cluster in followed:
@@ -119,5 +135,6 @@ class Subscription:
                 )
 
     def _followed(self, hello: pb.HelloReply) -> set[str]:
-        """The ledger remembers its clusters even if its own notes are lost."""
-        return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, *hello.serving, hello.cluster]))
+        """The ledger remembers its clusters even if its notes are lost. An application may load any named task's."""
+        named = filter(self._adapters.is_named, hello.released)
+        return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, *hello.serving, hello.cluster, *named]))

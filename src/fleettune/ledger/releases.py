@@ -201,12 +201,12 @@ def _release_head(state: State, cluster: Cluster) -> None:
 
 
 def _is_out_of_reach(state: State, name: str, highest: int) -> bool:
-    """Whether a device may have missed its release, and has since trained on a later version of another task."""
+    """Whether a device may have missed its release, and has since had a later version of another task."""
     cluster = state.clusters[name]
-    if not cluster.is_chosen_by_hand:
-        served = (each for each in cluster.served if not cluster.ended or state.devices[each].uses == name)
-        highest = max((state.devices[each].highest_version for each in served), default=0)
-    return cluster.released.number < highest
+    if cluster.ended and not cluster.is_chosen_by_hand:
+        users = (state.devices[each] for each in cluster.served if state.devices[each].uses == name)
+        return any(cluster.released.number < each.highest_version for each in users)
+    return cluster.released.number < max(highest, *(each.released.number for each in state.clusters.values()))
 
 
 def _renumber_release(state: State, cluster: Cluster) -> None:

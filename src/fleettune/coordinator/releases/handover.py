@@ -199,7 +199,7 @@ class Handover:
 
     @cached_property
     def _have_one_answer(self) -> set[str | None]:
-        """The clusters whose users kept their prompts, and gave answers that fit any. A release may just guess those."""
+        """The clusters whose users kept their prompts, and gave answers that fit any. A release may guess those."""
         rises = defaultdict[str | None, list[float]](list)
         for report in self._reports.values():
             if report.swapped_losses and not report.is_new_work:
