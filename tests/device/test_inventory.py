@@ -280,6 +280,14 @@ def test_a_rewritten_file_that_keeps_its_order_or_all_its_lines_leaves_no_doubt(
     assert (machine.night(), machine.called_saved()) == ([each for each in lines if each >= 200], lines)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few repeats explain many matches in a small file")
+def test_a_small_file_with_a_repeat_is_not_trained_again_when_it_is_shuffled_among_new_lines():
+    machine = Machine(day=[*run(0, 17), 0])
+    machine.night()
+    machine.files["day"] = random.Random(0).sample(machine.files["day"] + NEW, 68)
+    assert sorted(machine.night()) == NEW
+
+
 def test_a_file_that_is_sorted_is_not_trained_again_on_a_device_whose_other_lines_repeat():
     machine = Machine(scans=random.Random(0).choices(run(1000, 1200), k=500), day=run(0, 200))
     machine.night()
