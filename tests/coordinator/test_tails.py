@@ -155,6 +155,40 @@ def test_what_is_trained_after_an_unmeasured_first_night_is_judged_as_a_tail(rep
     assert (fleet.cluster.released.weights == first) == bool(set_aside) and fleet.cluster.set_aside == set_aside
 
 
+def after_a_night_that_nobody_measured(labels: str, trainers: int) -> tuple[Fleet, str]:
+    """Some devices then train `spoilt` labels. No version but that night's knows its own, nor forgets the first's."""
+    (fleet := Fleet(5)).night("right")
+    fleet.work(labels)
+    unmeasured, loss = fleet.cluster.head.weights, fleet.loss
+    assert fleet.review().outcome == "unmeasured"
+    if labels == "more":
+        fleet.loss = lambda weights, of: GOOD if weights and of == "right" else loss(weights, of)
+    fleet.work("spoilt" if labels == "more" else "right", idle=[*fleet.kinds][trainers:])
+    for name in fleet.cluster.measuring.awaited[:]:
+        fleet.measure(name)
+    if fleet.cluster.tail and (harm := judging.harm_of_tail(fleet.state, "c1")):
+        fleet.propose(r.CutTail("c1", 3, fleet.cluster.head.weights, harm))
+    return fleet, unmeasured
+
+
+def test_after_a_first_release_one_device_does_not_undo_a_night_that_nobody_measured(tmp_path):
+    fleet, unmeasured = after_a_night_that_nobody_measured("more", trainers=1)
+    assert fleet.review().outcome == "released" and fleet.cluster.released.weights == unmeasured
+    assert fleet.cluster.set_aside == 8 and not fleet.breaches(tmp_path)
+
+
+@pytest.mark.parametrize("trainers", [1, 2, 5])
+def test_but_devices_may_put_such_a_nights_wrong_labels_right(trainers):
+    fleet, unmeasured = after_a_night_that_nobody_measured("wrong", trainers)
+    assert fleet.review().outcome == "released" and fleet.cluster.released.weights != unmeasured
+    assert not fleet.cluster.set_aside
+
+
+def test_and_once_most_of_them_have_trained_again_their_own_examples_guard_it():
+    fleet, _ = after_a_night_that_nobody_measured("more", trainers=3)
+    assert not fleet.cluster.tail and fleet.cluster.fresh_nights(3) == [3]
+
+
 def harm_by_set(fleet: Late, last: float, before: float, released: float = UNTRAINED) -> str:
     new, earlier, in_use, base = (
         Marks(np.full(50, loss), np.full(50, float(loss < 1))) for loss in (last, before, released, UNTRAINED)

@@ -11,15 +11,15 @@ from msgspec.structs import replace
 from fleettune.ledger import lineage, serving, tails, witnesses
 from fleettune.ledger.records import CutTail, EvaluationSet, Measurement, NameCluster, Release, Rollback
 from fleettune.ledger.review import Review
-from fleettune.ledger.state import Cluster, State, Tail, Version
+from fleettune.ledger.state import Cluster, State, Version
 
 KEPT_REVIEWS = 30
 
 
 def begin_round(state: State, secret: int) -> None:
     state.round.secret = secret
-    for cluster in state.clusters.values():
-        cluster.measuring, cluster.tail = None, None if cluster.has_own_release else cluster.tail
+    for name, cluster in state.clusters.items():
+        cluster.measuring, cluster.tail = None, tails.at_opening(state, name)
 
 
 def count_work(cluster: Cluster, device: str, examples: int) -> None:
@@ -34,6 +34,7 @@ def begin_measuring(state: State) -> None:
         witnesses.take_attendance(state, name)
         if cluster.unreviewed and not cluster.ended:
             cluster.measuring, cluster.spare = witnesses.summon(state, name, most_are_done), None
+            tails.at_close(state, cluster)
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
         elif _is_out_of_reach(state, name, highest):
@@ -97,8 +98,6 @@ def review(state: State, record: Review) -> str | None:
         _renumber_release(state, cluster)
     if not (record.outcome == "unmeasured" and record.is_unheard):
         cluster.tail = None
-    elif not cluster.has_own_release:
-        cluster.tail = cluster.tail or Tail(cluster.head, {})
     cluster.measuring, cluster.is_chosen_by_hand = None, False
     cluster.reviews = [*cluster.reviews, replace(record, strays=[])][-KEPT_REVIEWS:]
     if cluster.has_own_release:

@@ -129,6 +129,8 @@ class Measuring(Struct):
     """For the operator, if the night's tail was cut off."""
     retired: dict[str, Version] = {}
     """What trainers that are no guests keep of a retired cluster. They measure it when there is no `candidate`."""
+    unheard_night: int = 0
+    """The last one, if too few measured it and all that came after it is a tail."""
 
     @property
     def has_quorum(self) -> bool:
@@ -221,9 +223,11 @@ class Cluster(Struct):
         return released[: next((1 + at for at, each in enumerate(released) if each.outcome != "released"), None)]
 
     def fresh_nights(self, tonight: int) -> list[int]:
-        """Tonight, and before a first release the unmeasured nights that it builds on."""
+        """Tonight, and the unmeasured nights that it builds on: after a first release, only one that guards a tail."""
+        if self.has_own_release:
+            return [tonight, *filter(None, [self.measuring and self.measuring.unheard_night])]
         waiting = takewhile(lambda each: each.outcome == "unmeasured", reversed(self.reviews))
-        return [tonight, *(each.round for each in waiting if not self.has_own_release)]
+        return [tonight, *(each.round for each in waiting)]
 
     def stint_of(self, leg: int) -> Stint | None:
         return next((each for each in reversed(self.stints) if each.began_in < leg), None)
