@@ -17,12 +17,13 @@ from fleettune.ops.transcript import lines
 from fleettune.wire import fleet_pb2 as pb
 from tests.coordinator.test_releases import BAD, GOOD, GUESS, SWAPPED, UNTRAINED, Fleet
 from tests.lab.audit.test_old_faults import breaches
+from tests.support.scripted import NO_LEAD
 
 
 class Late(Fleet):
     """Each device trains 8 examples in time. Then d1 goes on with that leg for 8 more, and d0 has one of 32."""
 
-    def train_with_a_tail(self) -> None:
+    def train_with_a_tail(self, together: bool = False) -> None:
         self.open()
         self.labels[self.state.round.number] = "right"
         if not self.state.clusters:
@@ -32,6 +33,9 @@ class Late(Fleet):
             self.held[name].append(pb.HeldBack(night=self.state.round.number, cluster="c1"))
             if name != "d1":
                 self.leg(name, "c1", 8)
+        if together:
+            legs = [r.LegSteps(self.assign(name, "c1").number, name, 0, ()) for name in ("d2", "d3")]
+            self._publish("c1", [], r.ReplicaUpdate(self.state.number, legs, 0, bytes(256), NO_LEAD))
         self.spanning = self.assign("d1", "c1")
         self.train(self.spanning, 8)
         self.publish("c1")
@@ -184,9 +188,27 @@ def test_but_devices_may_put_such_a_nights_wrong_labels_right(trainers):
     assert not fleet.cluster.set_aside
 
 
-def test_and_once_most_of_them_have_trained_again_their_own_examples_guard_it():
-    fleet, _ = after_a_night_that_nobody_measured("more", trainers=3)
-    assert not fleet.cluster.tail and fleet.cluster.fresh_nights(3) == [3]
+@pytest.mark.parametrize("earlier_nights", [0, 1])
+def test_once_devices_train_together_again_a_cut_takes_only_their_own_nights_tail(earlier_nights):
+    fleet = Late(5)
+    for _ in range(earlier_nights):
+        fleet.night("right")
+    fleet.work("right")
+    assert fleet.review().outcome == "unmeasured"
+    fleet.train_with_a_tail(together=True)
+    assert fleet.end(THIEF, *[HARMED] * 4) and fleet.review().outcome == "released"
+    assert fleet.cluster.released.weights == fleet.before.weights and fleet.cluster.set_aside == 40
+
+
+def test_a_fleet_that_corrects_an_unmeasured_first_night_one_device_at_a_time_is_not_cut_off():
+    (fleet := Fleet(3)).work("wrong")
+    assert fleet.review().outcome == "unmeasured"
+    fleet.work("right")
+    for name in fleet.kinds:
+        losses = {"losses": [BAD] * 8 + [GOOD], "before_tail_losses": [GOOD] * 8 + [BAD]}
+        tonights = {"base_losses": [UNTRAINED], "swapped_losses": [BAD], "candidate_losses": []}
+        fleet.measure(name, nights=[1] * 8 + [2], released_losses=[UNTRAINED] * 9, **losses, **tonights)
+    assert not (fleet.cluster.tail and judging.harm_of_tail(fleet.state, "c1"))
 
 
 def harm_by_set(fleet: Late, last: float, before: float, released: float = UNTRAINED) -> str:

@@ -34,7 +34,7 @@ def begin_measuring(state: State) -> None:
         witnesses.take_attendance(state, name)
         if cluster.unreviewed and not cluster.ended:
             cluster.measuring, cluster.spare = witnesses.summon(state, name, most_are_done), None
-            tails.at_close(state, cluster)
+            tails.at_close(cluster)
             if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
         elif _is_out_of_reach(state, name, highest):

@@ -279,7 +279,7 @@ def _publish(state: State, record: r.Publish) -> Verdict:
     tokens = cluster.head.tokens
     if replica := record.replica:
         tokens = replica.tokens
-        tails.follow(state, record.cluster, replica.is_in_tail)
+        tails.follow(state, record.cluster, replica)
         for each in replica.legs:
             allowance.count_stored(state, record.cluster, each)
     version = record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens

@@ -160,6 +160,7 @@ class Tail(Struct):
     """The examples in that version of each leg that was under way."""
     saved: dict[str, int] = {}
     """Each device's acknowledged examples whose passes came after it."""
+    is_from_an_opening: bool = False
 
 
 class Cluster(Struct):

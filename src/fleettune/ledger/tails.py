@@ -5,8 +5,9 @@ from before the tail is kept and measured too. If the tail has done harm it is c
 The one with the tail is kept for the operator, who may know that it was honest.
 
 Before a cluster's first release nothing else would show the harm, so a tail that too few measured is kept for the next
-verdict, and whatever is trained until then is part of it. If such a night had none, or after a first release, one
-begins where it ended. After a release that lasts only until most devices have trained again.
+verdict, and whatever is trained until then is part of it.
+
+After any other night that too few measured, the next opens in a tail, which ends once devices train together again.
 """
 
 from collections import Counter
@@ -14,7 +15,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from fleettune.ledger import lineage, stints
-from fleettune.ledger.records import Measurement
+from fleettune.ledger.records import Measurement, ReplicaUpdate
 from fleettune.ledger.state import Cluster, Leg, State, Tail
 
 NAMED = 3
@@ -25,24 +26,27 @@ def at_opening(state: State, name: str) -> Tail | None:
     if cluster.tail and not cluster.has_own_release:
         return cluster.tail
     unheard = (each.weights for each in cluster.reviews[-1:] if each.outcome == "unmeasured" and each.is_unheard)
-    return _from_the_head(state, name) if cluster.head.weights in unheard and not cluster.ended else None
+    if cluster.head.weights in unheard and not cluster.ended:
+        return replace(_from_the_head(state, name), is_from_an_opening=True)
+    return None
 
 
-def at_close(state: State, cluster: Cluster) -> None:
-    if (tail := cluster.tail) and tail.before.weights == cluster.head.weights:
-        cluster.tail = None
-    elif cluster.measuring and cluster.has_own_release and _is_carried(state, cluster):
-        cluster.measuring.unheard_night = cluster.reviews[-1].round
-
-
-def follow(state: State, name: str, is_in_tail: bool) -> None:
-    """Called before the head takes in more steps."""
-    cluster = state.clusters[name]
-    if _is_carried(state, cluster):
-        trainers = (each for each in cluster.served if name in state.devices[each].pulls)
-        if cluster.has_own_release and 2 * sum(1 for _ in trainers) > len(cluster.served):
+def at_close(cluster: Cluster) -> None:
+    if cluster.measuring and (tail := cluster.tail) and tail.is_from_an_opening:
+        if tail.before.weights == cluster.head.weights:
             cluster.tail = None
-    elif not is_in_tail:
+        elif cluster.has_own_release:
+            cluster.measuring.unheard_night = cluster.reviews[-1].round
+
+
+def follow(state: State, name: str, steps: ReplicaUpdate) -> None:
+    """Called before the head takes in these."""
+    cluster = state.clusters[name]
+    if cluster.tail and cluster.tail.before.number < state.round.opened_in:
+        are_together = len({each.device for each in steps.legs}) > 1
+        if not (cluster.tail.is_from_an_opening and are_together):
+            return
+    if not steps.is_in_tail:
         cluster.tail = None
     elif cluster.tail is None and cluster.head.weights != cluster.stints[-1].first_weights:
         cluster.tail = _from_the_head(state, name)
@@ -73,10 +77,6 @@ def cut(state: State, name: str, why: str) -> None:
 def _from_the_head(state: State, name: str) -> Tail:
     legs = (leg for leg in state.legs.values() if leg.assignment.cluster == name)
     return Tail(state.clusters[name].head, {leg.number: leg.stored_examples for leg in legs if leg.stored_examples})
-
-
-def _is_carried(state: State, cluster: Cluster) -> bool:
-    return bool(cluster.tail and cluster.tail.before.number < state.round.opened_in)
 
 
 def _of_earlier_version(report: Measurement, weights: str) -> Measurement:

@@ -65,7 +65,8 @@ def harm_of_tail(state: State, name: str, evaluated: Evaluated | None = None, be
     forgotten = [each.before_tail_E - each.released_E for each in evidence.earlier]
     if cluster.measuring.unheard_night and forgotten and evidence.rise(forgotten) != Rise.NONE:
         return ""  # that night may be the spoilt one
-    pairs = [(each.new_E, each.before_tail_E) for each in evidence.unreleased]
+    is_the_fleets = cluster.tail and cluster.tail.is_from_an_opening and evidence.tonight  # one device at a time
+    pairs = [(each.new_E, each.before_tail_E) for each in (evidence.tonight if is_the_fleets else evidence.unreleased)]
     harm = evidence.rise([new_E - old_E for new_E, old_E in pairs]) if evidence.can_judge_a_tail else Rise.UNCLEAR
     if evaluated and before and _speaks_for_the_earlier_version(evaluated, before):
         new_E, old_E = badness(evaluated.new.losses_E), badness(before.losses_E)
