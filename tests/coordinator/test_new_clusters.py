@@ -39,6 +39,18 @@ def test_devices_that_have_lost_their_earlier_examples_found_no_new_task(labels)
     assert fleet.night(labels) == "unmeasured" and fleet.cluster.released.weights == good.weights
 
 
+@pytest.mark.parametrize(("is_named", "outcome"), [(False, "unmeasured"), (True, "changed")])
+def test_one_device_that_has_left_the_others_does_not_confirm_its_own_change_of_answers(is_named, outcome):
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    assert fleet.night("wrong", off=["d1", "d2"]) == "held"
+    if is_named:
+        fleet.propose(r.NameCluster("c2", "its own"))
+    assert fleet.night("wrong", off=["d1", "d2"]) == outcome
+    assert fleet.knows[fleet.state.clusters[told(fleet)].released.weights] == ("wrong" if is_named else "right")
+
+
 def test_it_is_compared_with_the_adapter_in_use_and_not_with_one_that_its_devices_have_left():
     fleet = after_a_change_of_task()
     good, fleet.home = fleet.cluster.released, fleet.found("c2")

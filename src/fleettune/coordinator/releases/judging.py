@@ -116,6 +116,9 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
         verdict = _by_devices(evidence, is_first, may_be_other_work, trusted[0].drift if trusted else 0.0)
     else:
         verdict = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
+    if verdict.outcome == "changed" and _is_one_against_its_home(state, cluster, evidence):
+        why = "one device gives other answers than those that it has left"
+        verdict = Verdict("unmeasured", f"{why}. If its work is another task, release it or give it a name")
     scores, dissent = None, ""
     is_same_task = measuring.examiner in (None, measuring.home) and (evidence.is_same_work or not settings.held_back)
     if evaluated and measuring.examiner and not (is_same_task or cluster.evaluation_set):
@@ -149,6 +152,14 @@ def _succeeds_a_retired_cluster(state: State, cluster: Cluster, measuring: Measu
         return state.clusters[measuring.home].ended
     retired = (each.released.weights for each in state.clusters.values() if each.ended)
     return cluster.stands_in and measuring.released.weights in retired
+
+
+def _is_one_against_its_home(state: State, cluster: Cluster, evidence: Evidence) -> bool:
+    """Whether a new cluster's only witness comes from one that still serves other devices."""
+    home = cluster.measuring and cluster.measuring.home
+    if not home or cluster.label or state.clusters[home].ended or evidence.heard != 1:
+        return False
+    return bool(state.clusters[home].served.keys() - cluster.unreviewed.keys())
 
 
 def _may_be_old_work(state: State, cluster: Cluster, evidence: Evidence) -> bool:
