@@ -226,7 +226,8 @@ class Cluster(Struct):
     def fresh_nights(self, tonight: int) -> list[int]:
         """Tonight, and the unmeasured nights that it builds on: after a first release, only one that guards a tail."""
         if self.has_own_release:
-            return [tonight, *filter(None, [self.measuring and self.measuring.unheard_night])]
+            unheard = self.measuring.unheard_night if self.measuring else 0
+            return [tonight, unheard] if unheard else [tonight]
         waiting = takewhile(lambda each: each.outcome == "unmeasured", reversed(self.reviews))
         return [tonight, *(each.round for each in waiting)]
 
