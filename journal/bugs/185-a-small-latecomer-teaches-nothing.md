@@ -52,4 +52,4 @@ The fix is this attempt, with a limit on the length that it adds.
 `test_so_are_those_of_a_latecomer_with_a_few_dozen_examples` is expected to fail.
 
 **Cost.** After a fleet that answers well, a thief's small passes in the tail get further too. Swapped labels in passes of two, which had done no harm, left 11 of 16 right on one of those two replicas, as passes of eight did already.
-With real servers [such a tail was cut off](145-made-up-labels-spoil-a-tail.md), as was one of a made-up label, and devices got 64 of 64. [The benchmark's thieves](../../benchmarks/results/late-work.md) cost what they did. A version's `lead` has one more number.
+With real servers [such a tail was cut off](145-made-up-labels-spoil-a-tail.md), as was one of a made-up label, and devices got 64 of 64. [The benchmark's thieves](../../benchmarks/results/late-work.md) cost 0.04 or less. A version's `lead` has one more number.
