@@ -16,6 +16,7 @@ A rise counts only beyond a loss of ln 2, below which the right answer is likeli
 **The second fix.** In a small cluster, a latecomer with only labels of its own can truly spoil the fleet's answers: 11 of 32 were left in one run with no cut. Nothing tells it from a thief, so it is still cut off, and `status` names it.
 But that was for good. Now the version with the tail is kept until a later night closes. It can be tried and exported as a held one can, and `release --with-tail` overrules the cut as `release` does a hold.
 It has an option of its own, since a plain `release` after a hold must not bring a thief's tail back.
+A tester of this fix found that after such a release was rolled back, the version that was kept for its night was still the one with the tail. It is now the one without.
 
 **Test.** `tests/coordinator/test_tails.py`, and with the real commands `tests/ops/operator/test_spoilt_tail.py`.
 

@@ -315,6 +315,9 @@ def test_a_tail_that_was_taken_by_mistake_can_be_rolled_back():
     fleet.propose(r.Release("c1", last.number)), fleet.propose(r.Rollback("c1", without))
     assert fleet.cluster.released.weights == fleet.before.weights and fleet.cluster.set_aside == 40
     assert [each.outcome for each in fleet.cluster.reviews] == ["released", "released", "withdrawn"]
+    fleet.knows[fleet.before.weights] = "right"
+    fleet.night("right")
+    assert not is_rejected(fleet, r.Rollback("c1", without)) and last.weights not in needed_blobs(fleet.state)
 
 
 def test_a_tail_is_not_taken_at_the_cost_of_a_later_night_and_goes_when_that_closes():

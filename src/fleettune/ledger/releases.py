@@ -159,8 +159,10 @@ def roll_back(state: State, record: Rollback) -> str | None:
         return f"version {record.version} of {record.cluster} is not kept"
     if (verdict := cluster.review_of(target)) and verdict.outcome == "held":
         return f"version {record.version} was held, and a rollback does not release it"
-    if target == cluster.spare and not verdict:
-        return f"version {record.version} has a tail that was cut off, and a rollback does not release it"
+    if target == cluster.spare:
+        if not verdict:
+            return f"version {record.version} has a tail that was cut off, and a rollback does not release it"
+        cluster.kept[verdict.round] = target
     lineage.begin(state, record.cluster, target, f"{record.cluster} was rolled back to version {target.number}", _all)
     for index, each in enumerate(cluster.reviews):
         if each is verdict:
