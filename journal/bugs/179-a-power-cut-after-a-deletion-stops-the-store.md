@@ -1,6 +1,6 @@
 # 179. A power cut just after a deletion leaves a sound store unable to start
 
-**Open** in part: the store still waits if fewer than two disks show what happened. The runbook promises that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
+**Open** in part: the store still waits if a node was also far behind, or has lost its disk. The runbook promises that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
 
 **Showed.** Each node had its own ext4 file system, which was shut down so that unsynced writes were really lost. After 24 blobs, a restart, the deletion of the last 6 and a cut of all three
 a second later, every gate said "more than one disk is damaged" and went on waiting. Under load, one cut ended with "the newest log lacks older messages, and no peer has them all", and no blob could be written.
@@ -16,11 +16,11 @@ that file, and writes a tombstone to a new one to remember where the stream ends
 
 - `store/shortening.py` calls a disk *shortened* if its files end before its snapshot, its newest file holds no message, and its Raft log, after the snapshot, deletes a blob or trims all that
   the snapshot has. Its index is dropped, so the node is merely behind and no longer "damaged". If a peer can lead or supply the messages, that is all.
-- Otherwise `_missing_end` in `gate_rules.py` needs two shortened disks. Only one is bad at a time, so what both lack was deleted. The one with the earliest snapshot first copies
+- Otherwise `_missing_end` in `gate_rules.py` needs two shortened disks, and [a third whose log reaches their snapshots](new-two-fetching-disks-passed-for-shortened.md). What both lack was then deleted. The one with the earliest snapshot first copies
   whatever more the other has, and then appends the tombstone. Its own log has all that came later, and the others catch up from it.
 
 With real cuts the store now starts by itself, every kept blob is on all three nodes, no deleted one is back, and a scrub is clean: after a deletion, of the newest blobs or of all; after a trim;
-with three different snapshots; with one disk emptied; with one node long away; with one or two nodes cut; and with a second cut just after the start.
+with three different snapshots; with one or two nodes cut; and with a second cut just after the start.
 With the newest file removed from all three disks and no deletion, it still waits, and no message file changes. Those trials also found [zeros that were taken for damage](new-zeros-after-a-power-cut-were-taken-for-damage.md).
 
 **Not done.**

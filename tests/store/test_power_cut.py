@@ -9,7 +9,7 @@ import pytest
 from fleettune.store.blocks import oldest_first
 from fleettune.store.damage import find_damage
 from fleettune.store.gate_rules import Report, Step, decide
-from fleettune.store.positions import messages_folder, stream_path
+from fleettune.store.positions import Holding, messages_folder, stream_path
 from fleettune.store.shortening import find_shortened
 from tests.store.test_gate_rules import stopped
 from tests.store.test_gate_stall import BEHIND, FETCHING, LEADER, lose_messages
@@ -58,7 +58,7 @@ async def start_with_no_alarm(trio: Trio, capfd) -> None:
     assert asides(trio) == [0, 0, 0]
 
 
-@pytest.mark.parametrize("third", ["likewise", "emptied", "with a later snapshot"])
+@pytest.mark.parametrize("third", ["likewise", "with a later snapshot"])
 async def test_the_store_starts_after_a_power_cut_just_after_its_newest_blobs_were_deleted(tmp_path, capfd, third):
     async with running_trio(tmp_path) as trio:
         blobs = await fill(trio, 12)
@@ -69,8 +69,6 @@ async def test_the_store_starts_after_a_power_cut_just_after_its_newest_blobs_we
         await delete(trio, blobs, slice(9, None))
         blobs |= await fill(trio, 2)
         await cut_the_power_once_the_newest_file_is_gone(trio)
-        if third == "emptied":
-            trio.swap_disk(0, None)
 
         await start_with_no_alarm(trio, capfd)
         assert await lacking(trio, blobs) == [0, 0, 0]
@@ -158,7 +156,9 @@ async def test_a_peers_files_are_not_copied_as_they_are_if_the_cut_has_left_a_ho
 
 
 def shortened(index: int, last: int, needed: int) -> Report:
-    return replace(stopped(index, blobs=(9, last, needed), log=(1, 0, 0)), shortened=("blobs",))
+    report = stopped(index, blobs=(9, last, needed), log=(1, 0, 0))
+    holdings = report.holdings | {"blobs": Holding("blobs", last, needed, snapshot=(1, needed))}
+    return replace(report, holdings=holdings, shortened=("blobs",))
 
 
 def steps(*reports: Report) -> list[Step]:
@@ -166,16 +166,23 @@ def steps(*reports: Report) -> list[Step]:
 
 
 def test_the_end_is_marked_at_the_earliest_snapshot_whose_log_has_all_that_came_later():
-    behind = stopped(2, blobs=(2, 6, 0), log=(1, 0, 0))
-    assert steps(shortened(0, 4, 8), shortened(1, 4, 7), behind) == [Step.WAIT, Step.MARK_END, Step.WAIT]
+    assert steps(shortened(0, 4, 8), shortened(1, 4, 7), shortened(2, 4, 8)) == [Step.WAIT, Step.MARK_END, Step.WAIT]
 
 
 def test_a_node_first_copies_the_messages_that_another_shortened_disk_still_has():
     source = shortened(0, 6, 8)
-    copy = decide(shortened(1, 4, 7), [source, stopped(2)], 2).copy
+    copy = decide(shortened(1, 4, 7), [source, shortened(2, 4, 8)], 2).copy
     assert copy and (copy.source, copy.paths) == (source, (stream_path("blobs"),))
 
 
 def test_one_shortened_disk_proves_nothing():
     fetching = stopped(1, blobs=(9, 4, 8), log=(1, 0, 0))
     assert Step.MARK_END not in steps(shortened(0, 4, 8), fetching, stopped(2))
+
+
+EMPTY, OLD = stopped(2), stopped(2, blobs=(2, 3, 0), log=(1, 0, 0))
+
+
+@pytest.mark.parametrize("third", [EMPTY, OLD], ids=["empty", "old"])
+def test_nor_do_two_beside_an_empty_or_old_one_since_both_may_have_been_fetching_from_it(third):
+    assert Step.MARK_END not in steps(shortened(0, 4, 8), shortened(1, 4, 7), third)

@@ -243,7 +243,8 @@ def _missing_messages(reports: Sequence[Report]) -> Copy | None:
 
 
 def _missing_end(me: Report, reports: Sequence[Report]) -> Decision | None:
-    """Only one disk is bad at a time. So what two shortened ones both lack, up to the earlier snapshot, was deleted.
+    """What two shortened disks both lack, up to the earlier snapshot, was deleted, if the third's log reaches theirs.
+    If it does not, it may be in the place of a leader's from which both were fetching.
 
     The node with that snapshot notes so, once it has all that the others have. It is then whole, and its Raft log has
     whatever came later.
@@ -251,6 +252,8 @@ def _missing_end(me: Report, reports: Sequence[Report]) -> Decision | None:
     for group in _groups(reports):
         shortened = [each for each in reports if group in each.shortened]
         if len(shortened) < 2 or _able_to_lead(reports, group):
+            continue
+        if min(each.position(group) for each in reports) < max(each.holdings[group].snapshot for each in shortened):
             continue
         source = max(shortened, key=lambda each: each.holdings[group].last)
         target = min(shortened, key=lambda each: (each.holdings[group].needed, -each.holdings[group].last))
