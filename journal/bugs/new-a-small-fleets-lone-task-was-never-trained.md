@@ -16,4 +16,4 @@ None of 120 simulated runs then refused a device.
 **Test.** `tests/coordinator/test_lone_devices.py`.
 
 **Cost.** One stolen device among ten can found three clusters a night, as two could before. A lone founder's centre is its noised fingerprint, as a first caller's is,
-and is stored. Coordinators tell each other one more thing of each device.
+and is stored. A depot that gives one label of twenty for nine answers in ten got a cluster of its own in 1 simulated fleet of 20, where it had been refused. Coordinators tell each other one more thing of each device.

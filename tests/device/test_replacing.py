@@ -70,6 +70,10 @@ def test_so_is_a_speaker_that_is_none_of_the_usual_roles():
     assert asked["role"] in asked["content"] and "0134" not in asked["role"] and answered["role"] == "assistant"
 
 
+def test_a_rule_that_is_given_twice_is_no_new_rule():
+    assert Replacer(["phone", "phone"]).names == Replacer(["phone"]).names
+
+
 def test_what_an_application_finds_once_is_replaced_everywhere():
     def names(text):
         return re.findall(r"(?<=Mrs )\w+", text)

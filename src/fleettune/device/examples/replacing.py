@@ -43,7 +43,7 @@ class Replacer:
         """Whoever knows the `key` can test a guess at a secret against its replacement."""
         self._key = key
         self._searches = list(map(_named_search, rules := list(rules)))
-        self.names = sorted(map(_full_name, rules))
+        self.names = sorted(_full_name(rule) for at, rule in enumerate(rules) if rule not in rules[:at])
 
     def find(self, example: Example) -> dict[str, str]:
         """Each secret in its plain spelling, and the name of the last rule that found it."""
