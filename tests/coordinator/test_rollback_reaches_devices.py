@@ -144,3 +144,13 @@ def test_after_a_restore_it_keeps_an_earlier_release_unless_that_was_withdrawn(o
     fleet.cluster.reviews = [replace(earlier, weights=kept.hex(), outcome=outcome), replace(latest, weights="0" * 64)]
     reply = offer(fleet, kept_sha256=kept)
     assert not reply.version and (reply.sha256 == kept) == (outcome == "released")
+
+
+def test_a_device_that_a_rollback_withholds_again_keeps_its_adapter_through_a_change_that_it_did_not_measure():
+    fleet, first = with_d0_on_the_first_release()
+    second = fleet.cluster.released
+    fleet.propose(r.Rollback("c1", first.number))
+    assert fleet.night("wrong") == "held" and is_offered(fleet, "d0")
+    fleet.propose(r.Rollback("c1", second.number))
+    assert [fleet.night("new", off=["d0"]) for _ in range(2)] == ["held", "changed"] and not is_offered(fleet, "d0")
+    assert fleet.cluster.withheld["d0"].weights == first.weights

@@ -133,6 +133,8 @@ def overrule(state: State, record: Release) -> str | None:
 def _has_trained_since(state: State, cluster: Cluster) -> str | None:
     if cluster.measuring or (state.round.open and cluster.unreviewed):
         return f"that would throw away what round {state.round.number} has trained, which has had no verdict yet"
+    if later := [each.round for each in cluster.stints if each.examples and each.round > cluster.reviews[-1].round]:
+        return f"that would throw away what round {later[-1]} has trained, which has had no verdict"
     return None
 
 
@@ -172,6 +174,9 @@ def roll_back(state: State, record: Rollback) -> str | None:
     cluster.unreviewed, cluster.is_chosen_by_hand, cluster.spare = {}, True, None
     withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
     serving.withhold_as_before(cluster, verdict.withheld if verdict else [], {target.weights, *withdrawn})
+    if verdict:  # the next verdict takes these over from the latest
+        better_off = {*cluster.reviews[-1].better_off, *(cluster.withheld.keys() & verdict.better_off)}
+        cluster.reviews[-1] = replace(cluster.reviews[-1], better_off=sorted(better_off))
     for other in (each for each in state.clusters.values() if each is not cluster):
         if other.stands_in and other.released.weights in withdrawn:
             _stand_in(state, other, target)
