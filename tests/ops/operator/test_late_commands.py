@@ -1,16 +1,23 @@
 """An operator's commands beside a restore, a long delay, and the sweep."""
 
+import asyncio
 from copy import deepcopy
 from types import SimpleNamespace
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
+from click.testing import CliRunner
 
 from fleettune.aggregator.sweep import garbage
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.ledger.state import Version
+from fleettune.ops.operator import session
+from fleettune.ops.operator.commands.tasks import retire
 from fleettune.ops.operator.retirements import note_retirements, retirements_since
 from fleettune.ops.operator.rollbacks import note_rollback, rollbacks_since
+from fleettune.wire.fingerprint import WIDTH, encode_centre
 from tests.support.states import Script
 
 GOOD, BAD = Version(1, 1, "version-c1.1.good"), Version(2, 2, "version-c1.2.bad")
@@ -56,6 +63,29 @@ def test_a_restore_keeps_a_retirement_and_gives_its_devices_to_no_other_heir(tmp
         note_retirements(deployment, live.state)
     restored.write(r.Restored(1, retirements=retirements_since(deployment, restored.state)))
     assert restored.state.centres == centres
+
+
+@pytest.mark.parametrize(
+    "is_given_again",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no note"))],
+)
+def test_a_restore_keeps_a_retirement_that_was_killed_after_its_record(tmp_path, monkeypatch, is_given_again):
+    live, deployment = Script(), SimpleNamespace(authority=tmp_path)
+    for at, cluster in enumerate(live.state.clusters.values()):
+        cluster.centres = [encode_centre(np.full(WIDTH, at / 100))]
+    backup = deepcopy(live.state)
+
+    async def propose(record):
+        if verdict := live.write(record):
+            return verdict
+        monkeypatch.setattr("fleettune.ops.operator.retirements.add_note", Mock(side_effect=KeyboardInterrupt))
+
+    for _ in range(1 + is_given_again):
+        ledger = SimpleNamespace(state=live.state, propose=propose)
+        monkeypatch.setattr(session, "on_ledger", lambda _, work, on=ledger: asyncio.run(work(deployment, None, on)))
+        assert CliRunner().invoke(retire, ["c1"]).exit_code and live.state.clusters["c1"].ended
+        monkeypatch.undo()
+    assert [(each.cluster, each.nearest) for each in retirements_since(deployment, backup)] == [("c1", "c2")]
 
 
 def test_a_restore_retires_no_namesake_from_another_history(tmp_path):
