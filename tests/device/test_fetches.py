@@ -13,8 +13,12 @@ from msgspec.structs import replace
 from fleettune.device import adapter
 from fleettune.device.adapter import Adapters, fetch_adapter
 from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.disk import Disk
+from fleettune.device.limits import Limits
+from fleettune.device.releases import Subscription
+from fleettune.ledger.state import Version
 from fleettune.wire import fleet_pb2 as pb
-from tests.device.test_adapter import CONFIG, Coordinator, coordinator, in_use  # noqa: F401
+from tests.device.test_adapter import CONFIG, Coordinator, coordinator, in_use, subscribed  # noqa: F401
 
 DAY_S = 86_400
 
@@ -144,3 +148,41 @@ def test_every_device_gets_a_turn_though_the_fleets_downloads_take_two_days(coor
         assert len(tonight) < 70
         fetched |= tonight
     assert len(fetched) == 100
+
+
+def named_base(folder: Path) -> str | None:
+    return json.loads((folder / "adapter/adapter_config.json").read_text())["base_model_name_or_path"]
+
+
+def test_later_releases_name_the_base_model_as_the_application_did(coordinator, monkeypatch):  # noqa: F811
+    coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
+    fetch_adapter(coordinator.folder, "/models/small")
+    wake = subscribed(coordinator, Limits(), "c1")
+    coordinator.release("c1", 6), wake()
+    assert (in_use(coordinator), named_base(coordinator.folder)) == (6, "/models/small")
+    coordinator.state.clusters["c1"].released = Version(7, 2)
+    wake()
+    assert (in_use(coordinator), named_base(coordinator.folder)) == (7, "/models/small")
+
+    coordinator.state.terms.model, coordinator.state.era = "another model", 8
+    coordinator.release("c1", 9)
+    assert (coordinator.fetch(), named_base(coordinator.folder)) == (9, None)
+
+
+def test_a_device_learns_its_tasks_new_name_without_a_new_release(coordinator):  # noqa: F811
+    subscription = Subscription(coordinator, Disk(coordinator.folder), coordinator.folder, Limits())
+    coordinator.release("c1", 5)
+    for label in ("", "scales", "weights", ""):
+        coordinator.state.clusters["c1"].label = label
+        subscription.fetch(coordinator._service.announce(pb.HelloReply(), "a", CONFIG, 1.0), CONFIG)
+        facts = json.loads((coordinator.folder / "adapter/release.json").read_text())
+        assert (facts["cluster"], facts["version"]) == (label or "c1", 5)
+
+
+def test_the_adapter_that_does_nothing_is_on_the_disk_before_its_facts_say_so(coordinator, monkeypatch):  # noqa: F811
+    synced = []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    coordinator.state.clusters["c1"].released = Version(7, 2)
+    subscribed(coordinator, Limits(), "c1")()
+    *others, facts = (path.stat().st_ino for path in sorted((coordinator.folder / "adapter").iterdir()))
+    assert set(others) <= set(synced[: synced.index(facts)])

@@ -38,9 +38,9 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
 
     It waits for a coordinator as long as it takes.
 
-    `base` is where the application has the whole base model, for `AutoPeftModelForCausalLM` to find. `task` names a
-    cluster other than the one that the device is in. This is the application's own request, so the cap never
-    refuses it, but it leaves the device that much less.
+    `base` is where the application has the whole base model, for `AutoPeftModelForCausalLM` to find. Later downloads
+    name it too. `task` names a cluster other than the one that the device is in. This is the application's own
+    request, so the cap never refuses it, but it leaves the device that much less.
     """
     state = Path(state)
     if not (state / "model" / "config.json").exists():
@@ -61,9 +61,8 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
                 folder.count_fetch(night, limits.spending[1])
         if base:
             with folder.alone():
-                settings = released.folder / "adapter_config.json"
-                changed = json.loads(settings.read_bytes()) | {"base_model_name_or_path": base}
-                replace_file(settings, json.dumps(changed, indent=2).encode())
+                folder.note_base(released.folder, base)
+                _name_base(released.folder, base)
         return released
     except OSError as error:
         raise UserError(
@@ -147,7 +146,7 @@ class Adapters:
                     self._convert(offer, draft, folder)
                 remove(draft)
                 if offer.version >= self._folder.version_of(offer.cluster):
-                    self._folder.put_in_use(offer)
+                    self._put_in_use(offer)
         except OSError:
             with self._folder.alone():
                 remove(draft)
@@ -162,11 +161,16 @@ class Adapters:
         folder = self._folder.place_for(offer)
         with self._folder.alone():
             if not Facts.read(folder):
-                export_peft(initial_adapter(self._config, 1), self._config, folder, dtype="float16")
+                self._write(initial_adapter(self._config, 1), folder)
             if offer.version >= self._folder.version_of(offer.cluster):
-                self._folder.put_in_use(offer)
+                self._put_in_use(offer)
         if is_own and not self._folder.in_use.exists():
             self._folder.prefer(offer.cluster, least_version=0)
+
+    def _put_in_use(self, offer: pb.AdapterReply) -> None:
+        if base := self._folder.base_of(offer.model):
+            _name_base(self._folder.place_for(offer), base)
+        self._folder.put_in_use(offer)
 
     def _size(self, offer: pb.AdapterReply) -> int:
         return packed_size(self._config, range(self._config.layers), offer.rank, VERSION_CODEC)
@@ -197,10 +201,18 @@ class Adapters:
             for layer in range(self._config.layers):
                 part = unpack(file.read(size), self._config, range(layer, layer + 1), offer.rank, VERSION_CODEC)
                 adapter |= {key: Factors(a.astype("float16"), b.astype("float16")) for key, (a, b) in part.items()}
+        self._write(adapter, folder)
+
+    def _write(self, adapter: Adapter, folder: Path) -> None:
         export_peft(adapter, self._config, folder, dtype="float16")
         for path in folder.iterdir():
             with path.open("rb") as file:
                 os.fsync(file.fileno())
+
+
+def _name_base(folder: Path, base: str) -> None:
+    settings = json.loads((path := folder / "adapter_config.json").read_bytes())
+    replace_file(path, json.dumps(settings | {"base_model_name_or_path": base}, indent=2).encode())
 
 
 def _size_of(draft: Path) -> int:

@@ -56,6 +56,7 @@ class AdapterFolder:
     def __init__(self, state: Path) -> None:
         self.in_use, self._copies = state / "adapter", state / "adapters"
         self._spent = self._copies / "fleettune-fetched.bytes"
+        self._base = self._copies / "fleettune-base.json"
 
     def link_of(self, cluster: str) -> Path:
         """The name is a server's word, so it is checked before it becomes a path."""
@@ -84,6 +85,23 @@ class AdapterFolder:
         if link.resolve() != place.resolve():
             self.make_way_for(offer)
             _point(link, Path(place.name))
+
+    def note_base(self, link: Path, base: str) -> None:
+        """Call `alone`. Where the application has the base model of that adapter."""
+        if facts := Facts.read(link):
+            replace_file(self._base, json.dumps({facts.model: base}).encode())
+
+    def base_of(self, model: str) -> str | None:
+        try:
+            return json.loads(self._base.read_bytes()).get(model)
+        except (OSError, ValueError):
+            return None
+
+    def rename(self, cluster: str, label: str) -> None:
+        if (facts := Facts.read(link := self.link_of(cluster))) and facts.cluster != label:
+            with self.alone():
+                if Facts.read(link) == facts:
+                    facts._replace(cluster=label).write(link)
 
     def make_way_for(self, offer: pb.AdapterReply) -> None:
         """Call `alone`. Of the cluster's other downloads it leaves the latest, which an application may be reading."""
