@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import Marks
-from fleettune.coordinator.releases.measurements import to_measure
+from fleettune.coordinator.releases.measurements import _may_count, counts, to_measure
 from fleettune.ledger import records as r
 from fleettune.ledger.recovery import do_without, needed_blobs
 from fleettune.ledger.state import Version
@@ -209,6 +209,31 @@ def test_a_fleet_that_corrects_an_unmeasured_first_night_one_device_at_a_time_is
         tonights = {"base_losses": [UNTRAINED], "swapped_losses": [BAD], "candidate_losses": []}
         fleet.measure(name, nights=[1] * 8 + [2], released_losses=[UNTRAINED] * 9, **losses, **tonights)
     assert not (fleet.cluster.tail and judging.harm_of_tail(fleet.state, "c1"))
+
+
+@pytest.mark.parametrize(("labels", "outcome"), [("right", "released"), ("wrong", "held")])
+@pytest.mark.parametrize("is_taken_by_hand", [False, True])
+def test_a_night_that_is_cut_off_whole_does_not_judge_the_next(labels, outcome, is_taken_by_hand):
+    (fleet := Late(3)).work("right"), fleet.review()
+    fleet.is_in_tail = True
+    fleet.open()
+    fleet.labels[2] = "wrong"
+    for name in fleet.kinds:
+        fleet.report_backlog(name, 8, "c1", measures=True)
+        fleet.held[name].append(pb.HeldBack(night=2, cluster="c1"))
+    fleet.leg("d0", "c1", 8), fleet.publish("c1"), fleet.close()
+    last, fleet.is_in_tail = fleet.cluster.head, False
+    fleet.knows[last.weights] = "wrong"
+    for name in fleet.kinds:
+        fleet.measure(name)
+    fleet.propose(r.CutTail("c1", 2, last.weights, "it did harm"))
+    assert fleet.review().outcome == "released" and fleet.knows[fleet.cluster.released.weights] == "right"
+    assert all(_may_count(fleet.state, each) for each in fleet.held["d0"])
+    if is_taken_by_hand:
+        fleet.propose(r.Release("c1", last.number))
+    fleet.open(), fleet.close()
+    assert [each.night for each in fleet.held["d0"] if counts(fleet.state, each, "c1")] == [1 + is_taken_by_hand]
+    assert (fleet.night(labels) == outcome) != is_taken_by_hand
 
 
 def harm_by_set(fleet: Late, last: float, before: float, released: float = UNTRAINED) -> str:

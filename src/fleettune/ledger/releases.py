@@ -82,7 +82,7 @@ def review(state: State, record: Review) -> str | None:
     used = cluster.measuring.released if cluster.measuring.home else witnesses.in_use(state, cluster)
     if record.scores and not cluster.has_own_release:  # a task's evaluation set follows its devices
         cluster.evaluation_set = cluster.evaluation_set or record.scores.evaluation_set
-    serving.hand_out(state, record)
+    serving.hand_out(state, record := replace(record, cut_back_to=cluster.measuring.cut_back_to))
     carried = Counter[str]()
     for saved in cluster.pending.values():
         carried[saved.device] += saved.update.work.examples

@@ -65,6 +65,13 @@ class Review(msgspec.Struct, frozen=True):
     """Whether too few measured the examples of the nights in question to judge a tail."""
     better_off: list[str] = []
     """Those of `withheld` that have measured that what they keep is better at their work."""
+    cut_back_to: int = 0
+    """If a tail was cut off, the round in which that began. The rules note it."""
+
+    @property
+    def last_taught_in(self) -> int:
+        """The night whose held-back examples stand for these weights."""
+        return self.cut_back_to or self.round
 
     @property
     def is_release(self) -> bool:

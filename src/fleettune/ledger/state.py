@@ -127,6 +127,7 @@ class Measuring(Struct):
     """Trainers that use another cluster's release, and have not had this one's. Each compares with its own."""
     notice: str = ""
     """For the operator, if the night's tail was cut off."""
+    cut_back_to: int = 0
     retired: dict[str, Version] = {}
     """What trainers that are no guests keep of a retired cluster. They measure it when there is no `candidate`."""
     unheard_night: int = 0

@@ -65,7 +65,7 @@ def cut(state: State, name: str, why: str) -> None:
     began = cluster.stint_of(tail.before.number) or cluster.stints[0]
     stints.split(cluster, tail.before, sum(tail.saved.values()))
     trained_in = began.round or next((each.round for each in cluster.reviews), night)  # a first stint has no round
-    cluster.spare = cluster.head
+    cluster.spare, measuring.cut_back_to = cluster.head, trained_in
     examples = lineage.begin(state, name, tail.before, f"the tail of round {trained_in} did harm")
     cluster.kept[night] = cluster.head
     measuring.reports = [(at, _of_earlier_version(report, tail.before.weights)) for at, report in measuring.reports]

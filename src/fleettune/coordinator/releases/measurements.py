@@ -103,14 +103,15 @@ def counts(state: State, held: pb.HeldBack, name: str, device: str = "") -> bool
     ):
         return False
     is_recent = held.night > state.round.number - KEPT_REVIEWS
-    return is_recent and any(each.round == held.night for each in state.clusters[held.cluster].trusted_reviews)
+    return is_recent and held.night in (each.last_taught_in for each in state.clusters[held.cluster].trusted_reviews)
 
 
 def _may_count(state: State, held: pb.HeldBack) -> bool:
-    """Now, or if the operator releases the night that waits."""
+    """Now, or if the operator releases the night or the tail that waits."""
     if (cluster := state.clusters.get(held.cluster)) is None:
         return held.night == state.round.number
-    return counts(state, held, held.cluster) or (cluster.is_unreleased and cluster.reviews[-1].round == held.night)
+    waiting = cluster.reviews[-1:] if cluster.is_unreleased or cluster.cut_off else []
+    return counts(state, held, held.cluster) or any(held.night in (e.round, e.last_taught_in) for e in waiting)
 
 
 def _losses(request: pb.MeasureRequest) -> list[list[float]]:
