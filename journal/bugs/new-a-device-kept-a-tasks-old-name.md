@@ -10,4 +10,4 @@
 
 **Test.** `test_a_device_learns_its_tasks_new_name_without_a_new_release`.
 
-**Cost.** A field in the protocol: each name, and 9 bytes more, in every `HelloReply` that announces releases.
+**Cost.** A field in the protocol: about 10 bytes and the name, for each release that a `HelloReply` announces.

@@ -87,9 +87,9 @@ class Subscription:
                 self._disk.save_notes()
                 self._disk.record(hello.round, "rested", **self._limits.traffic.report())
         self._prefer(hello.cluster, followed)
-        for cluster in followed.intersection(hello.released):
+        for cluster in followed.intersection(hello.labels):
             with suppress(OSError):  # a full disk: the next call tries again
-                self._adapters.rename(cluster, hello.labels.get(cluster, cluster))
+                self._adapters.rename(cluster, hello.labels[cluster] or cluster)
 
     def drop_undone(self, hello: pb.HelloReply) -> None:
         self._adapters.drop_undone(self._servers, hello.era)

@@ -852,7 +852,7 @@ class HelloReply(_message.Message):
 
     @_builtins.property
     def labels(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
-        """the operator's name for each of `released` that has one"""
+        """the operator's name for each of `released`, or an empty one"""
 
     def __init__(
         self,

@@ -37,9 +37,7 @@ class AdapterDownloads:
                 is_wanted = not cluster.ended or cluster.is_chosen_by_hand or name == hello.cluster
                 if cluster.released.number and is_wanted:
                     if is_offered(state, device, cluster):
-                        hello.released[name] = cluster.released.number
-                        if cluster.label:
-                            hello.labels[name] = cluster.label
+                        hello.released[name], hello.labels[name] = cluster.released.number, cluster.label
                         if device in cluster.served or name in state.devices[device].pulls:
                             hello.serving.append(name)
                     hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
