@@ -1,6 +1,6 @@
 """The rules for tokens, and for the devices that join with them. Each returns a reason to reject, or None."""
 
-from fleettune.ledger import serving
+from fleettune.ledger import releases, serving
 from fleettune.ledger.records import Invite, Join, Withdraw
 from fleettune.ledger.state import Device, Invitation, State
 
@@ -51,6 +51,7 @@ def join(state: State, record: Join) -> str | None:
     state.invitations[record.token].used_by[record.key] = record.device
     replace_key(state, state.devices.setdefault(record.device, Device(joined=state.number)), record.key)
     serving.note_lost_adapters(state, record.device)
+    releases.offer_again(state, record.device)
     return None
 
 

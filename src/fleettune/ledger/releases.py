@@ -35,7 +35,8 @@ def begin_measuring(state: State) -> None:
         if cluster.unreviewed and not cluster.ended:
             cluster.measuring, cluster.spare = witnesses.summon(state, name, most_are_done), None
             tails.at_close(cluster)
-            if cluster.head.number < highest:  # a device that went on to another cluster may fetch this one too
+            # A device that went on to another cluster may fetch this one too.
+            if cluster.head.number < max(highest, cluster.released.number):
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
         elif _is_out_of_reach(state, name, highest):
             _renumber_release(state, cluster)
@@ -51,6 +52,19 @@ def strike_off(state: State, device: str) -> None:
             measuring.witnesses = [each for each in measuring.witnesses if each != device]
             measuring.guests.pop(device, None)
             measuring.reports = [(at, report) for at, report in measuring.reports if report.device != device]
+
+
+def offer_again(state: State, name: str) -> None:
+    """A device that joins again has forgotten the releases that it fetched, and none may come under a lower number."""
+    device = state.devices[name]
+    followed = (each for each in device.has_trained_in if each == device.uses or not state.clusters[each].ended)
+    own = [state.clusters[each] for each in followed]
+    latest = max((cluster.released.number for cluster in own), default=0)
+    for cluster in own:
+        is_at_rest = not cluster.measuring and (cluster.released == cluster.head or not state.round.open)
+        if is_at_rest and device.highest_version <= cluster.released.number < latest:
+            _renumber_release(state, cluster)
+    device.highest_version = max(device.highest_version, latest)
 
 
 def measure(state: State, record: Measurement) -> str | None:

@@ -209,6 +209,8 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected(why)
 
     device.pulls.setdefault(record.cluster, 0.0)
+    if record.cluster not in device.has_trained_in:
+        device.has_trained_in += (record.cluster,)
     device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1
     leg = Leg(state.number, record, cluster.head, state.time, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.

@@ -290,6 +290,8 @@ class Device(Struct, gc=False):
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
+    has_trained_in: tuple[str, ...] = ()
+    """The clusters whose releases it may have fetched."""
     pulls: dict[str, float] = {}
     """Its examples that have moved each cluster in this round, handed in or not, each times its leg's weight."""
     legs: int = 0

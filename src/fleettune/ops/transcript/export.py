@@ -38,6 +38,7 @@ _CAUSES: dict[type, lines.Cause] = {
     records.Revoke: "revoke",
     records.Restored: "restore",
     records.CloseRound: "republish",
+    records.Join: "republish",
     records.CutTail: "cut",
     records.Reviewed: "hold",
     records.Release: "release",
