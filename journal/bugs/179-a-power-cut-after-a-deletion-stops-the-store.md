@@ -26,7 +26,7 @@ With the newest file removed from all three disks and no deletion, it still wait
 **Not done.**
 
 - One shortened disk looks like one that lost its newest file beside a deletion, or like a fetching node's after a cut. A tombstone there would erase messages that an absent disk still has.
-- NATS removes the empty file when it starts, so a disk shows nothing after that. If the node that wrote the tombstone is lost before another has caught up, the store waits. That was seen once, with a forced fault.
+- NATS removes the empty file when it starts, so a disk shows nothing after that. So vouching for two shortened disks, when the third machine has not survived the cut, does not bring the store back. If the node that wrote the tombstone is lost before another has caught up, the store waits. That was seen once, with a forced fault.
 - A file that was emptied only because its last chunks were sent again leaves no deletion in the log, and the store waits. This was reasoned, not reproduced. Any write would have to count as evidence, and lost files would then pass.
 - The deletion need not be of the missing blobs, whose names were in the file. If the same newest file is really lost from two disks beside a deletion and a cut, and the third cannot supply it, the store goes on without it. A scrub then names what the ledger needs.
 - NATS 2.14 syncs each write. It was not tried: the gate's rules for damage rest on 2.15's writing later messages anew.

@@ -44,7 +44,7 @@ class Machine:
     def night(self, most: int = 10**9) -> list[int]:
         """As `Device` runs it, in one leg."""
         ledger, self.inventory = self.ledger, Inventory.from_bytes(self.inventory.to_bytes())
-        sources = [Source(name, lambda x=x: [(str(n), "x") for n in x]) for name, x in self.files.items()]
+        sources = [Source(name, lambda x=x: list(map(self.line, x))) for name, x in self.files.items()]
         backlog, self.missing = Backlog(self.inventory, sources, Numbers()), 0
         if self.inventory.position != len(ledger.trained):
             self.missing = self.inventory.catch_up(len(ledger.trained), Bookmark.decrypt(ledger.bookmark, self.key))
@@ -55,6 +55,9 @@ class Machine:
             self.inventory.advance(len(ledger.trained))
         self.counts = backlog.counts
         return leg
+
+    def line(self, number: int) -> object:
+        return str(number), "x"
 
     def wipe(self) -> None:
         self.inventory = Inventory()
@@ -254,6 +257,17 @@ def test_none_of_a_days_part_of_a_list_is_called_saved_before_it_is_trained(item
         if day % 3 == 2:
             machine.inventory.retrain_unsure()
             assert sorted(trained + machine.night()) == sorted(machine.files["day"])
+
+
+def test_a_sorted_file_of_the_last_three_days_leaves_no_doubt_if_its_lines_have_ids():
+    class WithIds(Machine):
+        def line(self, number: int) -> object:
+            return {"prompt": str(number), "completion": "x", "id": number}
+
+    machine = WithIds()
+    for day in range(6):
+        machine.files["export"] = lines = sorted(run(max(0, 40 * day - 80), 40 * day + 40), key=lambda n: n % 20)
+        assert (sorted(machine.night()), machine.called_saved()) == (run(40 * day, 40 * day + 40), lines)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that was edited looks the same")

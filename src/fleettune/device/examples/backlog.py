@@ -42,6 +42,8 @@ class _Scan(NamedTuple):
     reasons: list[str]
     """Why each of those is broken."""
     checksums: array
+    has_ids: bool
+    """Whether every sound line has one."""
 
 
 class Backlog:
@@ -72,7 +74,8 @@ class Backlog:
         scans = [scan for source in sources if (scan := _scan(source))]
         self._names = [scan.source.name for scan in scans]
         unread = sorted({source.name for source in sources} - set(self._names))
-        repeated = inventory.reread([scan.lines for scan in scans], unread)
+        with_ids = {file for file, scan in enumerate(scans) if scan.has_ids}
+        repeated = inventory.reread([scan.lines for scan in scans], unread, with_ids)
         self.counts = Counter(repeated=repeated, broken=0, skipped=0, trimmed=0)
         late = _first_new(inventory.files, Counter(put_off))
         new = inventory.count(Status.NEW) - sum(int(is_late.sum()) for is_late in late)
@@ -187,10 +190,12 @@ class Backlog:
 
 def _scan(source: Source) -> _Scan | None:
     digests, broken, reasons, checksums = array("Q"), array("q"), [], array("I")
+    has_ids = True
     try:
         for record in source.read():
             try:
-                digests.append(digest_of(parse_example(record)))
+                digests.append(digest_of(example := parse_example(record)))
+                has_ids &= "id" in example
             except Broken as why:
                 broken.append(len(digests))
                 reasons.append(sys.intern(str(why)))
@@ -198,7 +203,7 @@ def _scan(source: Source) -> _Scan | None:
     except OSError as error:
         _warn_unreadable(source.name, error)
         return None
-    return _Scan(source, new_lines(digests), broken, reasons, checksums)
+    return _Scan(source, new_lines(digests), broken, reasons, checksums, has_ids)
 
 
 def _first_new(files: list[Lines], wanted: Counter[int]) -> list[np.ndarray]:

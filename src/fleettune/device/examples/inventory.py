@@ -6,7 +6,7 @@ line is given the position at which it will be trained, so an acknowledgement on
 
 import json
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, NamedTuple, Self
@@ -64,12 +64,12 @@ class Inventory:
     """Samples of saved files that a bookmark told of, and that this disk has not seen."""
     _unread: list[int] = field(default_factory=list)
 
-    def reread(self, files: list[Lines], unread: Sequence[str] = ()) -> int:
+    def reread(self, files: list[Lines], unread: Sequence[str] = (), with_ids: Container[int] = ()) -> int:
         """Takes the files as they are now. Returns how many lines are taken for honest repeats of gone ones."""
         self._unread = [zlib.crc32(ascii(name).encode()) for name in unread] + [NO_LINES] * (not any(map(len, files)))
         self._unqueue(Status.QUEUED, Status.SKIPPED)
         self._undo_holding_back()
-        self.files, gone, repeated = match(files, self.files, self.gone)
+        self.files, gone, repeated = match(files, self.files, self.gone, with_ids)
         self.most_lines = max(self.most_lines, sum(map(len, files)))
         later = np.cumsum([0, *map(len, gone)])
         self.gone = [lines for lines, count in zip(gone, later, strict=False) if count < GONE_LINES + self.most_lines]

@@ -5,7 +5,7 @@ only where chance is a poor explanation of it.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
@@ -32,19 +32,24 @@ class Match(NamedTuple):
     """Lines that are taken for new although they equal a gone one, because such repeats are usual on this device."""
 
 
-def match(files: list[Lines], before: list[Lines], gone: list[Lines]) -> Match:
-    """`files` have only their digests. `before` are the files at the last reading."""
+def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: Container[int] = ()) -> Match:
+    """`files` have only their digests. `before` are the files at the last reading.
+
+    In the files `with_ids`, by their index, a line that equals a former one is no other day's work.
+    """
     files, known = [file.copy() for file in files], _Known([*before, *gone])
     free = [np.ones(len(file), bool) for file in files]
     for index, start, count in _whole_files(files, before):
         if free[index][0] and known.free[start]:
             known.claim(files[index], free[index], np.arange(count), start + np.arange(count))
-    unmatched = [(file, is_free) for file, is_free in zip(files, free, strict=True) if is_free.any()]
+    changed = [index for index, is_free in enumerate(free) if is_free.any()]
+    unmatched = [(files[index], free[index]) for index in changed]
     origins = [known.claim_runs(file, is_free) for file, is_free in unmatched]
     known.doubt_copies([(file, is_free) for file, is_free in unmatched if is_free.all()])
     repeated = sum(known.claim_scattered(*each, origin) for each, origin in zip(unmatched, origins, strict=True))
-    for (file, _), origin in zip(unmatched, origins, strict=True):
-        known.doubt_selection(file, origin)
+    for index, origin in zip(changed, origins, strict=True):
+        if index not in with_ids:
+            known.doubt_selection(files[index], origin)
     if unmatched:
         is_new = known.except_waiting(joined(files)["digest"], np.concatenate(free))
         _doubt_twins(files, is_new)
