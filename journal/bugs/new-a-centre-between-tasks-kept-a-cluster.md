@@ -21,5 +21,5 @@ Of 40 fleets of three labelling tasks, one got a fourth cluster.
 
 **Test.** `tests/coordinator/test_blended_centres.py`, where what is left is expected to fail.
 
-**Cost.** A regrouping of 5,000 fingerprints takes 0.7 s of CPU, against 0.4. Two strays of different tasks no longer found one cluster for both, so each is treated as a device that is alone with its task.
+**Cost.** A regrouping of 5,000 fingerprints takes 0.7 s of CPU, against 0.4. Two strays of different tasks no longer found one cluster for both, unless [the fleet is larger and they may be depots](new-a-pair-of-depots-founded-no-cluster.md), so each is treated as a device that is alone with its task.
 A first centre is more often one device's fingerprint, and so more blurred.

@@ -5,7 +5,8 @@ import pytest
 
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.clusters.founding import Sighting
-from fleettune.coordinator.clusters.lone_devices import MOST_PROPOSALS, SMALL_FLEET
+from fleettune.coordinator.clusters.lone_devices import MOST_PROPOSALS
+from fleettune.coordinator.clusters.proposing import SMALL_FLEET
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from tests.device.test_placing import chats

@@ -11,14 +11,13 @@ from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.ledger.records import Regroup
 from fleettune.ledger.state import State
 
-SMALL_FLEET = 10
 MOST_PROPOSALS = 3
 """For one device in a night, so that a liar cannot use up the centres."""
 
 
 def next_record(state: State, reports: Mapping[str, Report], proposals: Counter[str]) -> Regroup | None:
     """Adds to `proposals`. An operator who declares the tasks is left to declare this one too."""
-    is_small = sum(not each.revoked for each in state.devices.values()) <= SMALL_FLEET
+    is_small = sum(not each.revoked for each in state.devices.values()) <= proposing.SMALL_FLEET
     if not is_small or any(state.clusters[name].is_declared for name in state.centres):
         return None
     centres = [centre for _, centre in state.all_centres]

@@ -7,6 +7,7 @@ is blurred by noise gives way, to a sharper mean that it could have been.
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import combinations
 
 import numpy as np
 
@@ -25,7 +26,11 @@ MOST_BLUR = 0.4
 """About the square of a form's length. A noisier mean is worse than none, and is shrunk towards zero."""
 SHARP = 0.005
 """A centre with less blur never moves."""
+SMALL_FLEET = 10
+"""In one of up to so many devices, each may found a cluster alone."""
 MOST_PARTS = 4
+FURTHEST_DEPOTS = 0.65
+"""A stock answer that one depot gives half the time more puts it 0.4 away. Labels and free text lie 0.8 apart."""
 
 
 def quorum(fleet_size: float) -> int:
@@ -58,7 +63,8 @@ def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discov
     found = _centres_in(state) or [_Centre.of(everyone)]
     if discovers:
         fewest = quorum(fleet_size * len(everyone) / len(distinct))
-        found = _with_new_groups(found, everyone[everyone.examples_N >= wire.TELLING], fewest)
+        telling = everyone[everyone.examples_N >= wire.TELLING]
+        found = _with_new_groups(found, telling, fewest, is_small=fleet_size <= SMALL_FLEET)
 
     def centres_of(name: str) -> list[bytes]:
         return [wire.encode_centre(centre.mean_D, centre.blur) for centre in found if centre.cluster == name]
@@ -91,7 +97,7 @@ def _centres_in(state: State) -> list[_Centre]:
     ]
 
 
-def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list[_Centre]:
+def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int, is_small: bool) -> list[_Centre]:
     if len(centres) >= MOST_CENTRES:
         centres = _without_spares(centres, fleet, fewest)
     if len(centres) == 1 and not centres[0].cluster and len(fleet) >= fewest:  # the whole fleet's mean is no group's
@@ -100,9 +106,10 @@ def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list
     for _ in range(2):  # the second mends the first, whose cuts may go through a task
         for centre, members in _members(centres, fleet):
             groups = divide(members, fewest, MOST_CENTRES) if len(members) >= fewest else []
-            groups = [each for each in map(_one_task_of, groups) if len(each) >= fewest]
-            _sharpen(centre, groups)
-            for group in groups:
+            cores = [_one_task_of(group) for group in groups]
+            _sharpen(centre, [core for core in cores if len(core) >= fewest])
+            for whole, core in zip(groups, cores, strict=True):
+                group = whole if len(core) < fewest and not is_small and _may_be_one_task(whole) else core
                 if _is_apart(group, centres) and len(own := _without_strangers(group, centres)) >= fewest:
                     centres.append(_Centre.of(own))
     used = [each for each, own in _members(centres, fleet) if each.cluster or len(own)]
@@ -153,6 +160,15 @@ def _one_task_of(group: Points) -> Points:
     parts = divide(group, 1, MOST_PARTS)
     are_depots = all(mean_of(part, wire.REPEATS)[0] > wire.LABELLED for part in parts)
     return group if are_depots else max(parts, key=lambda part: (len(part), -blur_of(part)))
+
+
+def _may_be_one_task(group: Points) -> bool:
+    """If no part of a group could found a cluster, it is better to found one for all than to train none of them."""
+    parts = map(_Centre.of, divide(group, 1, MOST_PARTS))
+    return all(
+        _apart(one.mean_D, other.mean_D, FORM) ** 2 < FURTHEST_DEPOTS**2 + one.blur + other.blur
+        for one, other in combinations(parts, 2)
+    )
 
 
 def _part_twins(centre: _Centre, members: Points, fewest: int) -> list[_Centre]:
