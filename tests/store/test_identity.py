@@ -1,6 +1,7 @@
 """A store that was emptied for a restore is another store, to an old disk and to a client that slept."""
 
 import asyncio
+import shutil
 import time
 from dataclasses import replace
 
@@ -11,7 +12,7 @@ from fleettune.store.backup import back_up, restore
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.gate import Gate
 from fleettune.store.gate_rules import Report, Step, decide, must_stop
-from fleettune.store.identity import identity_of, mark_disk, new_stamp, replaced_by
+from fleettune.store.identity import new_stamp, replaced_by
 from tests.support.store import NODES, Trio, running_trio
 from tests.support.store_traffic import read_log
 
@@ -131,7 +132,10 @@ async def test_a_node_that_was_replaced_does_not_run_beside_its_successor(tmp_pa
         (folder := tmp_path / "given up").mkdir()
         gate = Gate(replace(trio.nodes[2], folder=folder, listen_host="127.0.0.2"), DiskProbe(folder))
         if was_running:
-            mark_disk(folder / "data", identity_of(trio.nodes[2].data_folder))
+            trio.kill(2)
+            shutil.copytree(trio.nodes[2].data_folder, folder / "data")  # a disk with no log cannot be vouched for
+            trio.start(2)
+            await trio.wait_until_level()
             (folder / "vouched").touch()
             await gate.wait_for_leave_to_start()
             await asyncio.wait_for(gate.wait_for_call_to_stop(), 60)
