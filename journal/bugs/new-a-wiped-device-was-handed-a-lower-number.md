@@ -8,9 +8,9 @@ The check of promise 2 allows no lower number, to train or to use, even after a 
 **Cause.** Only the device knew what it had fetched. Since [bug 190's fix](190-a-wiped-device-fetched-only-one-tasks-release.md) it fetches each of its tasks' releases again.
 
 **Fix.** The ledger notes the clusters that a device has trained in. When it joins again, it counts as having had the latest of their releases, and the others get a new number.
-One whose cluster has trained in the open round cannot, and that night's release takes its place.
+A close puts each night's version above every release.
 
 **Test.** `tests/coordinator/test_rejoining.py`.
 
-**Cost.** One more field for each device in the ledger. A device of several tasks that joins again in mid-round may have only one of their adapters until the morning.
-An old copy of a disk, with its keys, does not join again, and so may still fetch two releases in that order. Neither is older than what it has trained on.
+**Cost.** One more field for each device in the ledger.
+An old copy of a disk, with its keys, does not join again, and so may still fetch two releases in that order. So may a device that joins while verdicts are awaited, if one is then `unmeasured`. Neither is older than what it has trained on.

@@ -21,7 +21,7 @@ def join_again(fleet: Fleet, device: str = "d0") -> None:
     fleet.propose(r.Join(token, device, f"the key of {token}"))
 
 
-def with_d0_in_both() -> Fleet:
+def with_d0_in_both(verdicts=("c1", "c2")) -> Fleet:
     """It trains in c2 and then in c1, and others go on in both."""
     fleet = two_tasks("other")
     visit(fleet, "other")
@@ -31,7 +31,7 @@ def with_d0_in_both() -> Fleet:
     for name, cluster in ("d0", "c2"), ("d0", "c1"), ("d1", "c1"), ("d2", "c2"):
         fleet.leg(name, cluster, 8), fleet.publish(cluster)
     fleet.close()
-    for fleet.home in ("c1", "c2"):
+    for fleet.home in verdicts:
         fleet.review(held_back=0)
     return fleet
 
@@ -52,14 +52,35 @@ def test_it_is_offered_both_under_numbers_that_do_not_go_back(tmp_path, has_open
     assert not fleet.breaches(tmp_path)
 
 
-def test_nor_does_its_next_ticket_once_others_have_trained():
+def test_so_it_is_once_others_have_trained_and_nor_does_its_next_ticket_go_back():
     fleet = with_d0_in_both()
     had = offered(fleet)
     fleet.open()
     fleet.report_backlog("d1", 8, "c1"), fleet.leg("d1", "c1", 8)
     join_again(fleet)
-    assert all(number == 0 or number >= had[-1] for number in offered(fleet))
+    assert offered(fleet)[0] >= had[-1]
     assert fleet.assign("d0", "c1").version.number >= had[-1]
+
+
+def test_the_nights_releases_then_come_above_those_numbers():
+    fleet = with_d0_in_both()
+    fleet.open()
+    for name, cluster in ("d1", "c1"), ("d2", "c2"):
+        fleet.report_backlog(name, 8, cluster), fleet.leg(name, cluster, 8), fleet.publish(cluster)
+    join_again(fleet)
+    had = offered(fleet)
+    fleet.close()
+    for fleet.home in ("c1", "c2"):
+        fleet.review(held_back=0)
+    assert offered(fleet)[0] > had[-1]
+
+
+def test_one_that_joins_again_between_two_verdicts_is_offered_both():
+    fleet = with_d0_in_both(verdicts=["c2"])
+    join_again(fleet)
+    fleet.home = "c1"
+    fleet.review(held_back=0)
+    assert all(offered(fleet))
 
 
 def test_a_device_of_one_task_changes_no_number():

@@ -132,13 +132,13 @@ def test_once_it_has_lost_what_it_kept_it_is_compared_with_the_base_model(loss, 
     assert ("no adapter on d0" in fleet.review().dissent) != is_given and is_offered(fleet, "d0") == is_given
 
 
-@pytest.mark.parametrize("has_no_adapter", [True, False])
-def test_so_it_is_if_a_restore_has_left_it_with_none(has_no_adapter):
+@pytest.mark.parametrize("lacks", [["c1"], ["c2"], []])
+def test_so_it_is_if_a_restore_has_left_it_with_none(lacks):
     fleet, good = with_d0_withheld()
     fleet.propose(r.Restored(1))
     fleet.open()
-    fleet.report_backlog("d0", 0, "c1", has_no_adapter=has_no_adapter)
-    assert fleet.cluster.withheld["d0"].weights == ("" if has_no_adapter else good.weights)
+    fleet.report_backlog("d0", 0, "c1", lacks=lacks)
+    assert fleet.cluster.withheld["d0"].weights == ("" if "c1" in lacks else good.weights)
 
 
 def test_a_retirement_does_not_hand_a_device_the_release_of_a_cluster_that_it_had_left():

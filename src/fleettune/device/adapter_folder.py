@@ -70,9 +70,6 @@ class AdapterFolder:
     def version_of(self, cluster: str) -> int:
         return facts.version if (facts := Facts.read(self.link_of(cluster))) else 0
 
-    def has_none(self) -> bool:
-        return not (self.in_use.exists() or any(map(self.version_of, self._own())))
-
     def is_named(self, cluster: str) -> bool:
         """Whether it has this cluster's adapter, under a name that the operator has given."""
         facts = Facts.read(self.link_of(cluster)) if CLUSTER_NAME.fullmatch(cluster) else None

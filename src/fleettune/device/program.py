@@ -381,7 +381,7 @@ class Device:
             lost_leg=self._legs.lost_leg,
             layers=self._download.layers,
             measures=self._will_measure,
-            has_no_adapter=self._fetches and self._subscription.has_no_adapter(),
+            lacks=self._subscription.lacking() if self._fetches else [],
             backlog=backlog.summary(),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )

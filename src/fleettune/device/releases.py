@@ -94,8 +94,9 @@ class Subscription:
     def drop_undone(self, hello: pb.HelloReply) -> None:
         self._adapters.drop_undone(self._servers, hello.era)
 
-    def has_no_adapter(self) -> bool:
-        return self._adapters.has_none()
+    def lacking(self) -> list[str]:
+        followed = filter(CLUSTER_NAME.fullmatch, self._disk.notes.clusters)
+        return [cluster for cluster in followed if not self._adapters.version_of(cluster)]
 
     def is_left_without(self, hello: pb.HelloReply) -> bool:
         """Whether a restore has left it without a release, which will be too old for it once it has trained again."""

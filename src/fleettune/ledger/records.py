@@ -109,7 +109,8 @@ class BacklogReport(Record, frozen=True):
     """The cluster of its work, if only a few last examples are left, which are another's."""
     is_stray: bool = False
     """Whether it waits for a cluster to be founded."""
-    has_no_adapter: bool = False
+    lacks: list[str] = []
+    """The clusters of which it has no adapter."""
 
 
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):

@@ -30,13 +30,14 @@ def begin_measuring(state: State) -> None:
     """Called as a round closes."""
     highest = max((device.highest_version for device in state.devices.values()), default=0)
     most_are_done = 2 * sum(device.done for device in state.devices.values()) > len(state.devices)
+    fetched = max((cluster.released.number for cluster in state.clusters.values()), default=0)
     for name, cluster in state.clusters.items():
         witnesses.take_attendance(state, name)
         if cluster.unreviewed and not cluster.ended:
             cluster.measuring, cluster.spare = witnesses.summon(state, name, most_are_done), None
             tails.at_close(cluster)
             # A device that went on to another cluster may fetch this one too.
-            if cluster.head.number < max(highest, cluster.released.number):
+            if cluster.head.number < max(highest, fetched):
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
         elif _is_out_of_reach(state, name, highest):
             _renumber_release(state, cluster)
@@ -56,15 +57,19 @@ def strike_off(state: State, device: str) -> None:
 
 def offer_again(state: State, name: str) -> None:
     """A device that joins again has forgotten the releases that it fetched, and none may come under a lower number."""
-    device = state.devices[name]
-    followed = (each for each in device.has_trained_in if each == device.uses or not state.clusters[each].ended)
-    own = [state.clusters[each] for each in followed]
+    if not (
+        state.round.open or state.reviewed
+    ):  # the close has put the night's versions above all that it can have had
+        return
+    device, released_at = state.devices[name], state.released_at
+    live = (each for each in (*device.has_trained_in, device.cluster) if each in state.centres)
+    own = [state.clusters[each] for each in dict.fromkeys((*live, device.uses)) if each]
     latest = max((cluster.released.number for cluster in own), default=0)
     for cluster in own:
-        is_at_rest = not cluster.measuring and (cluster.released == cluster.head or not state.round.open)
-        if is_at_rest and device.highest_version <= cluster.released.number < latest:
+        if device.highest_version <= cluster.released.number < latest:
             _renumber_release(state, cluster)
     device.highest_version = max(device.highest_version, latest)
+    state.released_at = released_at  # no weights are new, so no device's turn is put off
 
 
 def measure(state: State, record: Measurement) -> str | None:

@@ -185,8 +185,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         device.excuse = record.excuse
     if record.cluster in state.clusters and not state.clusters[record.cluster].ended:
         device.cluster, state.clusters[record.cluster].used_in = record.cluster, record.round
-    if record.has_no_adapter:
-        serving.note_lost_adapters(state, record.device)
+    serving.note_lacking_adapters(state, record.device, record.lacks)
     clusters.go_home(state, device)
     return None
 

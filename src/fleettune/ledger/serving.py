@@ -63,9 +63,16 @@ def withhold_as_before(cluster: Cluster, failed: Collection[str], not_to_keep: C
 
 
 def note_lost_adapters(state: State, device: str) -> None:
-    """One that joins again has lost its state folder or its servers' keys. A restore can take its adapters too."""
+    """One that joins again has lost its state folder or its servers' keys, and with those what it had kept."""
     for cluster in state.clusters.values():
         if device in cluster.withheld:
+            cluster.withheld[device] = Version(0, 0)
+
+
+def note_lacking_adapters(state: State, device: str, lacks: Collection[str]) -> None:
+    """A restore takes those that it has withdrawn. What a guest keeps is of the cluster that it uses."""
+    for name, cluster in state.clusters.items() if lacks else ():
+        if device in cluster.withheld and (name if device in cluster.served else state.devices[device].uses) in lacks:
             cluster.withheld[device] = Version(0, 0)
 
 

@@ -910,7 +910,7 @@ class CheckInRequest(_message.Message):
     HOME_FIELD_NUMBER: _builtins.int
     FOR_OTHER_CLUSTERS_FIELD_NUMBER: _builtins.int
     CAN_PUT_OFF_FIELD_NUMBER: _builtins.int
-    HAS_NO_ADAPTER_FIELD_NUMBER: _builtins.int
+    LACKS_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
     round: _builtins.int
@@ -947,8 +947,6 @@ class CheckInRequest(_message.Message):
     """how many of its later examples have chosen another cluster than `cluster`"""
     can_put_off: _builtins.bool
     """it may have other work behind its examples for `cluster`, and could do that first"""
-    has_no_adapter: _builtins.bool
-    """it fetches releases, and has none"""
     pause: _builtins.str
     """A check-in with either of these only says why the device has stopped.
     the application's reason; it will call again when it may
@@ -961,6 +959,10 @@ class CheckInRequest(_message.Message):
     @_builtins.property
     def sighting(self) -> Global___Sighting:
         """among those centres"""
+
+    @_builtins.property
+    def lacks(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the clusters whose releases it fetches, and of which it has no adapter"""
 
     def __init__(
         self,
@@ -986,13 +988,13 @@ class CheckInRequest(_message.Message):
         home: _builtins.str = ...,
         for_other_clusters: _builtins.int = ...,
         can_put_off: _builtins.bool = ...,
-        has_no_adapter: _builtins.bool = ...,
+        lacks: _abc.Iterable[_builtins.str] | None = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_adapter", b"has_no_adapter", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "lacks", b"lacks", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
