@@ -159,6 +159,23 @@ def test_one_of_them_that_does_not_measure_goes_by_those_that_do(peers_losses, a
     assert seen == adapters
 
 
+@pytest.mark.parametrize(("peers_loss", "adapter"), [(BAD, "c1"), (GOOD, "c2")])
+@pytest.mark.parametrize("nights_before", [0, 1])
+def test_nor_does_one_whose_few_examples_miss_the_harm_that_its_peers_measure(nights_before, peers_loss, adapter):
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c1", "", "c2"))
+    for losses in [*[(BAD, BAD)] * nights_before, (GOOD, peers_loss)]:
+        fleet.work("other")
+        for name in ("d2", "d3", "d4"):
+            fleet.measure(name)
+        had = dict.fromkeys(["released_losses", "candidate_losses"], [GOOD] * 2)
+        others = dict.fromkeys(["base_losses", "swapped_losses", "candidate_swapped_losses"], [UNTRAINED] * 2)
+        for name, loss in zip(("d0", "d1"), losses, strict=True):
+            fleet.measure(name, nights=[fleet.state.round.number] * 2, losses=[loss] * 2, **had, **others)
+        assert fleet.review().outcome == "released"
+    assert told(fleet) == adapter
+
+
 @pytest.mark.parametrize(("tonights", "earlier"), [([GOOD, UNTRAINED], 0), ([GOOD, GOOD], 8)])
 def test_nor_does_one_move_because_tonights_examples_are_too_few_to_show_the_harm(tonights, earlier):
     fleet = two_tasks("other")

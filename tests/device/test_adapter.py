@@ -237,6 +237,41 @@ def test_a_named_task_is_kept_and_followed_however_long_it_has_no_examples(coord
     assert AdapterFolder(coordinator.folder).version_of("c2") == (released["c2"] if label else 0)
 
 
+def test_so_is_one_that_the_device_keeps_because_a_release_failed_it(coordinator):
+    kept, limits = coordinator.state.clusters["c2"], Limits()
+    subscription, kept.label = Subscription(coordinator, Disk(coordinator.folder), coordinator.folder, limits), "route"
+    coordinator.state.round.open, coordinator.state.terms = True, None
+    subscription.follow("c2", 1)
+    for round in range(1, 3 + FOLLOWED_NIGHTS):
+        subscription.follow("c1", round)
+        coordinator.release("c2", 10 * round), coordinator.release("c1", 10 * round + 1)
+        subscription.fetch(coordinator._service.announce(pb.HelloReply(round=round), "a", CONFIG, 1), CONFIG)
+        kept.withheld.setdefault("a", kept.released)
+    assert [AdapterFolder(coordinator.folder).version_of(name) for name in ("c1", "c2")] == [10 * round + 1, 10]
+
+
+@pytest.mark.parametrize("to_base", [False, True])
+@pytest.mark.parametrize("has_tried", [False, True])
+def test_a_rollback_that_needs_no_room_does_not_wait_behind_a_release_that_lacks_it(coordinator, has_tried, to_base):
+    wake, clusters = subscribed(coordinator, Limits(), "c1", "c2"), coordinator.state.clusters
+    coordinator.release("c1", 2), coordinator.release("c2", 3), wake()
+    good = Version(0, 0) if to_base else clusters["c2"].released
+    coordinator.release("c2", 4), wake()
+    coordinator.meddle = Mock(side_effect=OSError("No space left on device"))
+    coordinator.release("c1", 5)
+    if has_tried:
+        wake()
+    clusters["c2"].released = replace(good, number=6)
+    wake()
+    assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (2, 6)
+    coordinator.meddle = Mock()
+    wake(round=2)
+    assert in_use(coordinator) == 2  # promise 2
+    clusters["c1"].released = replace(clusters["c1"].released, number=7)
+    wake(round=2)
+    assert in_use(coordinator) == 7
+
+
 def test_a_fetched_version_counts_as_one_that_the_device_has_had(coordinator):
     coordinator.release("c1", 5), subscribed(coordinator, Limits(), "c1")()
     assert Disk(coordinator.folder).notes.highest_version == 5

@@ -107,6 +107,13 @@ class Adapters:
         has_weights = offer.cluster == cluster and offer.version and not offer.is_base
         return self._size(offer) if has_weights and not Facts.read(self._folder.place_for(offer)) else 0
 
+    def can_go_back(self, cluster: str) -> bool:
+        """Whether its release has other weights than those in use, and needs no download."""
+        offer = self._servers.adapter(pb.AdapterRequest(cluster=cluster))
+        if offer.cluster != cluster or not offer.version or not (have := Facts.read(self._folder.link_of(cluster))):
+            return False
+        return have.sha256 != offer.sha256.hex() and (offer.is_base or bool(Facts.read(self._folder.place_for(offer))))
+
     def _offer(self, task: str) -> pb.AdapterReply:
         offer = self._servers.adapter(pb.AdapterRequest(cluster=task))
         self._folder.drop_undone(self._servers, offer.era)

@@ -28,6 +28,7 @@ class Subscription:
         self._adapters = AdapterFolder(folder)
         self._given_up: set[tuple[int, str, int]] = set()
         self._lacked_room: set[tuple[int, str, int]] = set()
+        self._no_rollbacks: set[tuple[int, str, int]] = set()
         self._warned: dict[str, int] = {}
 
     def follow(self, cluster: str, night: int) -> None:
@@ -66,21 +67,21 @@ class Subscription:
             notes.highest_version = max(notes.highest_version, offer.version)
 
         self._prefer(hello.cluster, followed)  # first, so that `adapter` does not follow a link that it is to leave
-        for version, cluster in self._due(hello, followed, adapters):
+        for version, cluster in (due := self._due(hello, followed, adapters)):
             if version < notes.highest_version:  # the last one was later than `hello` said
+                continue
+            if self._lacks_room(hello.round, due) and not self._may_pass((hello.round, cluster, version), adapters):
                 continue
             try:
                 released = adapters.update(cluster, note)
                 log.info("Version %d of %s is in %s.", released.version, released.cluster, released.folder)
-                self._adapters.keep_only({*followed, *filter(self._adapters.is_named, hello.failing)})
+                self._adapters.keep_only({*followed, *filter(self._adapters.is_named, hello.withheld)})
             except (Refused, UserError, OSError) as error:
                 if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                     raise
                 log.warning("Version %d of %s is not fetched yet: %s", version, cluster, error)
-                if isinstance(error, Refused | OSError):
-                    self._lacked_room.add((hello.round, cluster, version))
-                    break
-                self._given_up.add((hello.round, cluster, version))
+                put_off = self._lacked_room if isinstance(error, Refused | OSError) else self._given_up
+                put_off.add((hello.round, cluster, version))
             finally:
                 self._limits.settle()
                 notes.spending = self._limits.booked
@@ -112,15 +113,24 @@ class Subscription:
             for version, cluster in sorted((hello.released.get(name, 0), name) for name in followed)
             if version > has(cluster) and version >= highest and (hello.round, cluster, version) not in self._given_up
         ]
-        if any((hello.round, cluster, version) in self._lacked_room for version, cluster in due):
-            return []
-        if len(due) < 2 or self._limits.bytes_a_night is None:
+        if len(due) < 2 or self._limits.bytes_a_night is None or self._lacks_room(hello.round, due):
             return due
         sizes = {each: size for each in due if (size := adapters.download_size(each[1]))}
         if len(sizes) < 2 or self._limits.affords(sum(sizes.values())):
             return due
         longest_waiting = min(sizes, key=lambda each: has(each[1]))  # or the lowest would take each round's allowance
-        return due[due.index(longest_waiting) :]
+        return [each for each in due if each >= longest_waiting or each not in sizes]
+
+    def _lacks_room(self, night: int, due: list[tuple[int, str]]) -> bool:
+        return any((night, cluster, version) in self._lacked_room for version, cluster in due)
+
+    def _may_pass(self, attempt: tuple[int, str, int], adapters: Adapters) -> bool:
+        """Only a rollback that needs no room is worth shutting out a release that waits for some. It asks once."""
+        if attempt in self._lacked_room or attempt in self._no_rollbacks:
+            return False
+        if not (is_rollback := adapters.can_go_back(attempt[1])):
+            self._no_rollbacks.add(attempt)
+        return is_rollback
 
     def _prefer(self, cluster: str, followed: set[str]) -> None:
         if cluster in followed:

@@ -808,6 +808,7 @@ class HelloReply(_message.Message):
     FAILING_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
+    WITHHELD_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -854,6 +855,10 @@ class HelloReply(_message.Message):
     def labels(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
         """the operator's name for each of `released`, or an empty one"""
 
+    @_builtins.property
+    def withheld(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the clusters whose release is not for it, so that it keeps what it has"""
+
     def __init__(
         self,
         *,
@@ -876,10 +881,11 @@ class HelloReply(_message.Message):
         failing: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
+        withheld: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_position", b"era_position", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_position", b"era_position", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "withheld", b"withheld"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

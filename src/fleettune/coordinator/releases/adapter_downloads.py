@@ -40,6 +40,8 @@ class AdapterDownloads:
                         hello.released[name], hello.labels[name] = cluster.released.number, cluster.label
                         if device in cluster.served or name in state.devices[device].pulls:
                             hello.serving.append(name)
+                    elif device in cluster.withheld:
+                        hello.withheld.append(name)
                     hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
         if hello.released and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)

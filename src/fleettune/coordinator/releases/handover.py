@@ -153,15 +153,33 @@ class Handover:
 
     def _has_caught_up(self, report: Measurement) -> bool:
         """With the retired cluster's adapter that it uses. A large rise forbids it, however few examples show that."""
+        if not len(rises_E := self._rises_over_own(report)) or rises_E.mean() > MARGIN:
+            return False
+        uses = self._state.devices[report.device].uses
+        if report.nights.count(self._night) < FEWEST_EXAMPLES and uses in self._are_still_better:
+            return False
+        if report.device in self._measuring.guests:
+            return report.device not in self.withheld
+        return rise([rises_E]) != Rise.CLEAR
+
+    def _rises_over_own(self, report: Measurement) -> np.ndarray:
+        """From the other cluster's adapter that it uses. Empty if it has not measured that."""
         if report.device in self._measuring.guests:
             is_tonights_E = np.equal(report.nights, self._night)
             rows_E = is_tonights_E | (is_tonights_E.sum() < FEWEST_EXAMPLES)
-            rises_E = (badness(report.losses) - badness(report.released_losses))[rows_E]
-            return report.device not in self.withheld and bool(rises_E.mean() <= MARGIN)
+            return (badness(report.losses) - badness(report.released_losses))[rows_E]
         if report.device not in self._measuring.retired or not report.candidate_losses:
-            return False
-        rises_E = self._tonights(report, report.losses) - badness(report.candidate_losses)
-        return bool(rises_E.mean() <= MARGIN) and rise([rises_E]) != Rise.CLEAR
+            return np.empty(0)
+        return self._tonights(report, report.losses) - badness(report.candidate_losses)
+
+    @cached_property
+    def _are_still_better(self) -> set[str | None]:
+        """The clusters whose users together measure that their adapter is. A few examples alone can miss that."""
+        rises = defaultdict[str | None, list[np.ndarray]](list)
+        for report in self._reports.values():
+            if self._night in report.nights and len(rises_E := self._rises_over_own(report)):
+                rises[self._state.devices[report.device].uses].append(rises_E)
+        return {cluster for cluster, each in rises.items() if consensus(each) > TOLERANCE}
 
     def _knew_its_answers(self, report: Measurement) -> bool:
         """Whether the last release did, as well as it knows those of its own nights. Tonight's may all be spoilt."""
