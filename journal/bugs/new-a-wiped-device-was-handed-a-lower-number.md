@@ -7,7 +7,7 @@ The check of promise 2 allows no lower number, to train or to use, even after a 
 
 **Cause.** Only the device knew what it had fetched. Since [bug 190's fix](190-a-wiped-device-fetched-only-one-tasks-release.md) it fetches each of its tasks' releases again.
 
-**Fix.** The ledger notes the clusters that a device has trained in. When it joins again, it counts as having had the latest of their releases, and the others get a new number.
+**Fix.** The ledger notes the clusters that a device has trained in. When it joins again, it counts as having had the latest of their releases, and if one is earlier, every live release gets the same new number.
 A close puts each night's version above every release.
 
 **Test.** `tests/coordinator/test_rejoining.py`.

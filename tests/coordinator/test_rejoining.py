@@ -83,6 +83,14 @@ def test_one_that_joins_again_between_two_verdicts_is_offered_both():
     assert all(offered(fleet))
 
 
+def test_later_joins_change_no_number_under_a_device_that_is_fetching():
+    fleet = with_d0_in_both()
+    join_again(fleet)
+    first, second = offered(fleet)
+    join_again(fleet)
+    assert offered(fleet) == [first, second] and first == second
+
+
 def test_a_device_of_one_task_changes_no_number():
     fleet = with_d0_in_both()
     had = offered(fleet, "d1")

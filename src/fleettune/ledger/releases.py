@@ -56,19 +56,19 @@ def strike_off(state: State, device: str) -> None:
 
 
 def offer_again(state: State, name: str) -> None:
-    """A device that joins again has forgotten the releases that it fetched, and none may come under a lower number."""
-    if not (
-        state.round.open or state.reviewed
-    ):  # the close has put the night's versions above all that it can have had
+    """A device that joins again has forgotten the releases that it fetched, and none may come under a lower number.
+
+    All get the same new number, so that none shuts out another, and the next device to join changes nothing.
+    """
+    if not (state.round.open or state.reviewed):  # the close has put the night's versions above all that it has had
         return
-    device, released_at = state.devices[name], state.released_at
-    live = (each for each in (*device.has_trained_in, device.cluster) if each in state.centres)
-    own = [state.clusters[each] for each in dict.fromkeys((*live, device.uses)) if each]
-    latest = max((cluster.released.number for cluster in own), default=0)
-    for cluster in own:
-        if device.highest_version <= cluster.released.number < latest:
-            _renumber_release(state, cluster)
-    device.highest_version = max(device.highest_version, latest)
+    device, live, released_at = state.devices[name], state.centres, state.released_at
+    own = {*(live.keys() & {*device.has_trained_in, device.cluster}), *filter(None, [device.uses])}
+    numbers = [state.clusters[each].released.number for each in own]
+    if any(device.highest_version <= number < max(numbers) for number in numbers):
+        for each in own | live.keys():
+            _renumber_release(state, state.clusters[each])
+    device.highest_version = max([device.highest_version, *numbers])
     state.released_at = released_at  # no weights are new, so no device's turn is put off
 
 
