@@ -16,12 +16,12 @@ that file, and writes a tombstone to a new one to remember where the stream ends
 
 - `store/shortening.py` calls a disk *shortened* if its files end before its snapshot, its newest file holds no message, and its Raft log, after the snapshot, deletes a blob or trims all that
   the snapshot has. Its index is dropped, so the node is merely behind and no longer "damaged". If a peer can lead or supply the messages, that is all.
-- Otherwise `_missing_end` in `gate_rules.py` needs two shortened disks, and [a third whose log reaches their snapshots](new-two-fetching-disks-passed-for-shortened.md). What both lack was then deleted. The one with the earliest snapshot first copies
+- Otherwise `_missing_end` in `gate_rules.py` needs two shortened disks, and [a third whose log reaches their snapshots](247-two-fetching-disks-passed-for-shortened.md). What both lack was then deleted. The one with the earliest snapshot first copies
   whatever more the other has, and then appends the tombstone. Its own log has all that came later, and the others catch up from it.
 
 With real cuts the store now starts by itself, every kept blob is on all three nodes, no deleted one is back, and a scrub is clean: after a deletion, of the newest blobs or of all; after a trim;
 with three different snapshots; with one or two nodes cut; and with a second cut just after the start.
-With the newest file removed from all three disks and no deletion, it still waits, and no message file changes. Those trials also found [zeros that were taken for damage](new-zeros-after-a-power-cut-were-taken-for-damage.md).
+With the newest file removed from all three disks and no deletion, it still waits, and no message file changes. Those trials also found [zeros that were taken for damage](250-zeros-after-a-power-cut-were-taken-for-damage.md).
 
 **Not done.**
 

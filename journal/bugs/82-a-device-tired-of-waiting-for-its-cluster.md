@@ -19,7 +19,7 @@ called the wait "between legs".
 
 **Second fix.** A device whose examples are surely no cluster's trains them in none. It waits while the round awaits enough other devices, at work
 or away, and the limit of a tenth is gone. It is then refused as `fits_no_cluster`. `status` shows both. A cluster for one device was not an option,
-since any stolen one could then found clusters. It [has since become one](new-a-small-fleets-lone-task-was-never-trained.md) in a small fleet.
+since any stolen one could then found clusters. It [has since become one](230-a-small-fleets-lone-task-was-never-trained.md) in a small fleet.
 
 "Surely" had to become stricter, as it now costs a night. Of depots that favour labels, one in a hundred is over 0.32 from its
 own task's centre by its mean, but only over 0.14 by the mean of its distinct answers. So either may fit.

@@ -163,7 +163,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 156 | [Twins were joined by the labels that they share](156-twins-were-joined-by-their-labels.md) | mended |
 | 157 | [Files that could not be read on the night after a lost disk were trained again](157-unread-files-were-trained-again-after-a-lost-disk.md) | open in part |
 | 158 | [A card's number straight after a letter was trained](158-a-card-after-a-letter-was-trained.md) | mended |
-| 159 | [A day's part of a list is called saved if its file replaces the day before's](159-a-days-part-of-a-list-is-called-saved.md) | open |
+| 159 | [A day's part of a list is called saved if its file replaces the day before's](159-a-days-part-of-a-list-is-called-saved.md) | open in part |
 | 160 | [A device emptied an application's file called `strays`](160-a-device-emptied-a-file-called-strays.md) | mended |
 | 161 | [A rollback or a restore took away the release that a device had kept](161-a-device-lost-the-release-that-it-had-kept.md) | mended |
 | 162 | [A device that had lost the adapter that it kept was offered nothing, for ever](162-a-device-that-lost-what-it-kept-was-offered-nothing.md) | mended |
@@ -171,10 +171,10 @@ The rest were found while those were mended, or were known limits. What is open 
 | 164 | [A device with lines that waited for a cluster was not asked to measure](164-a-device-with-waiting-lines-was-not-asked-to-measure.md) | mended |
 | 165 | [A state folder from before a restore or a rebase trained saved examples again](165-a-disk-from-before-a-restore-trained-examples-again.md) | mended |
 | 166 | [A flipped bit in one Raft log lost acknowledged entries](166-a-flipped-bit-in-a-raft-log-lost-entries.md) | mended |
-| 167 | [A held night took a whole fleet back to the task that it had left](167-a-held-night-took-a-fleet-back-to-its-former-task.md) | open in part |
+| 167 | [A held night took a whole fleet back to the task that it had left](167-a-held-night-took-a-fleet-back-to-its-former-task.md) | mended |
 | 168 | [A `fetch` by root that was killed left files that the device could not write](168-a-killed-fetch-left-roots-files.md) | mended |
 | 169 | [A long pause ended a store node, and could keep the store down](169-a-long-pause-ended-a-store-node.md) | mended |
-| 170 | [A device of two tasks could not fetch a release that it had missed](170-a-missed-release-stayed-out-of-reach.md) | open in part |
+| 170 | [A device of two tasks could not fetch a release that it had missed](170-a-missed-release-stayed-out-of-reach.md) | mended |
 | 171 | [A near copy of a file, beside its original, was trained again](171-a-near-copy-was-trained-again.md) | mended |
 | 172 | [After a lost disk, a new file with an old one's first line was unsure](172-a-new-file-with-an-old-first-line-is-unsure.md) | mended |
 | 173 | [A new task whose lines came first was joined to the old task for good](173-a-new-task-in-front-was-joined-to-the-old.md) | mended |
@@ -183,20 +183,20 @@ The rest were found while those were mended, or were known limits. What is open 
 | 176 | [A pair of devices had no tail](176-a-pair-of-devices-had-no-tail.md) | open in part |
 | 177 | [Part of a saved file, mixed with new lines beside it, is trained again](177-a-part-of-a-file-among-new-lines-is-trained-again.md) | open |
 | 178 | [A pause that began just before a check-in was never reported](178-a-pause-went-unreported.md) | mended |
-| 179 | [A power cut just after a deletion leaves a sound store unable to start](179-a-power-cut-after-a-deletion-stops-the-store.md) | open |
+| 179 | [A power cut just after a deletion leaves a sound store unable to start](179-a-power-cut-after-a-deletion-stops-the-store.md) | open in part |
 | 180 | [A restore repeated a rollback that had been taken back](180-a-restore-repeated-a-rollback-that-was-taken-back.md) | mended |
 | 181 | [After a retirement with no heir, every sound night was held](181-a-retired-clusters-successor-was-held-for-good.md) | mended |
 | 182 | [A retirement moved a fleet to a far worse adapter with no comparison](182-a-retirement-moved-a-fleet-with-no-comparison.md) | mended |
 | 183 | [A rollback was confirmed, and devices kept the withdrawn adapter](183-a-rollback-did-not-reach-devices.md) | mended |
 | 184 | [A reply that was lost after a long wait was not asked for again](184-a-slow-reply-that-was-lost-was-not-asked-for-again.md) | mended |
-| 185 | [A small latecomer's labels are acknowledged and not taught](185-a-small-latecomer-teaches-nothing.md) | open |
+| 185 | [A small latecomer's labels are acknowledged and not taught](185-a-small-latecomer-teaches-nothing.md) | open in part |
 | 186 | [A part-trained file that was sorted became a copy of its own copy](186-a-sorted-original-became-its-copys-copy.md) | mended |
 | 187 | [A cluster that spoilt work founded is released on its first night](187-a-spoilt-first-night-is-released.md) | open in part |
 | 188 | [One spoilt night took a device back to the task that it had left](188-a-spoilt-night-took-a-device-back-to-its-former-task.md) | mended |
 | 189 | [A task whose runs were never among the three longest was never released](189-a-task-with-short-runs-was-never-measured.md) | mended |
 | 190 | [A device of two tasks that lost its state folder fetched only one task's release](190-a-wiped-device-fetched-only-one-tasks-release.md) | mended |
 | 191 | [An archive that ended before a verdict made the audit cry breach](191-an-early-archive-made-the-audit-cry-breach.md) | mended |
-| 192 | [An honest tail was cut off for nothing](192-an-honest-tail-was-cut-off-for-nothing.md) | open in part |
+| 192 | [An honest tail was cut off for nothing](192-an-honest-tail-was-cut-off-for-nothing.md) | mended |
 | 193 | [An inventory of an older format ended the device with a traceback](193-an-older-inventory-ended-the-device.md) | mended |
 | 194 | [A rollback, a `release` or a restore was confirmed, and devices had the wrong adapter or none](194-an-operators-choice-missed-some-devices.md) | mended |
 | 195 | [A change of the others' answers took a withheld device's adapter away](195-an-unmeasured-change-reached-a-withheld-device.md) | mended |
@@ -215,3 +215,43 @@ The rest were found while those were mended, or were known limits. What is open 
 | 208 | [`status` named a revoked device night after night](208-status-named-a-revoked-guest.md) | mended |
 | 209 | [The rule for copies ignored order, and took a list's days for copies](209-the-rule-for-copies-ignored-order.md) | mended |
 | 210 | [`status` called a first night's tail that of round 0](210-a-first-nights-tail-was-called-round-0s.md) | mended |
+| 211 | [A centre between tasks kept a cluster, and each task then founded another](211-a-centre-between-tasks-kept-a-cluster.md) | open in part |
+| 212 | [A clone and its original put the same examples in two fingerprints](212-a-clone-fingerprints-its-originals-examples.md) | open |
+| 213 | [An aggregator that reached one store node took every cluster, again and again](213-a-cut-off-aggregator-took-every-cluster.md) | mended |
+| 214 | [A device kept its task's old name](214-a-device-kept-a-tasks-old-name.md) | mended |
+| 215 | [A device that joined again was refused a release](215-a-device-that-joined-again-was-refused-a-release.md) | mended |
+| 216 | [The next download forgot where the base model is](216-a-download-forgot-the-base-model.md) | mended |
+| 217 | [A small saved file with a few repeats is trained again when it is reordered and added to](217-a-few-repeats-explain-a-whole-file.md) | open |
+| 218 | [A full disk kept a rollback from a device that needed no room for it](218-a-full-disk-kept-a-rollback-from-a-device.md) | mended |
+| 219 | [An adapter that a device kept, because a release failed it, was deleted after a week](219-a-kept-adapter-was-deleted-after-a-week.md) | mended |
+| 220 | [A lone founder confirmed its own change of answers](220-a-lone-founder-confirmed-its-own-change.md) | mended |
+| 221 | [A night that was cut off judged the next](221-a-night-that-was-cut-off-judged-the-next.md) | mended |
+| 222 | [Two depots of a new task founded no cluster, or one each](222-a-pair-of-depots-founded-no-cluster.md) | open in part |
+| 223 | [A release by hand discarded the night in which its cluster was retired](223-a-release-discarded-a-retired-clusters-last-night.md) | mended |
+| 224 | [A restore left a withheld device with no adapter, night after night](224-a-restore-left-a-withheld-device-with-nothing.md) | mended |
+| 225 | [A retirement gave devices that had not measured a far worse adapter](225-a-retirement-moved-devices-that-had-not-measured.md) | mended |
+| 226 | [A rollback withheld a device again, and forgot that it was better off](226-a-rollback-forgot-who-was-better-off.md) | mended |
+| 227 | [A rollback missed a withheld device that had been off for seven rounds](227-a-rollback-missed-a-device-that-was-long-off.md) | mended |
+| 228 | [A device whose files were rotated as it read them sat out the night](228-a-rotation-during-a-reading-cost-the-night.md) | mended |
+| 229 | [One device's second night spoilt an unmeasured first, and was released](229-a-second-night-spoilt-an-unmeasured-first.md) | mended |
+| 230 | [A small fleet's lone task was never trained, and a pair beside it could be left out too](230-a-small-fleets-lone-task-was-never-trained.md) | mended |
+| 231 | [After an unmeasured first night, the fleet's whole second night was taken for a tail](231-a-tail-took-in-the-fleets-whole-night.md) | mended |
+| 232 | [A task whose files all had under five lines was never released](232-a-task-of-very-short-files-was-never-released.md) | mended |
+| 233 | [A version that a device was asked to measure could be swept](233-a-version-that-a-guest-measures-could-be-swept.md) | mended |
+| 234 | [A vouched pair never elected, and nothing said why](234-a-vouched-pair-never-elected.md) | mended |
+| 235 | [A device of two tasks that lost its disk was handed a lower number than it had had](235-a-wiped-device-was-handed-a-lower-number.md) | mended |
+| 236 | [An idle slow lane kept its replica](236-an-idle-slow-lane-kept-its-replica.md) | mended |
+| 237 | [A task with no examples for a week was deleted from its devices, and could not be fetched again](237-an-idle-tasks-adapter-was-deleted.md) | mended |
+| 238 | [A restore undid a retirement that was interrupted](238-an-interrupted-retirement-was-undone-by-a-restore.md) | open in part |
+| 239 | [Saved lines with ids of their own turned unsure every night](239-lines-with-ids-turned-unsure.md) | mended |
+| 240 | [A retired cluster's successor was held for two sound nights, once newcomers outnumbered its old devices](240-newcomers-had-a-successors-nights-held.md) | mended |
+| 241 | [After a first release, one device undid a night that nobody had measured](241-one-device-undid-an-unmeasured-night.md) | mended |
+| 242 | [Under a cap with room for one download a night, the same task always had it](242-one-task-took-every-nights-allowance.md) | mended |
+| 243 | [The adapter that does nothing was not synced](243-the-adapter-that-does-nothing-was-not-synced.md) | mended |
+| 244 | [The gate copied a peer's files with a hole that a power cut had left](244-the-gate-copied-a-hole.md) | mended |
+| 245 | [The smaller of a pair was given an adapter that failed it, with no notice](245-the-smaller-of-a-pair-was-failed-in-silence.md) | open in part |
+| 246 | [Two examples moved a device from a retired cluster's adapter to a worse one](246-two-examples-moved-a-device-from-a-better-adapter.md) | mended |
+| 247 | [Two nodes that were only fetching passed for shortened, and every blob was declared deleted](247-two-fetching-disks-passed-for-shortened.md) | mended |
+| 248 | [A speaker's number passed the rules for secrets, and a second finder of the same name erased nothing](248-two-ways-past-the-rules-for-secrets.md) | mended |
+| 249 | [A rollback was confirmed, and the withdrawn weights came back as a new task's stand-in](249-withdrawn-weights-came-back-as-a-stand-in.md) | mended |
+| 250 | [Zeros that a power cut left were taken for damage on all three disks](250-zeros-after-a-power-cut-were-taken-for-damage.md) | mended |

@@ -1,0 +1,16 @@
+# 235. A device of two tasks that lost its disk was handed a lower number than it had had
+
+**Showed.** A device fetched version 221 of one task and 233 of another, lost its disk, and fetched both again: 221 after 233. The weights were the right ones.
+The check of promise 2 allows no lower number, to train or to use, even after a lost disk.
+
+**Found by.** The test suite: `test_the_promises_hold_through_the_real_commands`.
+
+**Cause.** Only the device knew what it had fetched. Since [bug 190's fix](190-a-wiped-device-fetched-only-one-tasks-release.md) it fetches each of its tasks' releases again.
+
+**Fix.** The ledger notes the clusters that a device has trained in. When it joins again, it counts as having had the latest of their releases, and if one is earlier, every live release gets the same new number.
+A close puts each night's version above every release.
+
+**Test.** `tests/coordinator/test_rejoining.py`.
+
+**Cost.** One more field for each device in the ledger.
+An old copy of a disk, with its keys, does not join again, and so may still fetch two releases in that order. So may a device that joins while verdicts are awaited, if one is then `unmeasured`. Neither is older than what it has trained on.
