@@ -250,7 +250,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 243 | [The adapter that does nothing was not synced](243-the-adapter-that-does-nothing-was-not-synced.md) | mended |
 | 244 | [The gate copied a peer's files with a hole that a power cut had left](244-the-gate-copied-a-hole.md) | mended |
 | 245 | [The smaller of a pair was given an adapter that failed it, with no notice](245-the-smaller-of-a-pair-was-failed-in-silence.md) | open in part |
-| 246 | [Two examples moved a device from a retired cluster's adapter to a worse one](246-two-examples-moved-a-device-from-a-better-adapter.md) | mended |
+| 246 | [Two examples moved a device from a retired cluster's adapter to a worse one](246-two-examples-moved-a-device-from-a-better-adapter.md) | open in part |
 | 247 | [Two nodes that were only fetching passed for shortened, and every blob was declared deleted](247-two-fetching-disks-passed-for-shortened.md) | mended |
 | 248 | [A speaker's number passed the rules for secrets, and a second finder of the same name erased nothing](248-two-ways-past-the-rules-for-secrets.md) | mended |
 | 249 | [A rollback was confirmed, and the withdrawn weights came back as a new task's stand-in](249-withdrawn-weights-came-back-as-a-stand-in.md) | mended |

@@ -176,6 +176,21 @@ def test_nor_does_one_whose_few_examples_miss_the_harm_that_its_peers_measure(ni
     assert told(fleet) == adapter
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its two examples are all the evidence.")
+def test_nor_does_one_that_is_alone_and_whose_earlier_nights_showed_the_harm():
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c1", "", "c2"))
+    for loss in BAD, GOOD:
+        fleet.work("other", off=["d1"])
+        for name in ("d2", "d3", "d4"):
+            fleet.measure(name)
+        had = dict.fromkeys(["released_losses", "candidate_losses"], [GOOD] * 2)
+        others = dict.fromkeys(["base_losses", "swapped_losses", "candidate_swapped_losses"], [UNTRAINED] * 2)
+        fleet.measure("d0", nights=[fleet.state.round.number] * 2, losses=[loss] * 2, **had, **others)
+        fleet.review()
+    assert told(fleet) == "c1"
+
+
 @pytest.mark.parametrize(("tonights", "earlier"), [([GOOD, UNTRAINED], 0), ([GOOD, GOOD], 8)])
 def test_nor_does_one_move_because_tonights_examples_are_too_few_to_show_the_harm(tonights, earlier):
     fleet = two_tasks("other")
