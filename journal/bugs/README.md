@@ -219,7 +219,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 212 | [A clone and its original put the same examples in two fingerprints](212-a-clone-fingerprints-its-originals-examples.md) | open |
 | 213 | [An aggregator that reached one store node took every cluster, again and again](213-a-cut-off-aggregator-took-every-cluster.md) | mended |
 | 214 | [A device kept its task's old name](214-a-device-kept-a-tasks-old-name.md) | mended |
-| 215 | [A device that joined again was refused a release](215-a-device-that-joined-again-was-refused-a-release.md) | mended |
+| 215 | [A device that joined again was refused a release](215-a-device-that-joined-again-was-refused-a-release.md) | open in part |
 | 216 | [The next download forgot where the base model is](216-a-download-forgot-the-base-model.md) | mended |
 | 217 | [A small saved file with a few repeats is trained again when it is reordered and added to](217-a-few-repeats-explain-a-whole-file.md) | open |
 | 218 | [A full disk kept a rollback from a device that needed no room for it](218-a-full-disk-kept-a-rollback-from-a-device.md) | mended |
@@ -239,7 +239,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 232 | [A task whose files all had under five lines was never released](232-a-task-of-very-short-files-was-never-released.md) | mended |
 | 233 | [A version that a device was asked to measure could be swept](233-a-version-that-a-guest-measures-could-be-swept.md) | mended |
 | 234 | [A vouched pair never elected, and nothing said why](234-a-vouched-pair-never-elected.md) | mended |
-| 235 | [A device of two tasks that lost its disk was handed a lower number than it had had](235-a-wiped-device-was-handed-a-lower-number.md) | mended |
+| 235 | [A device of two tasks that lost its disk was handed a lower number than it had had](235-a-wiped-device-was-handed-a-lower-number.md) | open in part |
 | 236 | [An idle slow lane kept its replica](236-an-idle-slow-lane-kept-its-replica.md) | mended |
 | 237 | [A task with no examples for a week was deleted from its devices, and could not be fetched again](237-an-idle-tasks-adapter-was-deleted.md) | mended |
 | 238 | [A restore undid a retirement that was interrupted](238-an-interrupted-retirement-was-undone-by-a-restore.md) | open in part |

@@ -98,6 +98,45 @@ def test_a_device_of_one_task_changes_no_number():
     assert offered(fleet, "d1") == had
 
 
+def test_nor_does_it_lose_its_reach_to_another_tasks_release():
+    fleet = with_d0_in_both()
+    join_again(fleet, "d2")
+    assert all(offered(fleet, "d2"))
+
+
+def renumbered_in_mid_round() -> Fleet:
+    """c1's head is then below its release."""
+    fleet = with_d0_in_both()
+    fleet.open()
+    fleet.report_backlog("d1", 16, "c1"), fleet.leg("d1", "c1", 8), fleet.publish("c1")
+    join_again(fleet)
+    return fleet
+
+
+def test_a_second_loss_does_not_bring_a_ticket_below_the_new_number():
+    had = offered(fleet := renumbered_in_mid_round())
+    join_again(fleet)
+    assert fleet.assign("d0", "c1").version.number >= had[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the device's own program notes what it fetches.")
+def test_nor_has_a_bystander_one_after_its_application_has_fetched_that():
+    had = offered(fleet := renumbered_in_mid_round(), "d1")
+    assert fleet.assign("d1", "c1").version.number >= had[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An unmeasured verdict gives the release no new number.")
+def test_one_that_is_wiped_after_it_has_trained_gets_the_release_though_the_night_is_unmeasured():
+    (fleet := Fleet()).night("right")
+    fleet.open()
+    fleet.report_backlog("d0", 16, "c1")
+    for _ in range(2):
+        fleet.leg("d0", "c1", 8), fleet.publish("c1")
+    join_again(fleet)
+    fleet.close(), fleet.review()
+    assert asyncio.run(downloads(fleet).fetch("d0", pb.AdapterRequest())).version
+
+
 def test_a_version_that_waited_is_released_above_the_number_that_the_release_was_given():
     fleet = with_d0_in_both()
     fleet.home = "c1"

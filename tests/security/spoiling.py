@@ -11,6 +11,7 @@ _INTEGERS = (0, 1, 2, 127, 191, 192, 193, 10**7 + 1, 2**31 - 1, 2**31, 2**32 - 1
 _FLOATS = (math.nan, math.inf, -math.inf, -1.0, 0.0, 1e-45, 0.5, 192.0, 3e38)
 _STRINGS = ("", "\0", "x" * 33, "é" * 65, "%s%n{0}\r\n", "../" * 300)
 _BYTES = (b"", b"\0", b"\xff" * 33)
+_NOT_INTEGERS = {Field.TYPE_FLOAT: _FLOATS, Field.TYPE_BYTES: _BYTES, Field.TYPE_STRING: _STRINGS}
 
 
 def spoiled(good: Message, is_sound: Callable[[Message], bool], dice: random.Random) -> Iterator[bytes]:
@@ -41,7 +42,7 @@ def spoil_field(message: Message, dice: random.Random) -> None:
         spoil_field(value.add() if field.is_repeated else value, dice)
     elif field.is_repeated:
         start = dice.randrange(len(value) + 1)
-        odd = {Field.TYPE_FLOAT: _FLOATS, Field.TYPE_BYTES: _BYTES}.get(field.type, _INTEGERS)
+        odd = _NOT_INTEGERS.get(field.type, _INTEGERS)
         value[start : start + dice.choice((0, 1, 1, 9))] = dice.choices(odd, k=dice.choice((0, 1, 1, 1, 300)))
     else:
         setattr(message, field.name, _spoil_value(field, value, dice))

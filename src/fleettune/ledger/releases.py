@@ -64,7 +64,8 @@ def offer_again(state: State, name: str) -> None:
         return
     device, live, released_at = state.devices[name], state.centres, state.released_at
     own = {*(live.keys() & {*device.has_trained_in, device.cluster}), *filter(None, [device.uses])}
-    numbers = [state.clusters[each].released.number for each in own]
+    if len(numbers := [state.clusters[each].released.number for each in own]) < 2:
+        return
     if any(device.highest_version <= number < max(numbers) for number in numbers):
         for each in own | live.keys():
             _renumber_release(state, state.clusters[each])
