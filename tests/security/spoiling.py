@@ -11,7 +11,8 @@ _INTEGERS = (0, 1, 2, 127, 191, 192, 193, 10**7 + 1, 2**31 - 1, 2**31, 2**32 - 1
 _FLOATS = (math.nan, math.inf, -math.inf, -1.0, 0.0, 1e-45, 0.5, 192.0, 3e38)
 _STRINGS = ("", "\0", "x" * 33, "é" * 65, "%s%n{0}\r\n", "../" * 300)
 _BYTES = (b"", b"\0", b"\xff" * 33)
-_NOT_INTEGERS = {Field.TYPE_FLOAT: _FLOATS, Field.TYPE_BYTES: _BYTES, Field.TYPE_STRING: _STRINGS}
+_NAMES = ("", "\0", "c1", "c999", "é")
+_NOT_INTEGERS = {Field.TYPE_FLOAT: _FLOATS, Field.TYPE_BYTES: _BYTES, Field.TYPE_STRING: _NAMES}
 
 
 def spoiled(good: Message, is_sound: Callable[[Message], bool], dice: random.Random) -> Iterator[bytes]:
@@ -43,7 +44,8 @@ def spoil_field(message: Message, dice: random.Random) -> None:
     elif field.is_repeated:
         start = dice.randrange(len(value) + 1)
         odd = _NOT_INTEGERS.get(field.type, _INTEGERS)
-        value[start : start + dice.choice((0, 1, 1, 9))] = dice.choices(odd, k=dice.choice((0, 1, 1, 1, 300)))
+        many = 100 if odd is _NAMES else 300  # more names could make a check-in too large to be read at all
+        value[start : start + dice.choice((0, 1, 1, 9))] = dice.choices(odd, k=dice.choice((0, 1, 1, 1, many)))
     else:
         setattr(message, field.name, _spoil_value(field, value, dice))
 
