@@ -9,7 +9,7 @@ The check of promise 2 allows no lower number, to train or to use, even after a 
 
 **Cause.** Only the device knew what it had fetched. Since [bug 190's fix](190-a-wiped-device-fetched-only-one-tasks-release.md) it fetches each of its tasks' releases again.
 
-**Fix.** The ledger notes the clusters that a device has trained in. When one of several joins again, it counts as having had the latest of their releases, and if one is earlier, every live release gets the same new number.
+**Fix.** The ledger notes the clusters that a device has trained in. When it joins again, it counts as having had the latest of their releases, and if one is earlier, every live release gets the same new number.
 A close puts each night's version above every release.
 
 **What is left.** A tester of the fix stopped a one-task device in mid-round, had another join again, and ran `fleettune fetch` on the first. That took the release as 80, and its next ticket was of 77. The weights were the right ones.

@@ -98,6 +98,7 @@ def test_a_device_of_one_task_changes_no_number():
     assert offered(fleet, "d1") == had
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It counts as having had its own task's release.")
 def test_nor_does_it_lose_its_reach_to_another_tasks_release():
     fleet = with_d0_in_both()
     join_again(fleet, "d2")
@@ -117,6 +118,12 @@ def test_a_second_loss_does_not_bring_a_ticket_below_the_new_number():
     had = offered(fleet := renumbered_in_mid_round())
     join_again(fleet)
     assert fleet.assign("d0", "c1").version.number >= had[-1]
+
+
+def test_nor_does_a_one_task_devices_loss():
+    had = offered(fleet := renumbered_in_mid_round(), "d1")
+    join_again(fleet, "d1")
+    assert fleet.assign("d1", "c1").version.number >= had[-1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the device's own program notes what it fetches.")

@@ -64,8 +64,7 @@ def offer_again(state: State, name: str) -> None:
         return
     device, live, released_at = state.devices[name], state.centres, state.released_at
     own = {*(live.keys() & {*device.has_trained_in, device.cluster}), *filter(None, [device.uses])}
-    if len(numbers := [state.clusters[each].released.number for each in own]) < 2:
-        return
+    numbers = [state.clusters[each].released.number for each in own]
     if any(device.highest_version <= number < max(numbers) for number in numbers):
         for each in own | live.keys():
             _renumber_release(state, state.clusters[each])
