@@ -10,6 +10,18 @@ falsehoods. It trusts the emulator's export of the ledger, and its search of wha
 This page begins with [the last campaign](#the-last-campaign). Then come the one replica of today; [the shared server half](#the-shared-server-half), with a replica on each split server;
 and [the first design](#the-first-design), which gave each leg its own.
 
+## A large night after the fixes
+
+One night of 3,200 devices ran on `2e66669`, after nearly all of [the bugs' fixes](bugs/README.md), on 18 cores of a crowded machine.
+
+```
+fleettune workload W --devices 3200 --examples 60 --seed 79001 --window 1500 --heldout 500
+fleettune emulate W --out run --split-servers 8 --random-faults 12 --seed 79001
+```
+
+It merged 181,468 examples in 235 s, through 12 faults, and all three tasks were released. Of 3,170 devices with examples, 3,117 were merged in full, 37 that went silent in part, and 16 had too few to be placed.
+The audit found no breach among 4,882 saved updates. For 633 of them it could not check promise 3 against a split server's log.
+
 ## The last campaign
 
 A fifth checker, who wrote none of the system, ran seeds 1 to 3, 16, 17 and 30 to 35 on one commit, and again after mending what they found. It had 20 cores of a
