@@ -255,3 +255,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 248 | [A speaker's number passed the rules for secrets, and a second finder of the same name erased nothing](248-two-ways-past-the-rules-for-secrets.md) | mended |
 | 249 | [A rollback was confirmed, and the withdrawn weights came back as a new task's stand-in](249-withdrawn-weights-came-back-as-a-stand-in.md) | mended |
 | 250 | [Zeros that a power cut left were taken for damage on all three disks](250-zeros-after-a-power-cut-were-taken-for-damage.md) | mended |
+| 251 | [A device hung on SIGTERM](251-a-device-hung-on-sigterm.md) | mended |

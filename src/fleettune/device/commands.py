@@ -5,6 +5,7 @@ import logging
 import os
 import pkgutil
 import signal
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -140,7 +141,7 @@ def device(
 
         def stop(*_: object) -> None:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
-            trainer.stop()
+            threading.Thread(target=trainer.stop).start()  # this thread may hold the lock that it needs
 
         signal.signal(signal.SIGTERM, stop)
         if retrain_unsure:
