@@ -10,7 +10,7 @@ from fleettune.coordinator.releases.measurements import _may_count, counts, to_m
 from fleettune.ledger import records as r
 from fleettune.ledger.recovery import do_without, needed_blobs
 from fleettune.ledger.state import Version
-from fleettune.ops.operator.versions import in_words
+from fleettune.ops.operator.versions import _trained_in, find, in_words
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.explain import explain_update
 from fleettune.ops.transcript import lines
@@ -388,3 +388,18 @@ def test_a_first_nights_tail_is_set_aside_under_its_own_round():
     (fleet := Late(5)).train_with_a_tail()
     assert fleet.end(THIEF, *[HARMED] * 4)
     assert {each.why_set_aside for each in fleet.cluster.stints} == {"", "the tail of round 1 did harm"}
+
+
+@pytest.mark.parametrize("idle_nights", [0, 1])
+def test_a_tail_that_follows_an_unmeasured_night_is_not_called_that_nights(idle_nights):
+    (fleet := Late(5)).work("right"), fleet.review()
+    for _ in range(idle_nights):
+        fleet.open(), fleet.close()
+    fleet.open()
+    for name in fleet.kinds:
+        fleet.report_backlog(name, 32 * (name == "d0"), "c1", measures=True)
+    fleet.leg("d0", "c1", 32), fleet.publish("c1")
+    assert fleet.end(THIEF, *[HARMED] * 4) and fleet.review().last_taught_in == 1
+    set_aside = {each.why_set_aside: each.examples for each in fleet.cluster.stints if each.why_set_aside}
+    assert set_aside[f"the tail of round {2 + idle_nights} did harm"] == 32
+    assert _trained_in(fleet.state, find(fleet.state, "c1", None)) == 1

@@ -66,7 +66,10 @@ def cut(state: State, name: str, why: str) -> None:
     stints.split(cluster, tail.before, sum(tail.saved.values()))
     trained_in = began.round or next((each.round for each in cluster.reviews), night)  # a first stint has no round
     cluster.spare, measuring.cut_back_to = cluster.head, trained_in
-    examples = lineage.begin(state, name, tail.before, f"the tail of round {trained_in} did harm")
+    since = (each for each in cluster.stints if each.began_in > tail.before.number)
+    with_work = (each.round for each in since if each.first_weights != each.last_weights)
+    tail_began_in = next(with_work, night) if tail.is_from_an_opening else trained_in
+    examples = lineage.begin(state, name, tail.before, f"the tail of round {tail_began_in} did harm")
     cluster.kept[night] = cluster.head
     measuring.reports = [(at, _of_earlier_version(report, tail.before.weights)) for at, report in measuring.reports]
     whose = "".join(f", {saved:,} from {device}" for device, saved in Counter(tail.saved).most_common(NAMED))

@@ -131,7 +131,7 @@ def _trained_in(state: State, kept: KeptVersion) -> int | str:
     """By its weights, which a hold, a rollback or a restore gives a new number."""
     cluster, version = state.clusters[kept.cluster], kept.version
     if kept.review:
-        return kept.review.round
+        return kept.review.last_taught_in
     if not version.tokens or version.weights == cluster.founded_from.weights:
         return "none: these are the weights that the cluster began with"
     rounds = (number for number, each in cluster.kept.items() if each.weights == version.weights)
