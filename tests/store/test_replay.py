@@ -3,12 +3,14 @@
 import asyncio
 import os
 import shutil
+import socket
 
 import pytest
 
 from fleettune.store.gate import vouch_for_disk
 from fleettune.store.positions import raft_path, read_holdings, stream_path
 from fleettune.store.replay import replay
+from fleettune.store.server import write_configuration
 from tests.store.test_gate_stall import BEHIND, FETCHING, LEADER, check_recovery, lose_messages
 from tests.support.store import NODES, running_trio
 
@@ -68,6 +70,17 @@ async def test_a_log_is_replayed_only_as_far_as_it_is_known_to_be_committed(tmp_
         folder = await replay(fetching, tmp_path / "scratch/copied", group)
         messages = b"".join(path.read_bytes() for path in folder.rglob("*.blk"))
         assert b"committed" in messages and b"abandoned" not in messages
+
+
+async def test_no_new_connection_can_take_the_ports_of_a_replays_servers(tmp_path, monkeypatch):
+    def try_the_ports_first(node) -> None:
+        for port in node.address.port, node.address.route_port:
+            with socket.socket() as connection, pytest.raises(OSError, match="in use"):
+                connection.bind((node.address.host, port))
+        write_configuration(node)
+
+    monkeypatch.setattr("fleettune.store.replay.write_configuration", try_the_ports_first)
+    await test_a_log_is_replayed_only_as_far_as_it_is_known_to_be_committed(tmp_path)
 
 
 async def test_a_log_with_another_leaders_entry_at_the_snapshot_is_not_replayed(tmp_path):

@@ -7,7 +7,8 @@ private ports. The log is first cut at an entry that is known to be committed, s
 import asyncio
 import shutil
 import socket
-from contextlib import AsyncExitStack, ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, ExitStack, contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -25,18 +26,18 @@ _ATTEMPT_S, _PATIENCE_S = 2.0, 300.0
 async def replay(node: StoreNode, copied: Path, group: str) -> Path:
     """`copied` has a peer's stream and log. Returns the stream's folder, as of this node's snapshot."""
     stream, _, needed, committed = read_holdings(node.data_folder)[group]
-    addresses = _private_addresses()
-    pair = [
-        replace(node, folder=copied.with_name(str(index)), index=index, addresses=addresses, listen_host=_HOST)
-        for index in (0, 1)
-    ]
-    cut_log(copied / raft_path(group), committed)
-    mark_disk(copied, new_stamp())
-    await asyncio.to_thread(shutil.copytree, node.data_folder / raft_path("_meta_"), copied / raft_path("_meta_"))
-    await asyncio.to_thread(shutil.copytree, copied, pair[0].data_folder)
-    pair[1].folder.mkdir()
-    copied.rename(pair[1].data_folder)
-    await _run_until_applied(pair, stream)
+    with _private_addresses() as addresses:
+        pair = [
+            replace(node, folder=copied.with_name(str(index)), index=index, addresses=addresses, listen_host=_HOST)
+            for index in (0, 1)
+        ]
+        cut_log(copied / raft_path(group), committed)
+        mark_disk(copied, new_stamp())
+        await asyncio.to_thread(shutil.copytree, node.data_folder / raft_path("_meta_"), copied / raft_path("_meta_"))
+        await asyncio.to_thread(shutil.copytree, copied, pair[0].data_folder)
+        pair[1].folder.mkdir()
+        copied.rename(pair[1].data_folder)
+        await _run_until_applied(pair, stream)
     for each in pair:
         if (holding := read_holdings(each.data_folder).get(group)) and holding.last == needed:
             return each.data_folder / stream_path(stream)
@@ -55,13 +56,20 @@ async def _run_until_applied(pair: list[StoreNode], stream: str) -> None:
         await Stream(stream, links, _ATTEMPT_S).barrier(_PATIENCE_S)
 
 
-def _private_addresses() -> tuple[str, str, str]:
-    """Each is a free port, and so is the next, for routes."""
+@contextmanager
+def _private_addresses() -> Iterator[tuple[str, str, str]]:
+    """Each is a port, with the next for routes. They are held, or the kernel could give one to a new connection."""
     addresses: list[str] = []
     with ExitStack() as held:
         while len(addresses) < 3:
-            port = held.enter_context(socket.create_server((_HOST, 0))).getsockname()[1]
-            with suppress(OSError):
-                held.enter_context(socket.create_server((_HOST, port + 1)))
+            port = _hold(held.enter_context(socket.socket()), 0)
+            with suppress(OSError, OverflowError):
+                _hold(held.enter_context(socket.socket()), port + 1)
                 addresses.append(f"{_HOST}:{port}")
-    return addresses[0], addresses[1], addresses[2]
+        yield addresses[0], addresses[1], addresses[2]
+
+
+def _hold(holder: socket.socket, port: int) -> int:
+    holder.bind((_HOST, port))
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # only now: nobody had it, and a server may listen
+    return int(holder.getsockname()[1])
