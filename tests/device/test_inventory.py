@@ -75,6 +75,11 @@ class Machine:
         ]
 
 
+class WithIds(Machine):
+    def line(self, number: int) -> object:
+        return {"prompt": str(number), "completion": "x", "id": number}
+
+
 def run(start: int, stop: int) -> list[int]:
     return list(range(start, stop))
 
@@ -260,10 +265,6 @@ def test_none_of_a_days_part_of_a_list_is_called_saved_before_it_is_trained(item
 
 
 def test_a_sorted_file_of_the_last_three_days_leaves_no_doubt_if_its_lines_have_ids():
-    class WithIds(Machine):
-        def line(self, number: int) -> object:
-            return {"prompt": str(number), "completion": "x", "id": number}
-
     machine = WithIds()
     for day in range(6):
         machine.files["export"] = lines = sorted(run(max(0, 40 * day - 80), 40 * day + 40), key=lambda n: n % 20)
@@ -294,12 +295,42 @@ def test_a_rewritten_file_that_keeps_its_order_or_all_its_lines_leaves_no_doubt(
     assert (machine.night(), machine.called_saved()) == ([each for each in lines if each >= 200], lines)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few repeats explain many matches in a small file")
 def test_a_small_file_with_a_repeat_is_not_trained_again_when_it_is_shuffled_among_new_lines():
     machine = Machine(day=[*run(0, 17), 0])
     machine.night()
     machine.files["day"] = random.Random(0).sample(machine.files["day"] + NEW, 68)
     assert sorted(machine.night()) == NEW
+
+
+@pytest.mark.parametrize("rewrite", REWRITES)
+def test_nor_is_a_rewritten_file_on_a_device_whose_other_lines_repeat(rewrite):
+    machine = Machine(scans=random.Random(0).choices(run(2000, 2100), k=500), day=run(0, 200))
+    machine.night()
+    machine.files["day"] = lines = REWRITES[rewrite]
+    assert machine.night() == [each for each in lines if each >= 200]
+
+
+def test_nor_a_few_lines_that_a_filter_has_left_in_their_order():
+    machine = Machine(day=[*run(0, 40), 0, 2, 4])
+    machine.night()
+    machine.files["day"] = run(0, 40)[7::4] + NEW + NEW[:3]
+    assert machine.night() == machine.called_saved() == NEW + NEW[:3]
+    assert machine.counts["unsure"] == 9
+
+
+def test_nor_any_that_have_ids():
+    machine = WithIds(scans=random.Random(0).choices(run(2000, 2100), k=500), day=run(0, 40))
+    machine.night()
+    machine.files["day"] = [30, *NEW, 20, 10]
+    assert machine.night() == machine.called_saved()[500:] == NEW
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a day's honest draws from one stock look the same")
+def test_nor_a_few_lines_of_a_file_with_repeats_that_are_shuffled_among_many_new_ones():
+    machine = Machine(day=[*run(0, 40), 0, 2, 4])
+    machine.night()
+    machine.files["day"] = random.Random(0).sample(run(10, 16) + NEW + NEW[:3], 59)
+    assert sorted(machine.night()) == sorted(NEW + NEW[:3])
 
 
 def test_a_file_that_is_sorted_is_not_trained_again_on_a_device_whose_other_lines_repeat():

@@ -46,7 +46,10 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
     unmatched = [(files[index], free[index]) for index in changed]
     origins = [known.claim_runs(file, is_free) for file, is_free in unmatched]
     known.doubt_copies([(file, is_free) for file, is_free in unmatched if is_free.all()])
-    repeated = sum(known.claim_scattered(*each, origin) for each, origin in zip(unmatched, origins, strict=True))
+    repeated = sum(
+        known.claim_scattered(files[index], free[index], origin, index in with_ids)
+        for index, origin in zip(changed, origins, strict=True)
+    )
     for index, origin in zip(changed, origins, strict=True):
         if index not in with_ids:
             known.doubt_selection(files[index], origin)
@@ -149,6 +152,14 @@ def _is_chance(matches: int, expected: float) -> bool:
     return matches <= 1.5 * expected + 4 * math.sqrt(expected)
 
 
+def _is_beyond_luck(hits: int, misses: int, share: float) -> bool:
+    """Whether tries that each hit with the chance `share` would hardly hit so often. Many must, by a wide margin."""
+    tries, fewer = hits + misses, np.arange(misses + 1)
+    ways = np.cumsum([0, *np.log((tries - fewer[:-1]) / fewer[1:])])
+    chance = np.exp(ways + (tries - fewer) * math.log(share) + fewer * math.log(1 - share)).sum()
+    return bool(chance * ODDS < 1 and hits * (1 - share) > 2 * misses * share)
+
+
 def _whole_files(files: list[Lines], before: list[Lines]) -> list[tuple[int, int, int]]:
     """Files that begin with all of an earlier one, as after an append or a rename. The closest fits come first."""
     by_opening: dict[int, list[int]] = {}
@@ -201,7 +212,7 @@ class _Known:
                 file[:count], is_free[:count] = self._lines[start : start + count], False
                 file["status"][:count] = Status.UNSURE
 
-    def claim_scattered(self, file: Lines, is_free: np.ndarray, origin: np.ndarray) -> int:
+    def claim_scattered(self, file: Lines, is_free: np.ndarray, origin: np.ndarray, has_ids: bool) -> int:
         """Matches single lines, as after a file was sorted or filtered. Returns how many it put down to chance."""
         if not self._copies(file["digest"][is_free]).any():
             return 0
@@ -213,11 +224,12 @@ class _Known:
         usual = by_file[self._bounds.searchsorted(known_rows, "right") - 1].mean()
         if len(rows) < max(FEW, NEARLY_ALL * is_free.sum()):  # a few small files may have no repeats by chance
             usual = max(usual, on_the_device)
-        if _is_chance(len(rows), usual * is_free.sum()):
+        could_be_chance = _is_chance(len(rows), usual * is_free.sum())
+        if could_be_chance and not self._may_be_rewritten(file["digest"][is_free], known_rows, has_ids):
             return len(rows)
         self.claim(file, is_free, rows, known_rows)
         origin[rows] = known_rows
-        if len(rows) < min(FEW, len(file)):
+        if could_be_chance or len(rows) < min(FEW, len(file)):
             file["status"][rows] = Status.UNSURE
         return 0
 
@@ -225,9 +237,8 @@ class _Known:
         """Part of a former file, out of its order or mixed with new lines, may be another day's work from one list."""
         if len(rows := np.flatnonzero((origin >= 0) & is_settled(file))) < FEW:
             return
-        new_so_far = np.cumsum(self._copies(file["digest"]) == 0)
-        breaks = (np.diff(origin[rows]) < 0) | (np.diff(new_so_far[rows]) > 0)
-        if FEW * breaks.sum() > len(rows) and self._is_from_whole_file(origin[rows]).mean() < NEARLY_ALL:
+        breaks = self._breaks(file["digest"], rows, origin[rows])
+        if FEW * breaks > len(rows) and self._is_from_whole_file(origin[rows]).mean() < NEARLY_ALL:
             file["status"][rows] = Status.UNSURE
 
     def except_waiting(self, digests: np.ndarray, is_free: np.ndarray) -> np.ndarray:
@@ -273,6 +284,32 @@ class _Known:
         files, count = self._bounds.searchsorted(rows, "right") - 1, len(self._bounds) - 1
         share, sizes = _share_repeated(copies), np.bincount(files, minlength=count)
         return share, np.where(sizes, np.bincount(files, copies[kinds] > 1, count) / np.maximum(1, sizes), share)
+
+    def _may_be_rewritten(self, digests: np.ndarray, known_rows: np.ndarray, has_ids: bool) -> bool:
+        """Whether a file's free lines match these rows otherwise than honest repeats would, however usual those are.
+
+        It goes by the lines that occur just twice. Honest ones fall within the former files, or within this one, as
+        readily as one in each. A rewriting puts one in each, and a filter keeps them together and in their order too.
+        """
+        files = np.unique(self._bounds.searchsorted(known_rows, "right") - 1)
+        former = np.concatenate([self._digests[slice(*self._bounds[file : file + 2])] for file in files])
+        kinds, places = np.unique(np.concatenate([digests, former]), return_inverse=True)
+        here, known = np.bincount(places[: len(digests)], minlength=len(kinds)), self._copies(kinds)
+        across = kinds[(here == 1) & (known == 1)]
+        matches = known_rows[np.isin(self._digests[known_rows], across)]
+        if 2 * len(matches) <= len(known_rows):
+            return False
+        breaks = self._breaks(digests, np.flatnonzero(np.isin(digests, self._digests[matches])), matches)
+        if has_ids or len(matches) >= FEW * max(1, breaks):
+            return True
+        within = int(((here + known == 2) & (here != 1)).sum())
+        share = 2 * len(digests) * len(former) / (len(digests) + len(former)) ** 2
+        return _is_beyond_luck(len(matches), within, share)
+
+    def _breaks(self, digests: np.ndarray, rows: np.ndarray, known_rows: np.ndarray) -> int:
+        """How often these matches go back in the former order, or have a new line between them."""
+        new_so_far = np.cumsum(self._copies(digests) == 0)
+        return int(((np.diff(known_rows) < 0) | (np.diff(new_so_far[rows]) > 0)).sum())
 
     def _is_from_whole_file(self, rows: np.ndarray) -> np.ndarray:
         """For each of these rows, whether nearly all of its file's settled lines are still in the folder."""
