@@ -16,13 +16,13 @@ Lines that were trained again, in 100 histories of four rewritings each, with ab
 
 | Added to, and | Before | Now | Beside a file of repeats, before | Now |
 | --- | --- | --- | --- | --- |
-| filtered | 4,299 | 148 | 10,523 | 302 |
+| filtered | 4,299 | 148 | 10,523 | 305 |
 | shuffled | 2,358 | 0 | 83,421 | 27 |
 | shuffled among the new lines | 616 | 0 | 84,193 | 0 |
 | filtered and shuffled | 3,066 | 197 | 32,912 | 234 |
 | filtered, and shuffled among the new lines | 3,298 | 410 | 30,472 | 564 |
 
-Days of honest draws from stocks of 50 to 30,000 items, sorted or not, and kept for one to four days, were trained just as before, on all of 9,600 nights.
+Days of honest draws from stocks of 50 to 30,000 items, sorted or not, and kept for one to four days, were trained just as before, on all of 7,680 nights.
 
 **No fix** for the rest. Those matches are as many as honest repeats often give, and lie as those do, so any rule that left them out would leave out honest days too.
 

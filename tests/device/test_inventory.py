@@ -378,6 +378,34 @@ def test_honest_repeats_are_all_trained(kinds, keeps_files):
     assert machine.counts["repeated"] or keeps_files
 
 
+def test_so_are_those_that_come_in_bursts():
+    rng, machine = random.Random(0), Machine()
+    for _ in range(12):
+        machine.files["day"] = [item for item in rng.choices(range(200), k=40) for _ in range(rng.randint(1, 12))]
+        assert machine.night() == machine.files["day"]
+
+
+def test_honest_repeats_that_fall_into_a_run_by_chance_are_not_called_saved():
+    rng, machine = random.Random(0), Machine()
+    for _ in range(100):
+        machine.files["day"] = sorted(rng.choices(range(500), k=300))
+        assert machine.night() == machine.called_saved()
+
+
+def test_nor_is_a_first_line_that_equals_the_day_befores_last():
+    machine = Machine(day=[*run(0, 20), *run(0, 10), 99])
+    machine.night()
+    machine.files["day"] = [99, *NEW]
+    assert machine.night() == machine.called_saved() == NEW
+
+
+def test_a_log_full_of_repeats_that_loses_every_twelfth_line_is_still_saved():
+    machine = Machine(log=random.Random(0).choices(range(100), k=300))
+    machine.night()
+    machine.files["log"] = lines = [line for row, line in enumerate(machine.files["log"]) if row % 12]
+    assert (machine.night(), machine.called_saved()) == ([], lines)
+
+
 def test_lines_that_were_in_doubt_are_not_taken_for_evidence_of_repeats():
     machine = Machine(a=run(0, 25), b=run(26, 32))
     machine.night()

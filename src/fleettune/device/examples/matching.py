@@ -22,6 +22,8 @@ NEARLY_ALL = 0.95
 """How much of a file must be in another, for one to be taken for a copy in any order."""
 FAIR_PART = 0.25
 """Out of order, a smaller part of a file is a day's work from a list, and no copy."""
+MOST_ALIKE = 0.5
+"""The highest chance that two days' lines go on alike, so that a long run counts however often lines repeat."""
 
 
 class Match(NamedTuple):
@@ -160,6 +162,11 @@ def _is_beyond_luck(hits: int, misses: int, share: float) -> bool:
     return bool(chance * ODDS < 1 and hits * (1 - share) > 2 * misses * share)
 
 
+def _without_bursts(digests: np.ndarray) -> np.ndarray:
+    """A line that is written several times in a row is one coincidence, not several."""
+    return np.delete(digests, 1 + np.flatnonzero(digests[1:] == digests[:-1]))
+
+
 def _whole_files(files: list[Lines], before: list[Lines]) -> list[tuple[int, int, int]]:
     """Files that begin with all of an earlier one, as after an append or a rename. The closest fits come first."""
     by_opening: dict[int, list[int]] = {}
@@ -192,15 +199,22 @@ class _Known:
         Returns each line's origin: the known row that it was matched with, or -1.
         """
         digests, passed, origin = file["digest"], 0, np.full(len(file), -1)
+        is_doubtful = np.zeros(len(file), bool)
         for row in np.flatnonzero(is_free & (self._copies(digests) > 0)).tolist():
             if row >= passed:
                 start, count = self._longest_run(digests[row:], self.free)
-                is_overlap = row == 0 and (count == len(file) or start + count in self._bounds)
+                rows, is_overlap = (
+                    row + np.arange(count),
+                    row == 0 and (count == len(file) or start + count in self._bounds),
+                )
                 # Where a file opens with the end of an earlier one, there was only one place for chance to do that.
-                if self._is_rare(digests[row : row + count], 1 if is_overlap else len(file) * len(self.free) * ODDS):
-                    self.claim(file, is_free, row + np.arange(count), start + np.arange(count))
-                    origin[row : row + count] = start + np.arange(count)
+                if self._is_rare(digests[rows], 1 if is_overlap else len(file) * len(self.free) * ODDS):
+                    self.claim(file, is_free, rows, start + np.arange(count))
+                    origin[rows] = start + np.arange(count)
+                    is_doubtful[rows] = self._may_be_repeats(digests[rows], start, 1 if is_overlap else len(file))
                 passed = row + count
+        if 2 * (origin >= 0).sum() < ((origin >= 0) | is_free).sum():  # most of an edited file is in runs
+            file["status"][is_doubtful & is_settled(file)] = Status.UNSURE
         return origin
 
     def doubt_copies(self, files: list[tuple[Lines, np.ndarray]]) -> None:
@@ -338,10 +352,15 @@ class _Known:
 
     def _is_rare(self, run: np.ndarray, tries: int) -> bool:
         """Whether so many tries would hardly give this run by chance. For one try, a unique line is enough."""
-        copies = self._copies(run)
+        copies = self._copies(_without_bursts(run))
         if tries == 1 and (copies == 1).any():
             return True
         return bool(len(run)) and np.log(len(self.free) / copies).sum() > math.log(max(tries, ODDS))
+
+    def _may_be_repeats(self, run: np.ndarray, start: int, tries: int) -> bool:
+        """Two days' draws from one stock, if both are sorted, go on alike about as often as their lines repeat."""
+        usual = self._usual_repeats[1][self._bounds.searchsorted(start, "right") - 1]
+        return bool(ODDS * tries * min(usual, MOST_ALIKE) ** len(_without_bursts(run)) > 1)
 
     def _copies(self, digests: np.ndarray) -> np.ndarray:
         return self._sorted.searchsorted(digests, "right") - self._sorted.searchsorted(digests)

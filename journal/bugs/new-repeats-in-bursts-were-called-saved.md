@@ -1,0 +1,16 @@
+# New lines that came in bursts, or sorted, were called saved and never trained
+
+**Showed.** Each day's file had 40 items from a stock of 200, each written up to 12 times in a row, and replaced the last. Over a quarter of all lines were called saved, and none of those was trained.
+So were a third of a day's sorted draws where a few items were favoured, and now and then a first line that equalled the day before's last.
+
+**Found by.** The author of the fix for bug 217, in the honest histories that it was to leave alone.
+
+**Cause.** A run of matching lines was judged as if each line were drawn by itself. A burst is one coincidence and not twelve, and two sorted files go on alike far more often than two shuffled ones.
+
+**Fix.** Equal lines in a row count once. A run that the file's usual repeats could give is unsure, unless most of the file is in runs, as after an edit. No line of those bursts is now left out.
+
+**Failed attempt.** Taking such runs for no match at all trained the sorted days whole. But a log full of repeats that had lost a line here and there would then be trained again, so it was not kept.
+
+**Test.** `test_so_are_those_that_come_in_bursts`, `test_honest_repeats_that_fall_into_a_run_by_chance_are_not_called_saved` and the next, and for the other side `test_a_log_full_of_repeats_that_loses_every_twelfth_line_is_still_saved`.
+
+**Cost.** Where lines repeat, about one line in 50 of a sorted day is unsure, and so are a few saved lines that are kept above many new ones. A saved burst that is all that is left of its file is taken for new.
