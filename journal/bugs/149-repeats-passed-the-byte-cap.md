@@ -15,6 +15,8 @@ before any reading. A `fetch` leaves its count in the state folder, and the devi
 **No fix.** Calls for the next round can still pass it. The cap runs until a round opens, which may be any time later, and a
 device learns of that only by asking, so no number of bytes is sure to be enough. A `fetch` is still never refused, as
 `docs/releases.md` promises. To call less often once the cap is spent would only lessen it, and the device would miss short rounds that are opened by hand.
+Calls that grow ever rarer still add up without end, and calls that stop leave the device out of every later round. A line that is held open for the coordinator to call on needs packets to stay open.
+Renewing the cap by the device's clock would bound a day's bytes, but would let it spend several caps between two rounds. So whatever the device does, a long enough wait passes the cap or shuts it out.
 
 **Test.** `tests/device/test_byte_cap.py`, in which `test_a_device_that_waits_for_the_next_round_keeps_to_the_cap` is expected to fail.
 
