@@ -55,9 +55,9 @@ class Ledger:
         """The ledger's time, which no wall clock's error can move."""
         return time.monotonic() + self._clock_offset
 
-    async def propose(self, record: records.AnyRecord) -> rules.Verdict:
+    async def propose(self, record: records.AnyRecord, nonce: int = 0) -> rules.Verdict:
         """Returns once the record is durable and `state` includes it. After `StoreUnavailable` it may still land."""
-        envelope = records.Envelope(record, secrets.randbits(63), self.now() if self._caught_up else None)
+        envelope = records.Envelope(record, nonce or secrets.randbits(63), self.now() if self._caught_up else None)
         verdict = self._verdicts[envelope.nonce] = asyncio.get_running_loop().create_future()
         try:
             await self._store.log.append(records.encode(envelope))

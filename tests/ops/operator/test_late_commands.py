@@ -3,20 +3,23 @@
 import asyncio
 from copy import deepcopy
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
 from click.testing import CliRunner
 
 from fleettune.aggregator.sweep import garbage
+from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.ledger.state import Version
-from fleettune.ops.operator import session
+from fleettune.ops.operator import rollbacks, session
 from fleettune.ops.operator.commands.tasks import retire
+from fleettune.ops.operator.notes import drop_void_advances
 from fleettune.ops.operator.retirements import note_retirements, retirements_since
-from fleettune.ops.operator.rollbacks import note_rollback, rollbacks_since
+from fleettune.ops.operator.rollbacks import rollbacks_since
+from fleettune.store.errors import StoreUnavailable
 from fleettune.wire.fingerprint import WIDTH, encode_centre
 from tests.support.states import Script
 
@@ -34,7 +37,7 @@ def test_a_restore_keeps_a_rollback_that_came_after_its_backup(tmp_path):
     live, deployment = with_a_bad_release(), SimpleNamespace(authority=tmp_path)
     restored = deepcopy(live)
     live.write(r.Rollback("c1", GOOD.number))
-    note_rollback(deployment, live.state, "c1", GOOD.weights)
+    rollbacks.note(deployment, "c1", GOOD.weights).add(live.state)
     assert rollbacks_since(deployment, live.state) == []
 
     restored.write(r.Restored(1, rollbacks=rollbacks_since(deployment, restored.state)))
@@ -65,27 +68,65 @@ def test_a_restore_keeps_a_retirement_and_gives_its_devices_to_no_other_heir(tmp
     assert restored.state.centres == centres
 
 
-@pytest.mark.parametrize(
-    "is_given_again",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no note"))],
-)
+@pytest.mark.parametrize("is_given_again", [True, False])
 def test_a_restore_keeps_a_retirement_that_was_killed_after_its_record(tmp_path, monkeypatch, is_given_again):
     live, deployment = Script(), SimpleNamespace(authority=tmp_path)
     for at, cluster in enumerate(live.state.clusters.values()):
         cluster.centres = [encode_centre(np.full(WIDTH, at / 100))]
     backup = deepcopy(live.state)
 
-    async def propose(record):
-        if verdict := live.write(record):
+    async def propose(record, nonce):
+        if verdict := rules.apply(live.state, live.state.sequence + 1, 0.0, r.Envelope(record, nonce, 0.0)):
             return verdict
-        monkeypatch.setattr("fleettune.ops.operator.retirements.add_note", Mock(side_effect=KeyboardInterrupt))
+        monkeypatch.setattr("fleettune.ops.operator.notes.add_note", Mock(side_effect=KeyboardInterrupt))
 
     for _ in range(1 + is_given_again):
-        ledger = SimpleNamespace(state=live.state, propose=propose)
+        ledger = SimpleNamespace(state=live.state, propose=propose, now=lambda: 0.0)
         monkeypatch.setattr(session, "on_ledger", lambda _, work, on=ledger: asyncio.run(work(deployment, None, on)))
         assert CliRunner().invoke(retire, ["c1"]).exit_code and live.state.clusters["c1"].ended
         monkeypatch.undo()
     assert [(each.cluster, each.nearest) for each in retirements_since(deployment, backup)] == [("c1", "c2")]
+
+
+async def interrupted_rollback(deployment, live: Script, lands: bool) -> None:
+    async def propose(record, nonce):
+        if lands:
+            rules.apply(live.state, live.state.sequence + 1, 0.0, r.Envelope(record, nonce, 0.0))
+        raise StoreUnavailable
+
+    ledger = SimpleNamespace(state=live.state, propose=propose, now=lambda: 0.0)
+    with pytest.raises(StoreUnavailable):
+        await session.enact(ledger, r.Rollback("c1", GOOD.number), "", rollbacks.note(deployment, "c1", GOOD.weights))
+
+
+async def test_so_it_does_a_rollback_however_much_later(tmp_path):
+    live, deployment = with_a_bad_release(), SimpleNamespace(authority=tmp_path)
+    backup = deepcopy(live.state)
+    await interrupted_rollback(deployment, live, lands=True)
+    assert rollbacks_since(deployment, live.state) == []
+    for hour in 1, 2:
+        live.write(r.Tick(), at=hour * 3600.0)
+        drop_void_advances(tmp_path, live.state)
+        rules.apply(live.state, live.state.sequence + 1, 0.0, r.Envelope(r.NameCluster("c2", "chat"), hour, None))
+    assert rollbacks_since(deployment, backup) == [r.Rollback("c1", GOOD.number)]
+
+
+async def test_one_that_never_landed_is_forgotten_once_it_no_longer_can(tmp_path):
+    live, deployment = with_a_bad_release(), SimpleNamespace(authority=tmp_path)
+    backup = deepcopy(live.state)
+    await interrupted_rollback(deployment, live, lands=False)
+    for at, is_kept in (rules.COMMAND_LASTS_S - 1, True), (rules.COMMAND_LASTS_S + 1, False):
+        live.write(r.Tick(), at=at)
+        drop_void_advances(tmp_path, live.state)
+        assert bool(rollbacks_since(deployment, backup)) == is_kept
+
+
+async def test_a_command_that_is_refused_at_the_last_moment_leaves_no_note(tmp_path):
+    refusal, deployment = AsyncMock(return_value=rules.Rejected("no")), SimpleNamespace(authority=tmp_path)
+    ledger = SimpleNamespace(state=with_a_bad_release().state, propose=refusal, now=lambda: 0.0)
+    with pytest.raises(UserError):
+        await session.enact(ledger, r.Rollback("c1", GOOD.number), "", rollbacks.note(deployment, "c1", GOOD.weights))
+    assert not list(tmp_path.iterdir())
 
 
 def test_a_restore_retires_no_namesake_from_another_history(tmp_path):
@@ -134,7 +175,7 @@ def test_a_restore_keeps_no_rollback_that_a_later_one_took_back(tmp_path, is_fro
 
     def roll_back(target: Version) -> None:
         live.write(r.Rollback("c1", target.number))
-        note_rollback(deployment, live.state, "c1", target.weights)
+        rollbacks.note(deployment, "c1", target.weights).add(live.state)
 
     roll_back(GOOD)
     later = Version(live.state.number + (-1 if is_from_before else 1), 3, "version-c1.3.later")

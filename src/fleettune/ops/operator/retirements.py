@@ -5,13 +5,21 @@ from pathlib import Path
 from fleettune.ledger.records import Retire
 from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
-from fleettune.ops.operator.notes import add_note, notes_since
+from fleettune.ops.operator.notes import Note, notes_since
 
 _NO_HEIR = ""
 
 
+def note(deployment: Deployment) -> Note:
+    return Note(_file(deployment), lambda state: (_heirs(state),))
+
+
 def note_retirements(deployment: Deployment, state: State) -> None:
-    """Notes each cluster's heir: itself while it is in use, and then the one that has taken its centres, if any has."""
+    note(deployment).add(state)
+
+
+def _heirs(state: State) -> dict[str, str]:
+    """Each cluster's heir: itself while it is in use, and then the one that has taken its centres, if any has."""
 
     def heir(name: str) -> str:
         if name in state.centres:
@@ -19,7 +27,7 @@ def note_retirements(deployment: Deployment, state: State) -> None:
         takers = (other for other, own in state.centres.items() if set(own) & set(state.clusters[name].centres))
         return next((_identity(state, other) for other in takers), _NO_HEIR)
 
-    add_note(_file(deployment), state, {_identity(state, name): heir(name) for name in state.clusters})
+    return {_identity(state, name): heir(name) for name in state.clusters}
 
 
 def retirements_since(deployment: Deployment, state: State) -> list[Retire]:

@@ -5,7 +5,7 @@ from pathlib import Path
 from fleettune.ledger.records import Rollback
 from fleettune.ledger.state import State, Version
 from fleettune.ops.launch.deployment import Deployment
-from fleettune.ops.operator.notes import add_note, notes_since
+from fleettune.ops.operator.notes import Note, notes_since
 
 
 def founded_since(state: State, cluster: str, target: Version) -> list[str]:
@@ -17,12 +17,14 @@ def founded_since(state: State, cluster: str, target: Version) -> list[str]:
     return [name for name in heirs if not state.clusters[name].ended]
 
 
-def note_rollback(deployment: Deployment, state: State, cluster: str, weights: str) -> None:
-    """Call it once the rollback is in the state."""
-    own = state.clusters[cluster]
-    numbers = [each.number for each in own.versions if each.weights == weights]
-    made_in = min(numbers + [each.version for each in own.reviews if each.weights == weights])
-    add_note(_file(deployment), state, _model(state), cluster, weights, made_in, own.head.lineage)
+def note(deployment: Deployment, cluster: str, weights: str) -> Note:
+    def facts(state: State) -> tuple[object, ...]:
+        own = state.clusters[cluster]
+        numbers = [each.number for each in own.versions if each.weights == weights]
+        made_in = min(numbers + [each.version for each in own.reviews if each.weights == weights])
+        return _model(state), cluster, weights, made_in, own.head.lineage
+
+    return Note(_file(deployment), facts)
 
 
 def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:

@@ -1,16 +1,18 @@
 """An operator's connection to a running deployment. A server waits for the store for ever; a person should not."""
 
 import asyncio
+import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
 from fleettune.errors import UserError, first_user_error
-from fleettune.ledger.records import AnyRecord
-from fleettune.ledger.rules import Rejected
+from fleettune.ledger.records import AnyRecord, Envelope
+from fleettune.ledger.rules import Rejected, Verdict
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.health import reported_troubles
+from fleettune.ops.operator.notes import Note, drop_void_advances
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull, StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -47,7 +49,9 @@ async def _why_no_store(deployment: Deployment) -> str:
 async def connected(deployment: Deployment) -> AsyncIterator[tuple[Store, Ledger]]:
     async with AsyncExitStack() as stack:
         store = await stack.enter_async_context(store_of(deployment))
-        yield store, await stack.enter_async_context(Ledger.following(store))
+        ledger = await stack.enter_async_context(Ledger.following(store))
+        drop_void_advances(deployment.authority, ledger.state)
+        yield store, ledger
 
 
 def run(work: Coroutine[Any, Any, T]) -> T:
@@ -83,6 +87,17 @@ def on_store(deployment_file: Path, work: Callable[[Deployment, Store], Awaitabl
     return run(connect_and_work())
 
 
-async def enact(ledger: Ledger, record: AnyRecord, advice: str) -> None:
-    if isinstance(verdict := await ledger.propose(record), Rejected):
+async def enact(ledger: Ledger, record: AnyRecord, advice: str, note: Note | None = None) -> None:
+    """With a note, a restore keeps what it does."""
+    verdict = await (_propose_noted(ledger, record, note) if note else ledger.propose(record))
+    if isinstance(verdict, Rejected):
         raise UserError(f"Nothing was done, since {verdict.why}: {advice}.")
+
+
+async def _propose_noted(ledger: Ledger, record: AnyRecord, note: Note) -> Verdict:
+    nonce = secrets.randbits(63)
+    note.add_in_advance(ledger.state, Envelope(record, nonce, ledger.now()))
+    if not isinstance(verdict := await ledger.propose(record, nonce), Rejected):
+        note.add(ledger.state)
+    note.drop_advance(nonce)
+    return verdict

@@ -20,6 +20,7 @@ from fleettune.model.export import import_peft
 from fleettune.model.probe import probe
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import session, versions
+from fleettune.ops.operator.notes import Note
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import VERSION, Label
@@ -69,12 +70,12 @@ async def declare(
     return Declared(versions.resolve(state, label), count, cluster is None, dropped)
 
 
-async def retire(ledger: Ledger, task: str) -> str | None:
+async def retire(ledger: Ledger, task: str, note: Note | None = None) -> str | None:
     """Returns the cluster that its devices join, if any is left."""
     state, name = ledger.state, versions.resolve(ledger.state, task)
     others = {other: own for other, own in state.centres.items() if other != name}
     nearest = _nearest(wire.decode_centres(state.clusters[name].centres).mean(axis=0), others)
-    await session.enact(ledger, Retire(name, "the operator retired it", nearest), "see `fleettune versions`")
+    await session.enact(ledger, Retire(name, "the operator retired it", nearest), "see `fleettune versions`", note)
     return nearest
 
 

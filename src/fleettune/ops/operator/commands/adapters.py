@@ -156,8 +156,8 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         name, target, *_ = versions.find(ledger.state, task, version)
         before = ledger.state.clusters[name].set_aside
-        await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`")
-        rollbacks.note_rollback(deployment, ledger.state, name, target.weights)
+        note = rollbacks.note(deployment, name, target.weights)
+        await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`", note)
         clusters = ledger.state.clusters
         since = [ledger.state.title(other) for other in rollbacks.founded_since(ledger.state, name, target)]
         found = {"version": clusters[name].head.lineage, "set_aside": clusters[name].set_aside - before}

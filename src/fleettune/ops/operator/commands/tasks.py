@@ -62,13 +62,10 @@ def retire(task: str, deployment_file: Path, as_json: bool) -> None:
 
     Its versions can still be exported. To bring it back, give it a name and declare that with `fleettune task`.
     """
-    from fleettune.ops.operator import retirements, session, tasks, versions
+    from fleettune.ops.operator import retirements, session, tasks
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str | None:
-        if ledger.state.clusters[versions.resolve(ledger.state, task)].ended:  # perhaps by a run that was killed
-            retirements.note_retirements(deployment, ledger.state)
-        nearest = await tasks.retire(ledger, task)
-        retirements.note_retirements(deployment, ledger.state)
+        nearest = await tasks.retire(ledger, task, note=retirements.note(deployment))
         return nearest and ledger.state.title(nearest)
 
     nearest = session.on_ledger(deployment_file, work)
