@@ -154,7 +154,7 @@ class Declare(Record, frozen=True):
 
 
 class Retire(Record, frozen=True):
-    """Ends a cluster. Its devices join whichever of the others is nearest."""
+    """Ends a cluster. Its devices join another, or found a new one."""
 
     cluster: str
     why: str

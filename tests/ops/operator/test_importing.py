@@ -70,6 +70,6 @@ async def test_the_operator_says_what_becomes_of_a_cluster_that_looks_alike(ledg
 
 async def test_a_retired_task_is_not_declared_onto_the_cluster_that_took_in_its_devices(ledger):
     await ledger.propose(r.Regroup(0, {}, [r.NewCluster(NEAR, None), r.NewCluster(FAR, None)], ""))
-    assert await tasks.retire(ledger, "c1") == "c2"
+    assert await tasks.retire(ledger, "c1", into="c2") == "c2"
     await tasks.declare(Mock(), Mock(), ledger, "scales", Path())
     assert ledger.state.centres == {"c2": [FAR], "c3": [NEAR]} and ledger.state.title("c3") == "scales"

@@ -10,6 +10,7 @@ import pytest
 from click.testing import CliRunner
 
 from fleettune.aggregator.sweep import garbage
+from fleettune.coordinator.settings import Settings
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
@@ -70,7 +71,7 @@ def test_a_restore_keeps_a_retirement_and_gives_its_devices_to_no_other_heir(tmp
 
 @pytest.mark.parametrize("is_given_again", [True, False])
 def test_a_restore_keeps_a_retirement_that_was_killed_after_its_record(tmp_path, monkeypatch, is_given_again):
-    live, deployment = Script(), SimpleNamespace(authority=tmp_path)
+    live, deployment = Script(), SimpleNamespace(authority=tmp_path, coordinator=Settings())
     for at, cluster in enumerate(live.state.clusters.values()):
         cluster.centres = [encode_centre(np.full(WIDTH, at / 100))]
     backup = deepcopy(live.state)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.coordinator.clusters.proposing import MOST_CENTRES
+from fleettune.coordinator.clusters.proposing import FURTHEST_DEPOTS, MOST_CENTRES, SMALL_FLEET
 from fleettune.device.examples.encoding import Examples, encoder
 from fleettune.device.examples.sources import jsonl_source, why_unreadable
 from fleettune.device.training.gradient import Sketcher
@@ -56,6 +56,11 @@ async def declare(
             f"{cluster} does work like this, and has no name: `fleettune retire {cluster}` if the adapter is to take "
             f"its place, or else `fleettune name {cluster} NAME`. Then run this again."
         )
+    if named and (successor := _successor(state, named, mean_D)):
+        raise UserError(
+            f"{successor} has done work like this since {label} was retired: `fleettune retire {successor}` if {label} "
+            f"is to take its place, or else `fleettune name {successor} NAME`. Then run this again."
+        )
     if not cluster and len(state.centres) >= MOST_CENTRES:
         raise UserError(f"There are {MOST_CENTRES} clusters already: `fleettune retire` one first.")
     grouping = state.grouping  # of the same moment as the name under which the weights are stored
@@ -70,13 +75,43 @@ async def declare(
     return Declared(versions.resolve(state, label), count, cluster is None, dropped)
 
 
-async def retire(ledger: Ledger, task: str, note: Note | None = None) -> str | None:
-    """Returns the cluster that its devices join, if any is left."""
+async def retire(
+    ledger: Ledger, task: str, into: str | None = None, discovers: bool = True, note: Note | None = None
+) -> str | None:
+    """Returns the cluster that its devices join, if there is one."""
     state, name = ledger.state, versions.resolve(ledger.state, task)
-    others = {other: own for other, own in state.centres.items() if other != name}
-    nearest = _nearest(wire.decode_centres(state.clusters[name].centres).mean(axis=0), others)
-    await session.enact(ledger, Retire(name, "the operator retired it", nearest), "see `fleettune versions`", note)
-    return nearest
+    heir = versions.resolve(state, into) if into else _heir(state, name, discovers)
+    if into and (heir == name or heir not in state.centres):
+        raise UserError(f"{into} cannot take in the devices of {task}: choose another cluster that is in use.")
+    await session.enact(ledger, Retire(name, "the operator retired it", heir), "see `fleettune versions`", note)
+    return heir
+
+
+def _heir(state: State, name: str, discovers: bool) -> str | None:
+    """The nearest cluster, if it may do the same task, or if no new one could be founded for that.
+
+    A small fleet founds clusters on the word of one or two devices, so two of them may be depots of one task.
+    """
+    cluster, others = state.clusters[name], {other: own for other, own in state.centres.items() if other != name}
+    mean_D = wire.decode_centres(cluster.centres).mean(axis=0)
+    nearest = _nearest(mean_D, others)
+    if not (nearest and discovers):
+        return nearest
+    is_small = sum(not each.revoked for each in state.devices.values()) <= SMALL_FLEET
+    are_two_tasks = cluster.label and state.clusters[nearest].label
+    blur = wire.blurs(cluster.centres).mean() + wire.blurs(others[nearest]).mean()
+    reach = np.sqrt(FURTHEST_DEPOTS**2 + blur) if is_small and not are_two_tasks else wire.NEAR_DECLARED
+    return _nearest(mean_D, others, reach)
+
+
+def _successor(state: State, name: str, mean_D: np.ndarray) -> str | None:
+    """The cluster that a retired one's devices have founded, since it had no heir. The two would share one task."""
+    cluster = state.clusters[name]
+    if any(centre in cluster.centres for _, centre in state.all_centres):
+        return None
+    names = list(state.clusters)
+    later = {other: own for other, own in _unnamed(state).items() if names.index(other) > names.index(name)}
+    return _nearest(mean_D, later, wire.NEAR_DECLARED)
 
 
 def _mean_of(path: Path, base: BaseModel, token_limit: int) -> tuple[np.ndarray, int]:

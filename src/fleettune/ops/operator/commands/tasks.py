@@ -55,19 +55,22 @@ def task(label: str, examples: Path, adapter: Path | None, deployment_file: Path
 
 @click.command()
 @click.argument("task")
+@click.option("--into", metavar="TASK", help="The cluster that its devices join, however unlike their work is.")
 @deployment_option
 @json_option
-def retire(task: str, deployment_file: Path, as_json: bool) -> None:
-    """End the cluster TASK. Its devices join the nearest one.
+def retire(task: str, into: str | None, deployment_file: Path, as_json: bool) -> None:
+    """End the cluster TASK. Its devices join the nearest one if that may do the same work, or else found a new one.
 
     Its versions can still be exported. To bring it back, give it a name and declare that with `fleettune task`.
     """
     from fleettune.ops.operator import retirements, session, tasks
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str | None:
-        nearest = await tasks.retire(ledger, task, note=retirements.note(deployment))
+        discovers = deployment.coordinator.discover_tasks
+        nearest = await tasks.retire(ledger, task, into, discovers, note=retirements.note(deployment))
         return nearest and ledger.state.title(nearest)
 
     nearest = session.on_ledger(deployment_file, work)
-    words = f"{task} is retired. " + (f"Its devices join {nearest}." if nearest else "No cluster is left.")
+    alone = "No other cluster does such work, so any more of it waits until a new one is founded or declared."
+    words = f"{task} is retired. " + (f"Its devices join {nearest}." if nearest else alone)
     click.echo(json.dumps({"cluster": task, "devices_join": nearest}) if as_json else words)
