@@ -164,31 +164,46 @@ def test_one_of_them_that_does_not_measure_goes_by_those_that_do(peers_losses, a
 def test_nor_does_one_whose_few_examples_miss_the_harm_that_its_peers_measure(nights_before, peers_loss, adapter):
     fleet = two_tasks("other")
     fleet.propose(r.Retire("c1", "", "c2"))
-    for losses in [*[(BAD, BAD)] * nights_before, (GOOD, peers_loss)]:
+    for losses in [*[(BAD, BAD)] * nights_before, *[(GOOD, peers_loss)] * 2]:
         fleet.work("other")
         for name in ("d2", "d3", "d4"):
             fleet.measure(name)
-        had = dict.fromkeys(["released_losses", "candidate_losses"], [GOOD] * 2)
-        others = dict.fromkeys(["base_losses", "swapped_losses", "candidate_swapped_losses"], [UNTRAINED] * 2)
         for name, loss in zip(("d0", "d1"), losses, strict=True):
-            fleet.measure(name, nights=[fleet.state.round.number] * 2, losses=[loss] * 2, **had, **others)
+            measure_two(fleet, name, loss)
         assert fleet.review().outcome == "released"
     assert told(fleet) == adapter
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its two examples are all the evidence.")
-def test_nor_does_one_that_is_alone_and_whose_earlier_nights_showed_the_harm():
-    fleet = two_tasks("other")
+@pytest.mark.parametrize(("losses", "nights"), [([BAD, *[GOOD] * 4], 5), ([GOOD] * 4, 4)])
+def test_nor_does_one_that_is_alone_and_whose_earlier_nights_showed_the_harm(losses, nights):
+    fleet, seen = two_tasks("other"), []
     fleet.propose(r.Retire("c1", "", "c2"))
-    for loss in BAD, GOOD:
+    for loss in losses:
         fleet.work("other", off=["d1"])
         for name in ("d2", "d3", "d4"):
             fleet.measure(name)
-        had = dict.fromkeys(["released_losses", "candidate_losses"], [GOOD] * 2)
-        others = dict.fromkeys(["base_losses", "swapped_losses", "candidate_swapped_losses"], [UNTRAINED] * 2)
-        fleet.measure("d0", nights=[fleet.state.round.number] * 2, losses=[loss] * 2, **had, **others)
+        measure_two(fleet, "d0", loss)
         fleet.review()
-    assert told(fleet) == "c1"
+        seen.append(told(fleet))
+    assert seen == [*["c1"] * (nights - 1), "c2"]
+
+
+def test_nor_do_a_few_examples_move_two_to_the_cluster_that_they_have_founded_since():
+    (fleet := Fleet(devices=2)).night("right")
+    fleet.propose(r.Retire("c1", ""))
+    fleet.home, seen = fleet.found(), []
+    fleet.propose(r.NameCluster(fleet.home, "anew"))
+    for _ in range(2):
+        fleet.work("right"), measure_two(fleet, "d0", GOOD), measure_two(fleet, "d1", GOOD)
+        assert fleet.review().outcome == "released"
+        seen.append(told(fleet))
+    assert seen == ["c1", "c2"]
+
+
+def measure_two(fleet: Fleet, device: str, loss: float) -> None:
+    had = dict.fromkeys(["released_losses", "candidate_losses"], [GOOD] * 2)
+    others = dict.fromkeys(["base_losses", "swapped_losses", "candidate_swapped_losses"], [UNTRAINED] * 2)
+    fleet.measure(device, nights=[fleet.state.round.number] * 2, losses=[loss] * 2, **had, **others)
 
 
 @pytest.mark.parametrize(("tonights", "earlier"), [([GOOD, UNTRAINED], 0), ([GOOD, GOOD], 8)])

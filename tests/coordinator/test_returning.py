@@ -104,7 +104,8 @@ def test_one_that_goes_back_alone_and_does_not_measure_moves_on_its_second_night
 def test_a_fleet_keeps_a_retired_clusters_adapter_until_the_one_that_it_had_wholly_left_is_as_good():
     fleet = fleet_that_left()
     fleet.propose(r.Retire("c2", "", "c1"))
-    for before, after, adapter in (UNTRAINED, BAD, "c2"), (BAD, BAD / 2, "c2"), (BAD / 2, GOOD, "c1"):
+    worse = (UNTRAINED, BAD, "c2"), (BAD, BAD / 2, "c2")
+    for before, after, adapter in *worse, (BAD / 2, GOOD, "c2"), (GOOD, GOOD, "c2"), (GOOD, GOOD, "c1"):
         assert small_night(fleet, before, after, silent="d0") == "released" and used(fleet) == {adapter}
 
 

@@ -67,6 +67,8 @@ class Review(msgspec.Struct, frozen=True):
     """Those of `withheld` that have measured that what they keep is better at their work."""
     cut_back_to: int = 0
     """If a tail was cut off, the round in which that began. The rules note it."""
+    latest_rises: dict[str, list[float]] = {}
+    """How much worse this cluster's releases were than each retired one's, on its users' last few examples."""
 
     @property
     def last_taught_in(self) -> int:

@@ -20,6 +20,8 @@ from fleettune.ledger.state import State
 MARGIN = 0.5
 """On the scale of `badness`: from a sure answer to one that is as likely wrong as right."""
 FEWEST_EXAMPLES = 4
+ENOUGH_EXAMPLES = 8
+"""To give up a retired cluster's adapter, its users together measure so many, over as many nights as that takes."""
 NAMED = 5
 
 
@@ -122,7 +124,8 @@ class Handover:
         is_guest, is_waiting = name in self._measuring.guests, name in cluster.waiting
         if (old := self._state.clusters[device.uses]).ended:
             if is_guest and device.uses == self._measuring.home:
-                return True  # the verdict compared it with that cluster's release
+                has_enough = report is not None and report.nights.count(self._night) >= FEWEST_EXAMPLES
+                return has_enough or device.uses not in self._are_in_doubt  # the verdict compared the two
             return self._says(name, self._has_caught_up, if_untold=not (is_gated and (is_guest or is_waiting)))
         is_back = name in cluster.served and not is_waiting and device.uses not in self._have_one_answer
         if is_back and self._says(name, self._knew_its_answers, if_untold=not is_gated):
@@ -156,7 +159,7 @@ class Handover:
         if not len(rises_E := self._rises_over_own(report)) or rises_E.mean() > MARGIN:
             return False
         uses = self._state.devices[report.device].uses
-        if report.nights.count(self._night) < FEWEST_EXAMPLES and uses in self._are_still_better:
+        if report.nights.count(self._night) < FEWEST_EXAMPLES and uses in self._may_be_better:
             return False
         if report.device in self._measuring.guests:
             return report.device not in self.withheld
@@ -173,13 +176,33 @@ class Handover:
         return self._tonights(report, report.losses) - badness(report.candidate_losses)
 
     @cached_property
-    def _are_still_better(self) -> set[str | None]:
-        """The clusters whose users together measure that their adapter is. A few examples alone can miss that."""
-        rises = defaultdict[str | None, list[np.ndarray]](list)
+    def _rises(self) -> dict[str, list[np.ndarray]]:
+        """Tonight's, over each retired cluster's adapter, for each device that uses it."""
+        rises = defaultdict[str, list[np.ndarray]](list)
         for report in self._reports.values():
-            if self._night in report.nights and len(rises_E := self._rises_over_own(report)):
-                rises[self._state.devices[report.device].uses].append(rises_E)
-        return {cluster for cluster, each in rises.items() if consensus(each) > TOLERANCE}
+            uses, rises_E = self._state.devices[report.device].uses, self._rises_over_own(report)
+            if uses and self._state.clusters[uses].ended and self._night in report.nights and len(rises_E):
+                rises[uses].append(rises_E)
+        return rises
+
+    @cached_property
+    def latest_rises(self) -> dict[str, list[float]]:
+        latest = {name: each for review in self._cluster.reviews[-1:] for name, each in review.latest_rises.items()}
+        for name, tonights in self._rises.items() if self._is_released else ():
+            latest[name] = [*latest.get(name, []), *np.hstack(tonights).tolist()][-ENOUGH_EXAMPLES:]
+        return latest
+
+    @cached_property
+    def _are_in_doubt(self) -> set[str]:
+        """The retired clusters whose users have measured too little tonight, unless earlier nights make up for it."""
+        few = (name for name, each in self._rises.items() if sum(map(len, each)) < ENOUGH_EXAMPLES)
+        latest = self.latest_rises
+        return {name for name in few if len(latest[name]) < ENOUGH_EXAMPLES or np.mean(latest[name]) > TOLERANCE}
+
+    @cached_property
+    def _may_be_better(self) -> set[str]:
+        """The retired clusters whose adapter may be, by what its users measure. A few examples alone can miss that."""
+        return self._are_in_doubt | {name for name, each in self._rises.items() if consensus(each) > TOLERANCE}
 
     def _knew_its_answers(self, report: Measurement) -> bool:
         """Whether the last release did, as well as it knows those of its own nights. Tonight's may all be spoilt."""

@@ -142,7 +142,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
     each_device = handover.failed, handover.strays, sorted(handover.withheld)
     findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task
-    rest = not evidence.can_judge_a_tail, sorted(handover.better_off)
+    rest = not evidence.can_judge_a_tail, sorted(handover.better_off), 0, handover.latest_rises
     return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings, *rest)
 
 

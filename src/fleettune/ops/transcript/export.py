@@ -209,7 +209,7 @@ def _happenings(
         case records.Reviewed(Review(cluster)):
             facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
             untold = {"round", "weights", "drift", "failed", "strays", "withheld", "cut_back_to"}
-            untold |= {"is_noise", "is_base_better", "may_be_spoilt", "is_unheard", "better_off"}
+            untold |= {"is_noise", "is_base_better", "may_be_spoilt", "is_unheard", "better_off", "latest_rises"}
             yield lines.Review(**{name: facts[name] for name in facts.keys() - untold}, **place)
         case records.Release(cluster, version):
             yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
