@@ -191,13 +191,11 @@ def test_nor_does_one_that_is_alone_and_whose_earlier_nights_showed_the_harm(los
 def test_nor_do_a_few_examples_move_two_to_the_cluster_that_they_have_founded_since():
     (fleet := Fleet(devices=2)).night("right")
     fleet.propose(r.Retire("c1", ""))
-    fleet.home, seen = fleet.found(), []
+    fleet.home = fleet.found()
     fleet.propose(r.NameCluster(fleet.home, "anew"))
-    for _ in range(2):
-        fleet.work("right"), measure_two(fleet, "d0", GOOD), measure_two(fleet, "d1", GOOD)
-        assert fleet.review().outcome == "released"
-        seen.append(told(fleet))
-    assert seen == ["c1", "c2"]
+    fleet.work("right"), measure_two(fleet, "d0", GOOD), measure_two(fleet, "d1", GOOD)
+    assert fleet.review().outcome == "released" and told(fleet) == "c1"
+    assert fleet.night("right") == "released" and told(fleet) == "c2"
 
 
 def measure_two(fleet: Fleet, device: str, loss: float) -> None:
