@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fleettune.coordinator.releases.evaluation_set import Marks
 from fleettune.coordinator.releases.evidence import Evidence, Sample
@@ -142,8 +143,9 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     about = name, night, head.number, head.weights, outcome, why, len(evidence.reports), evidence.losses
     each_device = handover.failed, handover.strays, sorted(handover.withheld)
     findings = evidence.is_base_better, bool(measuring.home) and not handover.is_new_task
-    rest = not evidence.can_judge_a_tail, sorted(handover.better_off), 0, handover.latest_rises
-    return Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings, *rest)
+    rest = not evidence.can_judge_a_tail, sorted(handover.better_off)
+    judged = Review(*about, scores, dissent, is_noise, 0, drift, *each_device, *findings, *rest)
+    return replace(judged, latest_rises=handover.latest_rises)
 
 
 def _succeeds_a_retired_cluster(state: State, cluster: Cluster, measuring: Measuring) -> bool:
